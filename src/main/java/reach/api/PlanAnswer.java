@@ -1,0 +1,33 @@
+package reach.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// A plan: its segments in pick order, and their reach with 99.9% bounds.
+public record PlanAnswer(
+    long snapshot,
+    long reach,
+    long reachLow,
+    long reachHigh,
+    boolean exact,
+    List<Pick> segments,
+    Effort sketch,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Comparison comparison) {
+
+  /// @param gain the target households that it adds to the picks before it
+  /// @param size all its households, in the target or not
+  public record Pick(String id, long gain, long size) {}
+
+  /// What the picks were chosen from, and what that took.
+  ///
+  /// @param rounds the rounds of calls to the shards that were made for this plan alone
+  /// @param scannedPairs the pairs that the shards read in those rounds
+  /// @param bytes what they sent back
+  public record Effort(
+      int spec, int rounds, long sampledHouseholds, long pairs, long scannedPairs, long bytes) {}
+
+  /// @param targetHouseholds the size of the target
+  /// @param largestReach the reach of buying the `k` largest candidates instead
+  public record Comparison(long targetHouseholds, long largestReach) {}
+}

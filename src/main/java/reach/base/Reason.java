@@ -1,0 +1,36 @@
+package reach.base;
+
+/// Why a request was refused. The name crosses the network and becomes the problem's `type`.
+public enum Reason {
+  MALFORMED(400),
+  UNAUTHENTICATED(401),
+  FORBIDDEN(403),
+  NOT_FOUND(404),
+  CONFLICT(409),
+  SNAPSHOT_EXPIRED(410),
+  TOO_LARGE(413),
+  UNKNOWN_SEGMENTS(422),
+  FUTURE_SNAPSHOT(422),
+  OVERLOADED(429),
+  UNAVAILABLE(503),
+  /// Two parts of an answer disagree on their snapshot, spec, question or format version.
+  MISMATCH(503),
+  /// Stored bytes fail their checksum, or belong to another file.
+  DAMAGED(503);
+
+  private final int status;
+
+  Reason(int status) {
+    this.status = status;
+  }
+
+  /// The HTTP status that reports this reason.
+  public int status() {
+    return status;
+  }
+
+  /// Whether the same request may succeed later, or on another node.
+  public boolean retryable() {
+    return status == 429 || status == 503;
+  }
+}

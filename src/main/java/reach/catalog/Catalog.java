@@ -1,0 +1,28 @@
+package reach.catalog;
+
+import java.util.List;
+import reach.base.Deadline;
+
+/// The catalog as any node sees it. Every method blocks, follows the leader and retries until its
+/// deadline, and then refuses as `UNAVAILABLE`.
+public interface Catalog {
+  /// Commits a command and returns what [Machine#apply] made of it. This is also the only
+  /// linearizable read. A retried command can be applied more than once, and a refused one can
+  /// still be applied at any later time, so commands must be idempotent.
+  byte[] submit(byte[] command, Deadline deadline);
+
+  /// Commits one opaque entry of at most [#MAX_NAME_ENTRY_BYTES] to the name log, which is kept
+  /// forever. A retry may append it twice.
+  ///
+  /// @return a length of the name log, in entries, that includes this one
+  long appendNames(byte[] entry, Deadline deadline);
+
+  /// Committed entries of the name log from index `from` on, a few megabytes at most. It may lag,
+  /// so an empty list proves nothing.
+  List<byte[]> readNames(long from, Deadline deadline);
+
+  /// A length of the name log that includes every entry committed before this call.
+  long nameLogLength(Deadline deadline);
+
+  int MAX_NAME_ENTRY_BYTES = 1 << 20;
+}

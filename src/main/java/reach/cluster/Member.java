@@ -1,0 +1,31 @@
+package reach.cluster;
+
+import java.util.List;
+
+/// One node as the others know it.
+///
+/// @param domain its failure domain, such as a rack; copies spread across domains
+/// @param port the first of three consecutive ports: HTTP, node-to-node calls and Raft
+public record Member(String name, List<Role> roles, String domain, String host, int port) {
+  public static final int PORTS = 3;
+
+  public Member {
+    roles = roles.stream().distinct().sorted().toList();
+  }
+
+  public boolean has(Role role) {
+    return roles.contains(role);
+  }
+
+  public Address http() {
+    return new Address(host, port);
+  }
+
+  public Address rpc() {
+    return new Address(host, port + 1);
+  }
+
+  public Address raft() {
+    return new Address(host, port + 2);
+  }
+}

@@ -1,0 +1,33 @@
+package reach.manifest;
+
+import java.util.List;
+import reach.base.Deadline;
+import reach.cluster.Member;
+import reach.sketch.SketchSpec;
+
+/// What a gateway needs to know of the manifest.
+public interface Ledger {
+  /// A linearizable read: its snapshot holds every block acknowledged before this call. Concurrent
+  /// callers share one read that began after each of them arrived.
+  Head head(Deadline deadline);
+
+  /// The members that hold a whole replica of a group, as last heard. Never blocks; it may lag,
+  /// which is safe because a replica refuses what it cannot answer.
+  List<Member> replicas(int group);
+
+  /// The state of the log at one moment.
+  ///
+  /// @param horizon the oldest snapshot that may still be pinned
+  /// @param specs every spec that governs a snapshot from `horizon` on, oldest first
+  record Head(long snapshot, long horizon, List<ActiveSpec> specs) {
+    public ActiveSpec specAt(long at) {
+      return specs.reversed().stream()
+          .filter(s -> s.sinceSnapshot() <= at)
+          .findFirst()
+          .orElseThrow();
+    }
+  }
+
+  /// A spec with its number, counted from 1, and the first snapshot that it governs.
+  record ActiveSpec(int number, long sinceSnapshot, SketchSpec spec) {}
+}

@@ -1,0 +1,21 @@
+package reach.names;
+
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+
+/// Reads a dictionary that only grows. Safe to use while names are being added.
+public interface Names {
+  /// How many names there are. They are numbered from 0.
+  int size();
+
+  /// The number of a name, or -1.
+  int find(String name);
+
+  String name(int segment);
+
+  /// Orders two segments by their names' UTF-8 bytes, unsigned.
+  int compare(int left, int right);
+
+  /// The segments whose name starts with any of the prefixes. The caller must not change it.
+  RoaringBitmap withPrefixes(List<String> prefixes);
+}

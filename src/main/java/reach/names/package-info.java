@@ -1,0 +1,6 @@
+/// Segment names and their numbers. A name's number is the order of its first appearance in the
+/// catalog's name log, so it is the same on every node. Numbers never decide a tie.
+@NullMarked
+package reach.names;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,26 @@
+package reach.rpc;
+
+import java.util.concurrent.CompletableFuture;
+import reach.base.Deadline;
+import reach.cluster.Address;
+
+/// Request and reply between nodes. A request may be lost, but is never changed.
+public interface Transport {
+  /// The largest request or reply.
+  int MAX_MESSAGE_BYTES = 256 << 20;
+
+  /// Sends a request without blocking. The future completes by the deadline. It fails only with a
+  /// [reach.base.Refusal]: the handler's own, or `UNAVAILABLE` for a timeout or a lost connection.
+  /// Cancelling it drops the reply. Its callbacks may run on an I/O thread, so they must not block.
+  CompletableFuture<byte[]> call(Address to, String method, byte[] request, Deadline deadline);
+
+  /// Registers the one handler of a method. Until then, calls to it are refused as `UNAVAILABLE`.
+  void serve(String method, Handler handler);
+
+  /// Answers one request on a virtual thread of its own, so it may block. Long computation belongs
+  /// on a bounded pool of platform threads.
+  @FunctionalInterface
+  interface Handler {
+    byte[] handle(byte[] request, Deadline deadline) throws Exception;
+  }
+}

@@ -1,0 +1,30 @@
+package reach.sketch;
+
+import static reach.base.Checks.require;
+
+/// The settings that, with a snapshot's pairs and a query, decide an answer.
+///
+/// @param seed turns the circle of sampling hashes, and so selects which households are sampled
+/// @param coveredHouseholds how many sampled households the picks should cover; sets the threshold
+/// @param degreeCap the fewest segments that a capped household keeps
+/// @param sketchPairs the pairs that a first sketch aims for; smaller data is not sampled at all
+/// @param solver the version of the picking method
+public record SketchSpec(
+    long seed, int coveredHouseholds, int degreeCap, int sketchPairs, int solver) {
+  public static final int SOLVER_VERSION = 1;
+
+  /// The spec that every cluster starts with.
+  public static final SketchSpec DEFAULT = new SketchSpec(0, 40_000, 12, 500_000, SOLVER_VERSION);
+
+  public SketchSpec {
+    within("covered_households", coveredHouseholds, 100, 1_000_000);
+    within("degree_cap", degreeCap, 1, 4_096);
+    within("sketch_pairs", sketchPairs, 1_000, 4_000_000);
+  }
+
+  private static void within(String name, int value, int min, int max) {
+    require(
+        value >= min && value <= max,
+        "%s must be %d to %d, got %d".formatted(name, min, max, value));
+  }
+}

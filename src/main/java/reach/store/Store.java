@@ -1,0 +1,66 @@
+package reach.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/// All the pairs of one replica of a shard group. Safe to share between threads, provided that only
+/// one at a time calls [#apply].
+///
+/// A method that meets damage refuses as `DAMAGED`; the replica must then be replaced by a copy.
+public interface Store extends AutoCloseable {
+  /// The newest snapshot that can be read; 0 for a new store.
+  long applied();
+
+  /// The newest snapshot that survives a power loss. Reopening the store continues from here.
+  long flushed();
+
+  /// Adds the snapshots after [#applied], one slice from [PairBatch#slices] for each, in order. An
+  /// empty array stands for a snapshot that adds nothing here. Many at once cost much less than one
+  /// at a time; pass up to about 16 MB.
+  void apply(List<byte[]> slices);
+
+  /// Whether so much awaits [#flush] or [#compact] that the caller should hold back [#apply].
+  boolean congested();
+
+  /// Whether enough is held in memory to be worth a [#flush].
+  boolean wantsFlush();
+
+  /// Makes everything applied so far durable.
+  void flush() throws IOException;
+
+  /// Does one merge, if one is due, and says whether it did. It may take a minute, so two or three
+  /// threads should call it, and small merges then pass large ones.
+  ///
+  /// @param horizon snapshots older than this need no longer be readable
+  boolean compact(long horizon) throws IOException;
+
+  /// Reads every stored byte back and checks it.
+  void verify() throws IOException;
+
+  /// Pins the flushed files. Copied under their own names into an empty folder, they open as a
+  /// store at [Checkpoint#snapshot].
+  Checkpoint checkpoint() throws IOException;
+
+  /// The snapshot that [#answer] needs applied to answer this request.
+  long snapshotOf(byte[] request);
+
+  /// Answers a solver's request. It computes on the calling thread, for up to seconds.
+  byte[] answer(byte[] request);
+
+  /// The bytes that the store's files take.
+  long diskBytes();
+
+  @Override
+  void close();
+
+  /// Files that stay in place until this is closed.
+  interface Checkpoint extends AutoCloseable {
+    long snapshot();
+
+    List<Path> files();
+
+    @Override
+    void close();
+  }
+}
