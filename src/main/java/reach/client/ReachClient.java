@@ -1,0 +1,129 @@
+package reach.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import reach.api.PlanAnswer;
+import reach.api.PlanRequest;
+import reach.api.ReachAnswer;
+import reach.api.ReachRequest;
+import reach.api.SegmentList;
+import reach.api.When;
+
+/// Calls a cluster through whichever of its gateways answers.
+///
+/// Every method retries until its time is up, and throws [reach.base.Refusal] when it gives up.
+public final class ReachClient implements AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration USUAL_TIMEOUT = Duration.ofSeconds(30);
+
+  /// Added to a question's own timeout, so that the gateway's refusal arrives and names the cause.
+  private static final Duration GRACE = Duration.ofSeconds(2);
+
+  /// A saved batch.
+  ///
+  /// @param snapshot this one and every later one hold the batch
+  /// @param pairs the rows received
+  public record Receipt(long snapshot, long pairs) {}
+
+  record Latest(long snapshot) {}
+
+  private final HttpClient http;
+  private final Failover failover;
+
+  /// Connects over HTTP, or over HTTPS with the JVM's trusted certificates.
+  public ReachClient(List<URI> gateways, String token) {
+    this(gateways, token, null);
+  }
+
+  /// @param tls the certificates to trust, or null for the JVM's
+  public ReachClient(List<URI> gateways, String token, @Nullable SSLContext tls) {
+    var builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT);
+    if (tls != null) {
+      builder.sslContext(tls);
+    }
+    this.http = builder.build();
+    this.failover = new Failover(http, new Gateways(gateways), token);
+  }
+
+  public PlanAnswer plan(PlanRequest request) {
+    return WireForm.read(planJson(request), PlanAnswer.class);
+  }
+
+  /// The answer to a plan, exactly as the gateway sent it.
+  public byte[] planJson(PlanRequest request) {
+    return ask("/v1/plans", request, request.when());
+  }
+
+  public ReachAnswer reach(ReachRequest request) {
+    return WireForm.read(reachJson(request), ReachAnswer.class);
+  }
+
+  /// The answer to a reach count, exactly as the gateway sent it.
+  public byte[] reachJson(ReachRequest request) {
+    return ask("/v1/reach", request, request.when());
+  }
+
+  /// Saves CSV with the header `segment,household`, whole or not at all.
+  public Receipt ingest(byte[] csv) {
+    return ingest(csv, USUAL_TIMEOUT);
+  }
+
+  /// After a retryable refusal the batch may have been saved. Sending it again is always safe.
+  public Receipt ingest(byte[] csv, Duration timeout) {
+    var call = new Call("POST", "/v1/batches", Call.CSV, csv, timeout);
+    return WireForm.read(failover.repeatable(call), Receipt.class);
+  }
+
+  /// A snapshot that holds every batch acknowledged so far.
+  public long snapshot() {
+    return get("/v1/snapshot", Latest.class).snapshot();
+  }
+
+  /// The `limit` largest segments whose ID starts with `prefix`.
+  public SegmentList segments(String prefix, int limit) {
+    return get("/v1/segments?prefix=" + encode(prefix) + "&limit=" + limit, SegmentList.class);
+  }
+
+  /// Reads any JSON endpoint. `type` may be a record, `JsonNode`, or `byte[]` for the raw answer.
+  public <T> T get(String path, Class<T> type) {
+    return WireForm.read(failover.repeatable(Call.bodiless("GET", path, USUAL_TIMEOUT)), type);
+  }
+
+  /// Posts `body` as JSON to one gateway at a time. `type` is as in [#get].
+  public <T> T post(String path, Object body, Class<T> type) {
+    var call = new Call("POST", path, Call.JSON, WireForm.write(body), USUAL_TIMEOUT);
+    return WireForm.read(failover.once(call), type);
+  }
+
+  /// Deletes a resource through one gateway at a time.
+  public void delete(String path) {
+    failover.once(Call.bodiless("DELETE", path, USUAL_TIMEOUT));
+  }
+
+  /// Escapes text for use as one part of a path or as a query value.
+  public static String encode(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  private byte[] ask(String path, Object question, When when) {
+    Duration timeout = Duration.ofMillis(Math.max(0, when.timeoutMs())).plus(GRACE);
+    return failover.repeatable(
+        new Call("POST", path, Call.JSON, WireForm.question(question), timeout));
+  }
+
+  /// Abandons any calls in flight.
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+}

@@ -1,0 +1,85 @@
+package reach.client;
+
+import java.net.http.HttpResponse;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import reach.base.Json;
+import reach.base.Reason;
+import reach.base.Refusal;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/// The JSON that requests, answers and problem documents take over HTTP.
+final class WireForm {
+  private WireForm() {}
+
+  record Problem(
+      @Nullable String type, @Nullable String detail, @Nullable List<String> unknownSegments) {}
+
+  static byte[] write(Object body) {
+    return Json.write(body);
+  }
+
+  /// A plan or reach request, with the fields of its `When` at the top level and no nulls.
+  static byte[] question(Object request) {
+    ObjectNode json = Json.MAPPER.valueToTree(request);
+    json.setAll((ObjectNode) json.remove("when"));
+    json.removeIf(JsonNode::isNull);
+    return Json.write(json);
+  }
+
+  /// Skips unknown fields, which a newer gateway may add.
+  static <T> T read(byte[] json, Class<T> type) {
+    if (type == byte[].class) {
+      return type.cast(json);
+    }
+    try {
+      return Json.MAPPER
+          .readerFor(type)
+          .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .readValue(json);
+    } catch (JacksonException e) {
+      throw new Refusal(
+          Reason.MISMATCH,
+          "the answer is not a %s: %s".formatted(type.getSimpleName(), e.getOriginalMessage()));
+    }
+  }
+
+  /// The refusal that an unsuccessful response reports. A proxy's error page has only its status.
+  static Refusal refusal(HttpResponse<byte[]> response) {
+    int status = response.statusCode();
+    Problem problem = problemIn(response.body());
+    String detail =
+        Objects.requireNonNullElse(
+            problem.detail(), "%s answered with status %d".formatted(response.uri(), status));
+    return new Refusal(
+        reason(status, Objects.requireNonNullElse(problem.type(), "")),
+        detail,
+        Objects.requireNonNullElse(problem.unknownSegments(), List.of()));
+  }
+
+  private static Problem problemIn(byte[] body) {
+    var blank = new Problem(null, null, null);
+    try {
+      return Objects.requireNonNullElse(read(body, Problem.class), blank);
+    } catch (Refusal notAProblem) {
+      return blank;
+    }
+  }
+
+  private static Reason reason(int status, String type) {
+    String name = type.toUpperCase(Locale.ROOT).replace('-', '_');
+    List<Reason> possible =
+        Arrays.stream(Reason.values()).filter(reason -> reason.status() == status).toList();
+    return possible.stream()
+        .filter(reason -> name.endsWith(reason.name()))
+        .findFirst()
+        .or(() -> possible.stream().findFirst())
+        .orElse(status >= 500 ? Reason.UNAVAILABLE : Reason.MALFORMED);
+  }
+}
