@@ -1,0 +1,87 @@
+package reach.bench.exact;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
+import reach.api.PlanRequest;
+import reach.api.Target;
+
+/// Single-machine lazy greedy and exact counts on one snapshot. Ties go to the smallest ID.
+public final class ExactGreedy {
+  /// Segment numbers in pick order, and their true reach.
+  public record Plan(IntList picks, long reach) {}
+
+  private final PairIndex loaded;
+  private final LivePairs live;
+  private final long[] bySize;
+  private final BitSet batches;
+
+  public ExactGreedy(PairIndex loaded) {
+    this(loaded, new LivePairs(loaded));
+  }
+
+  /// Starts at the snapshot before any live batch.
+  public ExactGreedy(PairIndex loaded, LivePairs live) {
+    this.loaded = loaded;
+    this.live = live;
+    batches = new BitSet();
+    bySize = Contenders.rank(loaded.source().segments(), this::sizeBound);
+  }
+
+  private ExactGreedy(ExactGreedy other, BitSet batches) {
+    loaded = other.loaded;
+    live = other.live;
+    bySize = other.bySize;
+    this.batches = batches;
+  }
+
+  /// The same data at the snapshot that holds just these live batches.
+  public ExactGreedy at(BitSet batches) {
+    return new ExactGreedy(this, batches);
+  }
+
+  private int sizeBound(int segment) {
+    return loaded.members(segment).length + live.entries(segment).length;
+  }
+
+  public Audience audience(Target target) {
+    return new Audience(loaded, live, batches, target);
+  }
+
+  public Plan plan(PlanRequest request) {
+    Audience audience = audience(request.target());
+    IntArrayList picks = included(request);
+    long[] reach = {audience.coverAll(picks.toIntArray())};
+    fill(request, picks, audience::gain, pick -> reach[0] += audience.coverAll(new int[] {pick}));
+    return new Plan(picks, reach[0]);
+  }
+
+  /// The shortcut that plans must beat: the largest candidates, by their size in all households.
+  public Plan largest(PlanRequest request) {
+    IntArrayList picks = included(request);
+    fill(request, picks, audience(Target.EVERYONE)::gain, _ -> {});
+    return new Plan(picks, reach(picks.toIntArray(), request.target()));
+  }
+
+  private IntArrayList included(PlanRequest request) {
+    return new IntArrayList(Pool.known(loaded.source(), request.include()));
+  }
+
+  private void fill(
+      PlanRequest request, IntArrayList picks, IntUnaryOperator gain, IntConsumer onPick) {
+    new Contenders(bySize, Pool.of(loaded.source(), request), this::sizeBound)
+        .pick(request.k(), picks, gain, onPick);
+  }
+
+  /// The distinct target households in these segments.
+  public long reach(int[] segments, Target target) {
+    return audience(target).coverAll(segments);
+  }
+
+  public long reach(List<String> ids, Target target) {
+    return reach(Pool.known(loaded.source(), ids), target);
+  }
+}

@@ -1,0 +1,111 @@
+package reach.bench.exact;
+
+import static reach.base.Checks.require;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import reach.generate.LiveFeed;
+
+/// The pairs that live batches add to a [PairIndex], each marked with its batch, so that one index
+/// serves every snapshot.
+public final class LivePairs {
+  private static final long[] NO_PAIRS = {};
+  private static final int CHUNK_ROWS = 1 << (32 - Buckets.SEGMENT_BITS);
+
+  private final int households;
+
+  /// For each segment, `household << 32 | batch`, ascending, less the pairs that were loaded.
+  private final long[][] entries;
+
+  /// No live pairs.
+  public LivePairs(PairIndex loaded) {
+    this(loaded, loaded.source().households());
+  }
+
+  private LivePairs(PairIndex loaded, int households) {
+    this.households = households;
+    entries = new long[loaded.source().segments()][];
+    Arrays.fill(entries, NO_PAIRS);
+  }
+
+  /// Makes the feed's first `batches` batches again, on every core.
+  public LivePairs(PairIndex loaded, LiveFeed feed, int batches) {
+    this(loaded, feed.householdsAfter(batches));
+    require(feed.rows() <= CHUNK_ROWS, "a batch may have at most " + CHUNK_ROWS + " rows");
+    int perChunk = CHUNK_ROWS / feed.rows();
+    Buckets[] chunks = new Buckets[Math.ceilDiv(batches, perChunk)];
+    IntArrayList[] householdOfRow = new IntArrayList[chunks.length];
+    IntStream.range(0, chunks.length)
+        .parallel()
+        .forEach(
+            chunk -> {
+              IntArrayList segments = new IntArrayList();
+              IntArrayList rows = new IntArrayList();
+              householdOfRow[chunk] = new IntArrayList();
+              for (int batch = chunk * perChunk;
+                  batch < Math.min(batches, (chunk + 1) * perChunk);
+                  batch++) {
+                feed.batch(
+                    batch,
+                    (segment, household) -> {
+                      rows.add(segments.size());
+                      segments.add(segment);
+                      householdOfRow[chunk].add(household);
+                    });
+              }
+              chunks[chunk] = new Buckets(entries.length, segments, rows);
+            });
+    IntStream.range(0, Buckets.count(entries.length))
+        .parallel()
+        .forEach(bucket -> fill(bucket, chunks, householdOfRow, feed.rows(), loaded));
+  }
+
+  private void fill(
+      int bucket, Buckets[] chunks, IntArrayList[] householdOfRow, int rows, PairIndex loaded) {
+    int[] left = Buckets.sizes(chunks, bucket);
+    long[][] found = Arrays.stream(left).mapToObj(long[]::new).toArray(long[][]::new);
+    for (int chunk = 0; chunk < chunks.length; chunk++) {
+      int firstBatch = chunk * (CHUNK_ROWS / rows);
+      IntArrayList owners = householdOfRow[chunk];
+      chunks[chunk].forEach(
+          bucket,
+          (local, row) ->
+              found[local][--left[local]] =
+                  ((long) owners.getInt(row) << 32) | (firstBatch + row / rows));
+    }
+    for (int local = 0; local < found.length; local++) {
+      if (found[local].length > 0) {
+        int segment = (bucket << Buckets.SEGMENT_BITS) + local;
+        entries[segment] = without(found[local], loaded.members(segment));
+      }
+    }
+  }
+
+  private static long[] without(long[] entries, int[] loaded) {
+    Arrays.sort(entries);
+    int kept = 0;
+    for (long entry : entries) {
+      if (Arrays.binarySearch(loaded, household(entry)) < 0) {
+        entries[kept++] = entry;
+      }
+    }
+    return Arrays.copyOf(entries, kept);
+  }
+
+  static int household(long entry) {
+    return (int) (entry >>> 32);
+  }
+
+  static int batch(long entry) {
+    return (int) entry;
+  }
+
+  int households() {
+    return households;
+  }
+
+  long[] entries(int segment) {
+    return entries[segment];
+  }
+}

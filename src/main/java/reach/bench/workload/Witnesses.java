@@ -1,0 +1,88 @@
+package reach.bench.workload;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import reach.generate.Dice;
+import reach.generate.Generator;
+import reach.generate.Market;
+
+/// Finds segments to name in questions by looking at loaded households, because naming a segment
+/// that has no pair is an error. Larger segments turn up more often, as they would for a planner.
+public final class Witnesses {
+
+  private static final int MOST_TRIES = 200;
+  private static final int RUN = 24;
+
+  private final Generator data;
+
+  public Witnesses(Generator data) {
+    this.data = data;
+  }
+
+  private IntArrayList household(Dice dice) {
+    int household = dice.below(data.households());
+    IntArrayList segments = new IntArrayList();
+    data.segmentsOf(data.isHeavy(household) ? household - 1 : household, segments);
+    return segments;
+  }
+
+  /// A segment on the given shelf, or none if the data set is too small to show one.
+  List<String> on(String shelf, Dice dice) {
+    int from = data.firstFrom(shelf);
+    int to = data.firstFrom(shelf + Character.MAX_VALUE);
+    for (int tries = 0; tries < MOST_TRIES; tries++) {
+      int[] found = household(dice).intStream().filter(s -> s >= from && s < to).toArray();
+      if (found.length > 0) {
+        return List.of(data.name(found[dice.below(found.length)]));
+      }
+    }
+    return List.of();
+  }
+
+  /// The least populous of several zip codes.
+  List<String> smallZip(Dice dice) {
+    return several("geo/zip/", 6, dice).stream()
+        .sorted(Comparator.reverseOrder())
+        .limit(1)
+        .toList();
+  }
+
+  /// The distinct results of some draws from a shelf.
+  List<String> several(String shelf, int draws, Dice dice) {
+    return Stream.generate(() -> on(shelf, dice))
+        .limit(draws)
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  /// Up to `count` providers' segments, in runs that keep near-copies together.
+  public List<String> list(int count, Dice dice) {
+    return sample(count, Math.max(RUN, count / 1000), dice);
+  }
+
+  /// Up to `count` providers' segments, each from another household.
+  List<String> scattered(int count, Dice dice) {
+    return sample(count, 1, dice);
+  }
+
+  private List<String> sample(int count, int run, Dice dice) {
+    Set<String> found = new LinkedHashSet<>();
+    for (int tries = MOST_TRIES + 8 * count / run; tries > 0 && found.size() < count; tries--) {
+      IntArrayList segments = household(dice);
+      int from = dice.below(Math.max(1, segments.size() - run + 1));
+      for (int i = from; i < Math.min(from + run, segments.size()) && found.size() < count; i++) {
+        String id = data.name(segments.getInt(i));
+        if (Market.PROVIDERS.contains(id.substring(0, id.indexOf('/')))) {
+          found.add(id);
+        }
+      }
+    }
+    return new ArrayList<>(found);
+  }
+}

@@ -1,0 +1,69 @@
+package reach.generate;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/// Turns pairs into `segment,household` rows, without making a string for each.
+public final class CsvBuffer implements PairSink {
+  public static final String HEADER = "segment,household\n";
+
+  private static final int MAX_ROW_BYTES = 64;
+
+  private final Market market;
+  private byte[] bytes = new byte[1 << 16];
+  private int length;
+  private int rows;
+  private int lastHousehold = -1;
+  private byte[] rowEnd = {};
+
+  public CsvBuffer(Generator data) {
+    market = data.market();
+  }
+
+  /// Empties the buffer, and writes the header if asked to.
+  public void reset(boolean header) {
+    length = 0;
+    rows = 0;
+    if (header) {
+      append(HEADER.getBytes(StandardCharsets.US_ASCII));
+    }
+  }
+
+  @Override
+  public void add(int segment, int household) {
+    if (length + MAX_ROW_BYTES > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * bytes.length);
+    }
+    if (household != lastHousehold) {
+      lastHousehold = household;
+      rowEnd = ("," + Generator.householdId(household) + "\n").getBytes(StandardCharsets.US_ASCII);
+    }
+    int shelf = market.shelfOf(segment);
+    append(market.prefixBytes(shelf));
+    appendNumber(market.number(shelf, segment));
+    append(rowEnd);
+    rows++;
+  }
+
+  private void append(byte[] text) {
+    System.arraycopy(text, 0, bytes, length, text.length);
+    length += text.length;
+  }
+
+  private void appendNumber(int number) {
+    for (int power = 1; power <= number; power *= 10) {
+      length++;
+    }
+    for (int at = length - 1, rest = number; rest > 0; at--, rest /= 10) {
+      bytes[at] = (byte) ('0' + rest % 10);
+    }
+  }
+
+  public int rows() {
+    return rows;
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(bytes, length);
+  }
+}
