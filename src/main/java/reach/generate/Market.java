@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /// The segments on sale, and their IDs.
@@ -60,7 +61,7 @@ public final class Market {
   private final short[] shelfIndex;
 
   Market(Shape shape) {
-    TreeMap<String, Integer> sizes = shelfSizes(shape);
+    SortedMap<String, Integer> sizes = shelfSizes(shape);
     shelves = new Shelf[sizes.size()];
     prefixBytes = new byte[sizes.size()][];
     int start = 0;
@@ -83,8 +84,8 @@ public final class Market {
     }
   }
 
-  private static TreeMap<String, Integer> shelfSizes(Shape shape) {
-    TreeMap<String, Integer> sizes = new TreeMap<>();
+  private static SortedMap<String, Integer> shelfSizes(Shape shape) {
+    SortedMap<String, Integer> sizes = new TreeMap<>();
     for (String provider : PROVIDERS) {
       for (String category : CATEGORIES) {
         sizes.put(prefix(provider, category), shape.shelfRows * FAMILY);

@@ -67,7 +67,7 @@ public final class Workload {
     Dice dice = new Dice(data.seed(), QUESTION, number);
     Theme theme =
         themes.computeIfAbsent(
-            kind.ordinal() * THEMES + POPULARITY.draw(dice),
+            ROTA.indexOf(kind) * THEMES + POPULARITY.draw(dice),
             key -> theme(kind, new Dice(data.seed(), THEME, key)));
     List<String> include = theme.include().stream().limit(k / 2).toList();
     List<String> excluded = witnesses.scattered(3, dice);
