@@ -69,6 +69,31 @@
         <configuration><argLine>${jvm.flags}</argLine></configuration>
       </plugin>
       <plugin>
+        <!-- Tests named *IT start real processes through the launcher, so they follow packaging. -->
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <version>3.6.1</version>
+        <configuration><argLine>${jvm.flags}</argLine></configuration>
+        <executions>
+          <execution><goals><goal>integration-test</goal><goal>verify</goal></goals></execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <!-- Tells the launcher which sources the jar was built from. -->
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.5.0</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals><goal>exec</goal></goals>
+            <configuration>
+              <executable>${project.basedir}/scripts/fingerprint</executable>
+              <outputFile>${project.build.directory}/lib/fingerprint</outputFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.11.0</version>
         <executions>

@@ -9,6 +9,10 @@ public interface Transport {
   /// The largest request or reply.
   int MAX_MESSAGE_BYTES = 256 << 20;
 
+  /// A method that every transport answers itself, at once and with nothing. Calling it opens the
+  /// connection ahead of use, and tells a silent peer from a busy one.
+  String PING = "rpc.ping";
+
   /// Sends a request without blocking. The future completes by the deadline. It fails only with a
   /// [reach.base.Refusal]: the handler's own, or `UNAVAILABLE` for a timeout or a lost connection.
   /// Cancelling it drops the reply. Its callbacks may run on an I/O thread, so they must not block.
@@ -18,7 +22,7 @@ public interface Transport {
   void serve(String method, Handler handler);
 
   /// Answers one request on a virtual thread of its own, so it may block. Long computation belongs
-  /// on a bounded pool of platform threads.
+  /// on a bounded pool of platform threads. The deadline passes early if the caller cancels.
   @FunctionalInterface
   interface Handler {
     byte[] handle(byte[] request, Deadline deadline) throws Exception;

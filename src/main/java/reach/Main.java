@@ -1,0 +1,58 @@
+package reach;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+import reach.base.Refusal;
+
+/// Runs one command. It exits with 0 on success, 1 on a failure and 2 on bad usage.
+@Command(
+    name = "reach",
+    description = "Finds the segments that together reach the most households.",
+    version = "reach 0.1.0",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    usageHelpAutoWidth = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  /// Every command, with expected failures reported in one line and bugs with their stack trace.
+  public static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(
+            (failure, command, _) -> {
+              command.getErr().println("reach: " + describe(failure));
+              return 1;
+            });
+  }
+
+  private static String describe(Exception failure) throws Exception {
+    return switch (failure) {
+      case Refusal refusal -> refusal.detail();
+      case UncheckedIOException unchecked -> describe(requireNonNull(unchecked.getCause()));
+      case NoSuchFileException missing -> missing.getFile() + " does not exist";
+      case AccessDeniedException denied -> "no permission for " + denied.getFile();
+      case FileSystemException other -> other.toString();
+      case IOException other -> requireNonNullElse(other.getMessage(), other.toString());
+      default -> throw failure;
+    };
+  }
+}

@@ -1,0 +1,28 @@
+package reach.ops;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
+import static java.nio.file.attribute.PosixFilePermissions.fromString;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/// Writes files that only their owner can read, and that a reader never sees half written.
+final class OwnFiles {
+  private OwnFiles() {}
+
+  /// Creates a folder and its missing parents with mode 700.
+  static Path createFolder(Path folder) throws IOException {
+    return Files.createDirectories(folder, asFileAttribute(fromString("rwx------")));
+  }
+
+  /// Creates or replaces a file with mode 600.
+  static void write(Path file, String text) throws IOException {
+    Path partial = file.resolveSibling(file.getFileName() + ".partial");
+    Files.deleteIfExists(partial);
+    Files.createFile(partial, asFileAttribute(fromString("rw-------")));
+    Files.writeString(partial, text);
+    Files.move(partial, file, ATOMIC_MOVE);
+  }
+}

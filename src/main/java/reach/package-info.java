@@ -1,0 +1,5 @@
+/// The program's entry point. Nothing depends on this package.
+@NullMarked
+package reach;
+
+import org.jspecify.annotations.NullMarked;

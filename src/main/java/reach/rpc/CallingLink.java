@@ -1,0 +1,117 @@
+package reach.rpc;
+
+import static reach.base.Checks.require;
+
+import io.netty.channel.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.Address;
+import reach.rpc.Frame.Kind;
+
+/// The end of a connection that sends requests. Calls made while it connects wait in its outbox.
+final class CallingLink extends Link {
+  private final Address peer;
+  private final Map<Long, CompletableFuture<byte[]>> calls = new HashMap<>();
+  private long lastCall;
+  private volatile @Nullable String closedBecause;
+
+  CallingLink(EventLoop loop, Shared shared, Address peer) {
+    super(loop, shared);
+    this.peer = peer;
+  }
+
+  /// Safe on any thread.
+  boolean isClosed() {
+    return closedBecause != null;
+  }
+
+  /// Safe on any thread.
+  void call(String method, byte[] request, Deadline deadline, CompletableFuture<byte[]> reply) {
+    if (!execute(() -> start(method, request, deadline, reply))) {
+      reply.completeExceptionally(unreachable("this node is stopping"));
+    }
+  }
+
+  private void start(
+      String method, byte[] request, Deadline deadline, CompletableFuture<byte[]> reply) {
+    String cause = closedBecause;
+    long call = ++lastCall;
+    int timeoutMs = Math.clamp(deadline.remaining().toMillis() + 1, 0, Integer.MAX_VALUE);
+    if (cause != null) {
+      reply.completeExceptionally(unreachable(cause));
+    } else if (calls.size() >= Handlers.MAX_RUNNING) {
+      reply.completeExceptionally(
+          new Refusal(Reason.OVERLOADED, calls.size() + " calls are waiting for " + peer));
+    } else if (!send(new Frame(Kind.REQUEST, call, request.length, timeoutMs, method), request)) {
+      reply.completeExceptionally(noRoom(request.length));
+    } else {
+      calls.put(call, reply);
+      Timers.whenDone(
+          reply,
+          (_, failure) -> {
+            if (failure != null) {
+              execute(() -> abandon(call));
+            }
+          });
+    }
+  }
+
+  /// Also stops sending a request that was refused before all of it had left.
+  private void abandon(long call) {
+    boolean unanswered = calls.remove(call) != null;
+    boolean unseen = forget(call);
+    if (unanswered && !unseen) {
+      signal(Frame.signal(Kind.CANCEL, call));
+    }
+  }
+
+  @Override
+  void onMessage(Frame first, byte[] message) {
+    shared.incoming().giveBack(message.length);
+    require(first.kind() != Kind.REQUEST, "a request came from the serving end");
+    Refusal refusal = first.kind() == Kind.REFUSAL ? Refusals.decode(message) : null;
+    CompletableFuture<byte[]> reply = calls.remove(first.call());
+    if (reply != null && refusal != null) {
+      reply.completeExceptionally(refusal);
+    } else if (reply != null) {
+      reply.complete(message);
+    }
+  }
+
+  @Override
+  void onNoRoom(long call, Refusal refusal) {
+    CompletableFuture<byte[]> reply = calls.get(call);
+    if (reply != null) {
+      reply.completeExceptionally(refusal);
+    }
+  }
+
+  /// The serving end dropped a reply that it had begun to send, since we had given up on it.
+  @Override
+  void onCancel(long call) {
+    forget(call);
+  }
+
+  @Override
+  void onClosed(String cause) {
+    closedBecause = cause;
+    List<CompletableFuture<byte[]>> open = List.copyOf(calls.values());
+    calls.clear();
+    open.forEach(reply -> reply.completeExceptionally(unreachable(cause)));
+  }
+
+  @Override
+  boolean hasCalls() {
+    return !calls.isEmpty();
+  }
+
+  private Refusal unreachable(String cause) {
+    return new Refusal(Reason.UNAVAILABLE, "cannot reach " + peer + ": " + cause);
+  }
+}

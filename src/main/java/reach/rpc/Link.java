@@ -1,0 +1,240 @@
+package reach.rpc;
+
+import static reach.base.Checks.require;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.rpc.Frame.Kind;
+
+/// What both ends of a connection do: greet, cut messages into frames and join them again, and
+/// notice a dead peer. All of it runs on one event loop.
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.
+abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
+  /// Silence is counted in ticks and not in time, so a pause of our own blames no peer.
+  static final int SILENT_TICKS = 6;
+
+  /// What all the links of one node share.
+  record Shared(String clusterId, Budget incoming, Budget outgoing, long tickMillis) {}
+
+  private record Partial(Frame first, ByteBuffer bytes) {}
+
+  final EventLoop loop;
+  final Shared shared;
+  private final Outbox outbox;
+  private final Map<Long, Partial> arriving = new HashMap<>();
+  private @Nullable Channel channel;
+  private @Nullable Future<?> ticker;
+  private boolean greeted;
+  private boolean closed;
+  private boolean flushDue;
+  private boolean sentSinceTick;
+  private int silentTicks;
+
+  Link(EventLoop loop, Shared shared) {
+    this.loop = loop;
+    this.shared = shared;
+    outbox = new Outbox(shared.outgoing());
+  }
+
+  /// Takes a whole message, and later gives its bytes back to the incoming budget.
+  abstract void onMessage(Frame first, byte[] message);
+
+  /// A message was dropped because the node has no room for it.
+  abstract void onNoRoom(long call, Refusal refusal);
+
+  abstract void onCancel(long call);
+
+  abstract void onClosed(String cause);
+
+  abstract boolean hasCalls();
+
+  /// Runs a task on the link's event loop, and says whether the loop was still there to take it.
+  final boolean execute(Runnable task) {
+    try {
+      loop.execute(task);
+      return true;
+    } catch (RejectedExecutionException _) {
+      return false;
+    }
+  }
+
+  final boolean send(Frame first, byte[] message) {
+    if (closed || !outbox.offer(first, message)) {
+      return false;
+    }
+    sentSinceTick = true;
+    flushSoon();
+    return true;
+  }
+
+  /// Forgets a call's messages in both directions, and says whether the peer never saw any.
+  final boolean forget(long call) {
+    Partial partial = arriving.remove(call);
+    if (partial != null) {
+      shared.incoming().giveBack(partial.first().messageBytes());
+    }
+    return outbox.withdraw(call);
+  }
+
+  /// Sends a frame with no message. It is dropped if the peer has long stopped reading.
+  final void signal(Frame frame) {
+    if (channel != null && channel.bytesBeforeWritable() < 16 * Frame.CHUNK_BYTES) {
+      channel.write(frame.write(channel.alloc(), new byte[0], 0, 0), channel.voidPromise());
+      flushSoon();
+    }
+  }
+
+  final void close(String cause) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    outbox.clear();
+    arriving.values().forEach(partial -> shared.incoming().giveBack(partial.bytes().capacity()));
+    arriving.clear();
+    if (ticker != null) {
+      ticker.cancel(false);
+    }
+    if (channel != null) {
+      channel.close();
+      channel = null;
+    }
+    onClosed(cause);
+  }
+
+  static Refusal noRoom(int bytes) {
+    return new Refusal(Reason.OVERLOADED, "no room for a message of " + bytes + " bytes");
+  }
+
+  @Override
+  public final void channelActive(ChannelHandlerContext context) {
+    channel = context.channel();
+    long tick = shared.tickMillis();
+    ticker = loop.scheduleWithFixedDelay(this::tick, tick, tick, TimeUnit.MILLISECONDS);
+    signal(new Frame(Kind.HELLO, Frame.VERSION, 0, 0, shared.clusterId()));
+  }
+
+  @Override
+  protected final void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+    if (closed) {
+      return;
+    }
+    silentTicks = 0;
+    Frame frame = Frame.read(in);
+    require(greeted != (frame.kind() == Kind.HELLO), "a link must start with one greeting");
+    switch (frame.kind()) {
+      case HELLO -> greet(frame);
+      case REQUEST, REPLY, REFUSAL -> begin(frame, in);
+      case MORE -> extend(frame.call(), in);
+      case CANCEL -> onCancel(frame.call());
+      case PROBE -> signal(Frame.signal(Kind.ALIVE, 0));
+      case ALIVE -> {}
+    }
+  }
+
+  @Override
+  public final void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (context.channel().isWritable()) {
+      flushSoon();
+    }
+  }
+
+  @Override
+  public final void channelInactive(ChannelHandlerContext context) {
+    close("the connection closed");
+  }
+
+  @Override
+  public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    close(String.valueOf(cause.getMessage()));
+    context.close();
+    if (cause instanceof Error) {
+      // Netty would only log it, and the node would limp on.
+      Thread.currentThread()
+          .getUncaughtExceptionHandler()
+          .uncaughtException(Thread.currentThread(), cause);
+    }
+  }
+
+  private void greet(Frame hello) {
+    if (hello.call() != Frame.VERSION) {
+      close("it speaks protocol version " + hello.call() + ", and this build " + Frame.VERSION);
+    } else if (!hello.label().equals(shared.clusterId())) {
+      close("it belongs to cluster " + hello.label() + ", not " + shared.clusterId());
+    } else {
+      greeted = true;
+      flushSoon();
+    }
+  }
+
+  private void begin(Frame first, ByteBuf in) {
+    require(!arriving.containsKey(first.call()), "a call's message began twice");
+    if (!shared.incoming().take(first.messageBytes())) {
+      onNoRoom(first.call(), noRoom(first.messageBytes()));
+      return;
+    }
+    arriving.put(first.call(), new Partial(first, ByteBuffer.allocate(first.messageBytes())));
+    extend(first.call(), in);
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // It was allocated on the heap, in begin.
+  private void extend(long call, ByteBuf in) {
+    Partial partial = arriving.get(call);
+    if (partial == null) {
+      return; // The rest of a message that was refused or cancelled.
+    }
+    ByteBuffer bytes = partial.bytes();
+    int length = in.readableBytes();
+    require(length <= bytes.remaining(), "a message is longer than it declared");
+    in.readBytes(bytes.array(), bytes.position(), length);
+    bytes.position(bytes.position() + length);
+    if (!bytes.hasRemaining()) {
+      arriving.remove(call);
+      onMessage(partial.first(), bytes.array());
+    }
+  }
+
+  /// Defers the flush to the end of the loop's turn, so that many small messages share one write.
+  private void flushSoon() {
+    if (!flushDue) {
+      flushDue = execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushDue = false;
+    Channel open = channel;
+    if (open != null) {
+      if (greeted) {
+        outbox.writeTo(open);
+      }
+      open.flush();
+    }
+  }
+
+  /// An idle link is left alone. A busy one is probed, and closed if nothing comes back.
+  private void tick() {
+    boolean busy = sentSinceTick || hasCalls() || !outbox.isEmpty() || !arriving.isEmpty();
+    sentSinceTick = false;
+    if (greeted && !busy && silentTicks == 0) {
+      return;
+    }
+    if (++silentTicks > SILENT_TICKS) {
+      close("it was silent for " + SILENT_TICKS * shared.tickMillis() + " ms");
+    } else {
+      signal(Frame.signal(Kind.PROBE, 0));
+    }
+  }
+}

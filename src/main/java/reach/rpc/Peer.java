@@ -1,0 +1,100 @@
+package reach.rpc;
+
+import java.time.Duration;
+import reach.base.Deadline;
+import reach.cluster.Address;
+
+/// What a [Hedger] has learned of one replica: its load, and whether to avoid it.
+final class Peer {
+  private static final long PING_GAP_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long FIRST_PENALTY_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long LAST_PENALTY_NANOS = Duration.ofSeconds(8).toNanos();
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
+
+  /// From best to worst.
+  enum Health {
+    GOOD,
+    /// It lately refused a call, or lost a race that it started well ahead in.
+    PENALISED,
+    /// It has not answered a ping in good time.
+    SILENT
+  }
+
+  final Address address;
+  private final Transport transport;
+  private final Delays delays;
+  private int outstanding;
+  private boolean pinging;
+  private long pingedAt = System.nanoTime() - PING_GAP_NANOS;
+  private long heardAt = pingedAt;
+  private boolean failedLastPing;
+  private long penaltyNanos;
+  private long penalisedUntil = System.nanoTime();
+
+  Peer(Address address, Transport transport, Delays delays) {
+    this.address = address;
+    this.transport = transport;
+    this.delays = delays;
+  }
+
+  synchronized Health health() {
+    long now = System.nanoTime();
+    long waited = Math.min(now - pingedAt, now - heardAt);
+    if (failedLastPing || (pinging && waited > delays.silenceNanos())) {
+      return Health.SILENT;
+    }
+    return penalisedUntil - now > 0 ? Health.PENALISED : Health.GOOD;
+  }
+
+  synchronized int outstanding() {
+    return outstanding;
+  }
+
+  synchronized void callStarted() {
+    outstanding++;
+  }
+
+  synchronized void callEnded() {
+    outstanding--;
+  }
+
+  /// Each good answer takes a little off the next penalty, so a peer that is slow now and then is
+  /// not forgiven at once.
+  synchronized void answered() {
+    heardAt = System.nanoTime();
+    penaltyNanos -= penaltyNanos / 8;
+  }
+
+  /// Avoids the peer for a while, twice as long as the last time.
+  synchronized void penalise() {
+    long now = System.nanoTime();
+    if (penalisedUntil - now <= 0) {
+      penaltyNanos = Math.clamp(2 * penaltyNanos, FIRST_PENALTY_NANOS, LAST_PENALTY_NANOS);
+      penalisedUntil = now + penaltyNanos;
+    }
+  }
+
+  /// Asks for a sign of life, unless one was asked for just now. All calls share the answer.
+  void ping() {
+    synchronized (this) {
+      long now = System.nanoTime();
+      if (pinging || now - pingedAt < PING_GAP_NANOS) {
+        return;
+      }
+      pinging = true;
+      pingedAt = now;
+    }
+    Timers.whenDone(
+        transport.call(address, Transport.PING, new byte[0], Deadline.after(PING_TIMEOUT)),
+        (_, failure) -> pingEnded(failure == null));
+  }
+
+  private synchronized void pingEnded(boolean answered) {
+    long roundTrip = System.nanoTime() - pingedAt;
+    pinging = false;
+    failedLastPing = !answered || roundTrip > delays.silenceNanos();
+    if (answered) {
+      delays.recordPing(roundTrip);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package reach.rpc;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import reach.base.Json;
+import reach.base.Reason;
+import reach.base.Refusal;
+
+/// Carries a [Refusal] across the network, and out of a future.
+public final class Refusals {
+  private Refusals() {}
+
+  private record Sent(Reason reason, String detail, List<String> segments) {}
+
+  /// Waits for a call, and throws its refusal unwrapped.
+  public static <T> T await(CompletableFuture<T> call) {
+    try {
+      return call.get();
+    } catch (ExecutionException e) {
+      throw of(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      call.cancel(false);
+      throw new Refusal(Reason.UNAVAILABLE, "interrupted while waiting for a reply");
+    }
+  }
+
+  /// The refusal inside a failure. Any other failure becomes `UNAVAILABLE`.
+  public static Refusal of(Throwable failure) {
+    Throwable cause = failure.getCause();
+    if (cause != null
+        && (failure instanceof CompletionException || failure instanceof ExecutionException)) {
+      return of(cause);
+    }
+    return failure instanceof Refusal refusal
+        ? refusal
+        : new Refusal(Reason.UNAVAILABLE, failure.toString());
+  }
+
+  static byte[] encode(Refusal refusal) {
+    return Json.write(new Sent(refusal.reason(), refusal.detail(), refusal.segments()));
+  }
+
+  static Refusal decode(byte[] bytes) {
+    Sent sent = Json.read(bytes, Sent.class);
+    return new Refusal(sent.reason(), sent.detail(), sent.segments());
+  }
+
+  static Refusal tooLarge(String what, int bytes) {
+    return new Refusal(
+        Reason.TOO_LARGE,
+        "%s has %d bytes; the limit is %d".formatted(what, bytes, Transport.MAX_MESSAGE_BYTES));
+  }
+}

@@ -1,0 +1,85 @@
+package reach.rpc;
+
+import static reach.base.Checks.require;
+
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reach.base.Refusal;
+import reach.rpc.Frame.Kind;
+
+/// The end of a connection that answers requests.
+final class ServingLink extends Link {
+  private final Handlers handlers;
+  private final Map<Long, CompletableFuture<byte[]>> calls = new HashMap<>();
+
+  ServingLink(EventLoop loop, Shared shared, Handlers handlers) {
+    super(loop, shared);
+    this.handlers = handlers;
+  }
+
+  @Override
+  void onMessage(Frame first, byte[] request) {
+    int bytes = request.length;
+    Runnable release = () -> shared.incoming().giveBack(bytes);
+    if (first.kind() != Kind.REQUEST) {
+      release.run();
+    }
+    require(first.kind() == Kind.REQUEST, "a reply came from the calling end");
+    CompletableFuture<byte[]> reply =
+        handlers.run(first.label(), request, Duration.ofMillis(first.timeoutMs()), release);
+    calls.put(first.call(), reply);
+    Timers.whenDone(reply, (result, failure) -> execute(() -> answer(first, result, failure)));
+  }
+
+  private void answer(Frame request, byte[] reply, @Nullable Throwable failure) {
+    long call = request.call();
+    if (calls.remove(call) == null) {
+      return;
+    }
+    if (failure != null) {
+      refuse(call, Refusals.of(failure));
+    } else if (!send(new Frame(Kind.REPLY, call, reply.length, 0, ""), reply)) {
+      refuse(call, noRoom(reply.length));
+    }
+  }
+
+  private void refuse(long call, Refusal refusal) {
+    byte[] message = Refusals.encode(refusal);
+    if (!send(new Frame(Kind.REFUSAL, call, message.length, 0, ""), message)) {
+      close("there is no room even for a refusal");
+    }
+  }
+
+  @Override
+  void onNoRoom(long call, Refusal refusal) {
+    refuse(call, refusal);
+  }
+
+  @Override
+  void onCancel(long call) {
+    CompletableFuture<byte[]> reply = calls.remove(call);
+    if (reply != null) {
+      reply.cancel(false);
+    } else if (!forget(call)) {
+      // The start of the reply may have crossed the cancellation, and its end will never come.
+      signal(Frame.signal(Kind.CANCEL, call));
+    }
+  }
+
+  @Override
+  void onClosed(String cause) {
+    List<CompletableFuture<byte[]>> open = List.copyOf(calls.values());
+    calls.clear();
+    open.forEach(reply -> reply.cancel(false));
+  }
+
+  @Override
+  boolean hasCalls() {
+    return !calls.isEmpty();
+  }
+}
