@@ -36,6 +36,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
   private final Map<Long, Partial> arriving = new HashMap<>();
   private @Nullable Channel channel;
   private @Nullable Future<?> ticker;
+  private @Nullable String rejection;
   private boolean greeted;
   private boolean closed;
   private boolean flushDue;
@@ -111,7 +112,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
       channel.close();
       channel = null;
     }
-    onClosed(cause);
+    onClosed(rejection == null ? cause : rejection);
   }
 
   static Refusal noRoom(int bytes) {
@@ -128,7 +129,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected final void channelRead0(ChannelHandlerContext context, ByteBuf in) {
-    if (closed) {
+    if (closed || rejection != null) {
       return;
     }
     silentTicks = 0;
@@ -170,13 +171,19 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void greet(Frame hello) {
     if (hello.call() != Frame.VERSION) {
-      close("it speaks protocol version " + hello.call() + ", and this build " + Frame.VERSION);
+      reject("it speaks protocol version " + hello.call() + ", and this build " + Frame.VERSION);
     } else if (!hello.label().equals(shared.clusterId())) {
-      close("it belongs to cluster " + hello.label() + ", not " + shared.clusterId());
+      reject("it belongs to cluster " + hello.label() + ", not " + shared.clusterId());
     } else {
       greeted = true;
       flushSoon();
     }
+  }
+
+  /// Closes a moment later, so that our own greeting gets out and the peer learns the cause too.
+  private void reject(String cause) {
+    rejection = cause;
+    loop.schedule(() -> close(cause), 100, TimeUnit.MILLISECONDS);
   }
 
   private void begin(Frame first, ByteBuf in) {
