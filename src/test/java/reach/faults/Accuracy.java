@@ -1,0 +1,129 @@
+package reach.faults;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import reach.faults.Arrivals.Arrival;
+import reach.faults.Event.Call;
+import reach.faults.Event.Kind;
+
+/// Holds every plan and count to the model of its snapshot.
+final class Accuracy {
+  private static final double MAX_ERROR = 0.02;
+  private static final double MIN_QUALITY = 0.95;
+  private static final double MAX_LEFT_OUT = 0.005;
+
+  /// Each thread replays the batches into a model of its own, of about 60 bytes a household.
+  private static final int THREADS = Math.min(6, Runtime.getRuntime().availableProcessors());
+
+  private final Verdict verdict;
+  private int exact;
+  private int estimated;
+  private int outsideBounds;
+  private int plans;
+  private double worstError;
+  private double worstQuality = 1;
+
+  private Accuracy(Verdict verdict) {
+    this.verdict = verdict;
+  }
+
+  static void check(Dataset data, List<Call> answers, Arrivals arrivals, Verdict verdict) {
+    List<Call> sorted = answers.stream().sorted(Comparator.comparingLong(Call::snapshot)).toList();
+    Accuracy accuracy = new Accuracy(verdict);
+    IntStream.range(0, THREADS)
+        .parallel()
+        .forEach(
+            thread -> {
+              Model model = new Model(data);
+              List<Arrival> batches = arrivals.inOrder();
+              int added = 0;
+              for (int i = thread; i < sorted.size(); i += THREADS) {
+                Call call = sorted.get(i);
+                while (added < batches.size() && batches.get(added).present() <= call.snapshot()) {
+                  model.add(batches.get(added++).batch());
+                }
+                accuracy.judge(call, model);
+              }
+            });
+    verdict.note(accuracy.summary());
+  }
+
+  private void judge(Call call, Model model) {
+    Question question = call.question();
+    Reply.Body body = call.reply().body();
+    List<String> segments = question.k() == null ? question.segments() : call.reply().picks();
+    long truth = model.reach(segments, question.target());
+    double error = Math.abs(body.reach() - truth) / (double) Math.max(1, truth);
+    if (question.exact() && !body.exact()) {
+      verdict.broke(Promise.INTERFACE, "an exact count was estimated", call);
+    }
+    if (body.exact() && body.reach() != truth) {
+      Promise promise = call.kind() == Kind.AUDIT ? Promise.DURABILITY : Promise.COMPLETENESS;
+      verdict.broke(promise, "counted %d of %d".formatted(body.reach(), truth), call);
+    } else if (error > MAX_ERROR) {
+      verdict.broke(
+          Promise.HONEST_REPORTING, "reported %d of %d".formatted(body.reach(), truth), call);
+    }
+    if (body.reach() < body.reachLow() || body.reach() > body.reachHigh()) {
+      verdict.broke(Promise.HONEST_REPORTING, "reach is outside its own bounds", call);
+    }
+    tallyCount(body, truth, error);
+    if (question.k() != null) {
+      judgePlan(call, model, truth);
+    }
+  }
+
+  private void judgePlan(Call call, Model model, long truth) {
+    Question question = call.question();
+    List<String> picks = call.reply().picks();
+    List<String> included = question.included();
+    if (picks.size() > question.k()
+        || Set.copyOf(picks).size() != picks.size()
+        || !picks.stream().limit(included.size()).toList().equals(included)
+        || !picks.stream().skip(included.size()).allMatch(question::mayPick)
+        || !picks.stream().allMatch(model::holds)) {
+      verdict.broke(Promise.INTERFACE, "the picks break the plan's constraints", call);
+      return;
+    }
+    Reply.Body body = call.reply().body();
+    if (body.segments().stream().mapToLong(Reply.Pick::gain).sum() != body.reach()) {
+      verdict.broke(Promise.HONEST_REPORTING, "the gains do not sum to the reach", call);
+    }
+    long greedy = model.reach(model.greedy(question, included), question.target());
+    double quality = greedy == 0 ? 1 : truth / (double) greedy;
+    if (quality < MIN_QUALITY) {
+      verdict.broke(
+          Promise.HONEST_REPORTING, "reached %d, greedy %d".formatted(truth, greedy), call);
+    }
+    if (picks.size() < question.k()) {
+      long filled = model.reach(model.greedy(question, picks), question.target());
+      if (filled > truth * (1 + MAX_LEFT_OUT)) {
+        verdict.broke(Promise.INTERFACE, "stopped at %d of %d".formatted(truth, filled), call);
+      }
+    }
+    tallyPlan(quality);
+  }
+
+  private synchronized void tallyCount(Reply.Body body, long truth, double error) {
+    if (body.exact()) {
+      exact++;
+    } else {
+      estimated++;
+      worstError = Math.max(worstError, error);
+      outsideBounds += truth < body.reachLow() || truth > body.reachHigh() ? 1 : 0;
+    }
+  }
+
+  private synchronized void tallyPlan(double quality) {
+    plans++;
+    worstQuality = Math.min(worstQuality, quality);
+  }
+
+  private synchronized String summary() {
+    return "answers: %d exact, %d estimated (worst error %.2f%%, %d outside their bounds); "
+            .formatted(exact, estimated, 100 * worstError, outsideBounds)
+        + "%d plans (worst quality %.2f%%)".formatted(plans, 100 * worstQuality);
+  }
+}

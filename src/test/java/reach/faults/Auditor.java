@@ -1,0 +1,77 @@
+package reach.faults;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import reach.faults.Event.Call;
+import reach.faults.Recorder.Client;
+
+/// Probes each batch until the history shows the first snapshot that holds it, so that the checker
+/// knows every snapshot's contents exactly, even when an acknowledgement was lost.
+final class Auditor {
+  private static final int MARKERS_PER_COUNT = 100;
+  private static final long NOT_SEEN = Long.MAX_VALUE;
+
+  /// The batch is missing from snapshot `absent` and held by `present`.
+  private record Search(int batch, long absent, long present) {}
+
+  private final Dataset data;
+  private final Queue<Search> open = new ConcurrentLinkedQueue<>();
+  private final Queue<Search> missing = new ConcurrentLinkedQueue<>();
+  private final Queue<Integer> held = new ConcurrentLinkedQueue<>();
+
+  Auditor(Dataset data) {
+    this.data = data;
+  }
+
+  /// @param before a snapshot that was known before the batch was first sent
+  void sent(long before, Call last) {
+    open.add(new Search(last.batch(), before, last.reply().ok() ? last.snapshot() : NOT_SEEN));
+  }
+
+  /// Makes one probe, looking no further than snapshot `newest`. Returns false if none is due.
+  boolean step(Client client, long newest) throws InterruptedException {
+    Search search = open.poll();
+    if (search == null) {
+      return false;
+    }
+    if (search.present != NOT_SEEN && search.present - search.absent <= 1) {
+      held.add(search.batch);
+    } else if (search.present == NOT_SEEN && search.absent >= newest) {
+      missing.add(search);
+    } else {
+      long at =
+          search.present == NOT_SEEN
+              ? newest
+              : search.absent + (search.present - search.absent + 1) / 2;
+      Reply reply = client.probe(search.batch, at).reply();
+      if (reply.ok()) {
+        open.add(new Search(search.batch, search.absent, at));
+      } else if (reply.unknownSegments()) {
+        (search.present == NOT_SEEN ? missing : open)
+            .add(new Search(search.batch, at, search.present));
+      } else if (reply.unanswered()) {
+        open.add(search);
+      }
+    }
+    return true;
+  }
+
+  /// Looks again for the batches that were missing, since they may yet commit.
+  void reopen() {
+    for (Search search = missing.poll(); search != null; search = missing.poll()) {
+      open.add(search);
+    }
+  }
+
+  /// Exact counts that together cover every segment, and every batch that was found.
+  List<Question> closingCounts(long snapshot) {
+    List<List<String>> lists = new ArrayList<>(data.segments().stream().map(List::of).toList());
+    List<String> markers = held.stream().map(data::marker).toList();
+    for (int i = 0; i < markers.size(); i += MARKERS_PER_COUNT) {
+      lists.add(markers.subList(i, Math.min(markers.size(), i + MARKERS_PER_COUNT)));
+    }
+    return lists.stream().map(list -> Question.exactCount(list).pinned(snapshot)).toList();
+  }
+}

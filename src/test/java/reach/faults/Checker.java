@@ -1,0 +1,98 @@
+package reach.faults;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import reach.faults.Event.Call;
+import reach.faults.Event.Kind;
+
+/// Judges a history against every promise.
+final class Checker {
+  /// Statuses that another check explains, or that are always allowed.
+  private static final Set<Integer> EXPECTED = Set.of(Reply.SILENCE, 200, 410, 422, 429, 503);
+
+  private Checker() {}
+
+  static Verdict check(List<Event> events) {
+    Verdict verdict = new Verdict();
+    Event.Start start = (Event.Start) events.getFirst();
+    List<Call> calls = only(Call.class, events);
+    verdict.note("%d calls from %s on %s".formatted(calls.size(), start.time(), start.dataset()));
+
+    SnapshotOrder order = new SnapshotOrder(calls);
+    for (Call call : calls) {
+      order.check(call, verdict);
+      checkStatus(call, verdict);
+    }
+    Arrivals arrivals = new Arrivals(calls, order, verdict);
+    List<Call> answers =
+        calls.stream()
+            .filter(call -> call.reply().ok())
+            .filter(call -> call.kind() == Kind.ASK || call.kind() == Kind.AUDIT)
+            .toList();
+    List<Call> judged = answers.stream().filter(c -> arrivals.settled(c.snapshot())).toList();
+    Accuracy.check(start.dataset(), judged, arrivals, verdict);
+    checkRepeats(answers, verdict);
+    checkSpecs(answers, verdict);
+    Waits.check(calls, only(Event.Fault.class, events), verdict);
+
+    only(Event.Stuck.class, events).forEach(s -> verdict.broke(Promise.PROGRESS, s.detail()));
+    if (only(Event.End.class, events).isEmpty() || judged.size() < answers.size()) {
+      verdict.broke(
+          Promise.PROGRESS,
+          "the audit is unfinished, and %d answers are unjudged"
+              .formatted(answers.size() - judged.size()));
+    }
+    return verdict;
+  }
+
+  static <T> List<T> only(Class<T> type, List<Event> events) {
+    return events.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  private static void checkStatus(Call call, Verdict verdict) {
+    Reply reply = call.reply();
+    if (!EXPECTED.contains(reply.status())) {
+      verdict.broke(Promise.INTERFACE, "unexpected status", call);
+    } else if (reply.unanswered() && reply.status() != Reply.SILENCE && !reply.retryAfter()) {
+      verdict.broke(Promise.INTERFACE, "no Retry-After", call);
+    } else if (reply.unknownSegments() && call.kind() != Kind.PROBE) {
+      verdict.broke(Promise.DURABILITY, "a stored segment is unknown", call);
+    }
+  }
+
+  /// The picks must match whether or not reach is counted exactly; the figures, if that matches.
+  private static void checkRepeats(List<Call> answers, Verdict verdict) {
+    Map<Question, Call> firstPicks = new HashMap<>();
+    Map<Question, Call> firstFigures = new HashMap<>();
+    int repeats = 0;
+    for (Call call : answers) {
+      Question asked = call.question().pinned(call.snapshot());
+      Call samePicks = firstPicks.putIfAbsent(asked.exactly(false), call);
+      Call sameFigures = firstFigures.putIfAbsent(asked, call);
+      repeats += samePicks == null ? 0 : 1;
+      if (samePicks != null && !samePicks.reply().picks().equals(call.reply().picks())) {
+        verdict.broke(Promise.DETERMINISM, "other picks than at " + samePicks.end() + " us", call);
+      } else if (sameFigures != null
+          && sameFigures.reply().body().reach() != call.reply().body().reach()) {
+        verdict.broke(
+            Promise.DETERMINISM, "other reach than at " + sameFigures.end() + " us", call);
+      }
+    }
+    verdict.note("repeated questions: " + repeats);
+  }
+
+  private static void checkSpecs(List<Call> answers, Verdict verdict) {
+    Map<Long, Integer> specs = new TreeMap<>();
+    for (Call call : answers) {
+      Reply.Sketch sketch = call.reply().body().sketch();
+      if (sketch != null
+          && specs.computeIfAbsent(call.snapshot(), _ -> sketch.spec()) != sketch.spec()) {
+        verdict.broke(Promise.DETERMINISM, "one snapshot has two specs", call);
+      }
+    }
+    verdict.note("specs in answers: " + Set.copyOf(specs.values()).size());
+  }
+}

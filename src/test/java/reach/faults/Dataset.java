@@ -1,0 +1,119 @@
+package reach.faults;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/// Every batch of a run, as a function of the seed and the batch's number.
+///
+/// The first [#BASE_BATCHES] hold two thirds of the households, with about six segments each. Later
+/// ones add pairs to random households, old and new. Each batch also puts [#MARKED] of its
+/// households in a marker segment of its own, so one exact count shows whether a snapshot holds it.
+///
+/// @param prefix starts every ID, so that runs can share a cluster
+record Dataset(String prefix, long seed, int households) {
+  static final int BASE_BATCHES = 30;
+  static final int MARKED = 100;
+
+  /// The last few batches also put household 0 in this many one-household segments each.
+  static final int SKEW_SEGMENTS = 500_000;
+
+  static final int FIRST_SKEWED = Integer.MAX_VALUE - 4;
+  static final int TOPICS = 16;
+  static final int PLACES = 10;
+
+  private static final int BROAD = 8;
+  private static final int THEMES = 4;
+  private static final int COPIES = 4;
+  private static final int SMALL = 200;
+  private static final int FIRST_BROAD = PLACES;
+  private static final int FIRST_TOPIC = FIRST_BROAD + BROAD;
+  private static final int FIRST_SMALL = FIRST_TOPIC + TOPICS * THEMES * COPIES;
+  static final int SEGMENTS = FIRST_SMALL + SMALL;
+
+  interface PairSink {
+    void accept(int segment, int household);
+  }
+
+  /// Places halve in size from 50% to 0.1%. Broad segments hold 33% down to 4%. Topics have themes
+  /// resold as near-copies, so the largest segments make a bad plan. Small ones are near-equal.
+  String segment(int number) {
+    if (number < FIRST_BROAD) {
+      return prefix + "place/" + number;
+    } else if (number < FIRST_TOPIC) {
+      return prefix + "broad/" + (number - FIRST_BROAD);
+    } else if (number < FIRST_SMALL) {
+      int index = number - FIRST_TOPIC;
+      return prefix + "topic/" + index / (THEMES * COPIES) + "/" + index % (THEMES * COPIES);
+    }
+    return prefix + "small/" + (number - FIRST_SMALL);
+  }
+
+  List<String> segments() {
+    return IntStream.range(0, SEGMENTS).mapToObj(this::segment).toList();
+  }
+
+  String marker(int batch) {
+    return prefix + "batch/" + batch;
+  }
+
+  String lone(int batch, int index) {
+    return lonePrefix() + batch + "/" + index;
+  }
+
+  String lonePrefix() {
+    return prefix + "batch/lone/";
+  }
+
+  /// The distinct households of a batch. The first [#MARKED] are in its marker.
+  int[] members(int batch) {
+    if (batch < BASE_BATCHES) {
+      int size = households * 2 / 3 / BASE_BATCHES;
+      return IntStream.range(batch * size, (batch + 1) * size).toArray();
+    }
+    SplittableRandom random = random(batch);
+    int size = batch % 50 == 0 ? Math.max(MARKED, households / 200) : MARKED;
+    Set<Integer> members = new LinkedHashSet<>();
+    while (members.size() < size) {
+      members.add(random.nextInt(households));
+    }
+    return members.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  /// Lists a batch's pairs, apart from its marker's.
+  void pairs(int batch, PairSink sink) {
+    SplittableRandom random = random(batch).split();
+    for (int household : members(batch)) {
+      sink.accept(Math.min(PLACES - 1, Integer.numberOfTrailingZeros(household + 1)), household);
+      for (int broad = 0; broad < BROAD; broad++) {
+        if (random.nextInt(3 * (broad + 1)) == 0) {
+          sink.accept(FIRST_BROAD + broad, household);
+        }
+      }
+      int theme = (int) (TOPICS * THEMES * Math.pow(random.nextDouble(), 2));
+      for (int copy = 0; copy < COPIES; copy++) {
+        if (random.nextInt(10) < 8) {
+          sink.accept(FIRST_TOPIC + theme * COPIES + copy, household);
+        }
+      }
+      sink.accept(FIRST_SMALL + random.nextInt(SMALL), household);
+    }
+  }
+
+  String csv(int batch) {
+    List<String> names = segments();
+    Csv csv = new Csv();
+    pairs(batch, (segment, household) -> csv.add(names.get(segment), prefix + household));
+    IntStream.of(members(batch)).limit(MARKED).forEach(h -> csv.add(marker(batch), prefix + h));
+    if (batch >= FIRST_SKEWED) {
+      IntStream.range(0, SKEW_SEGMENTS).forEach(i -> csv.add(lone(batch, i), prefix + 0));
+    }
+    return csv.toString();
+  }
+
+  private SplittableRandom random(int batch) {
+    return new SplittableRandom(new SplittableRandom(seed).nextLong() + batch);
+  }
+}

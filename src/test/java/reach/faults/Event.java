@@ -1,0 +1,73 @@
+package reach.faults;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// One line of a history. Times are microseconds since its start, all on one monotonic clock.
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+@JsonSubTypes({
+  @JsonSubTypes.Type(Event.Start.class),
+  @JsonSubTypes.Type(Event.Call.class),
+  @JsonSubTypes.Type(Event.Fault.class),
+  @JsonSubTypes.Type(Event.Stuck.class),
+  @JsonSubTypes.Type(Event.End.class)
+})
+sealed interface Event {
+  /// @param time the wall-clock time at which the history's clock read zero
+  record Start(int version, String time, Dataset dataset) implements Event {}
+
+  /// @param batch the batch that was sent or probed, or -1
+  record Call(
+      Kind kind,
+      String url,
+      long start,
+      long end,
+      int batch,
+      @Nullable Question question,
+      Reply reply)
+      implements Event {
+
+    long snapshot() {
+      return reply.body().snapshot();
+    }
+
+    long waitMicros() {
+      return end - start;
+    }
+  }
+
+  /// Lasts from the injection until the cluster is whole again.
+  ///
+  /// @param unnoticeable whether it is one node dead or paused, which clients must not notice
+  /// @param urls the gateways on the nodes that it hit
+  record Fault(String name, long start, long end, boolean unnoticeable, List<String> urls)
+      implements Event {
+
+    boolean overlaps(Call call) {
+      return call.start() <= end && call.end() >= start;
+    }
+  }
+
+  /// A node stopped by itself, or the cluster made no progress although every fault was healed.
+  record Stuck(String detail) implements Event {}
+
+  /// The closing audit finished on this snapshot.
+  record End(long snapshot) implements Event {}
+
+  enum Kind {
+    /// A batch.
+    SEND,
+    /// A batch whose sender hangs up after a few milliseconds, to leave its fate open.
+    HANG_UP,
+    /// `GET /v1/snapshot`.
+    WATCH,
+    /// An exact count of one batch's marker segment.
+    PROBE,
+    /// A planner's plan or count.
+    ASK,
+    /// An exact count in the closing audit.
+    AUDIT
+  }
+}

@@ -1,0 +1,115 @@
+package reach.faults;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/// The command line of `scripts/faults`. Exits with 1 if a promise was broken.
+@Command(
+    name = "faults",
+    scope = CommandLine.ScopeType.INHERIT,
+    showDefaultValues = true,
+    mixinStandardHelpOptions = true)
+public final class Harness {
+  private Harness() {}
+
+  public static void main(String[] args) {
+    System.exit(
+        new CommandLine(new Harness()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
+  }
+
+  /// The size and shape of the load.
+  static final class Load {
+    @Option(names = "--minutes", description = "How long the load runs, after the base data.")
+    double minutes = 30;
+
+    @Option(names = "--planners", description = "Planners that ask at once.")
+    int planners = 80;
+
+    @Option(names = "--think-ms", description = "A planner's rest between questions.")
+    int thinkMillis = 0;
+
+    @Option(names = "--households", description = "The base data has four pairs for each.")
+    int households = 900_000;
+
+    @Option(names = "--seed", description = "Decides the data, the questions and the faults.")
+    long seed = 1;
+
+    Duration duration() {
+      return Duration.ofSeconds(Math.round(60 * minutes));
+    }
+
+    void record(Http http, List<String> urls, Path file, Workload.Script script) throws Exception {
+      long first = http.get(urls.getFirst() + "/v1/snapshot").required("snapshot").asLong();
+      Dataset data = new Dataset("run" + first + "/", seed, households);
+      try (History history = new History(file, data)) {
+        Questions questions = new Questions(data, first == 0);
+        new Workload(http, urls, history, questions, planners, Duration.ofMillis(thinkMillis))
+            .run(script);
+      }
+    }
+  }
+
+  @Command(description = "Starts a cluster here, injects faults under load, and checks.")
+  int run(
+      @Mixin Load load,
+      @Option(names = "--dir", required = true, description = "A new folder for the run.") Path dir,
+      @Option(names = "--nodes", defaultValue = "8") int nodes,
+      @Option(names = "--shards", defaultValue = "600") int shards,
+      @Option(names = "--port", description = "The first port; by default a free one.")
+          @Nullable Integer port,
+      @Option(names = "--faults", split = ",", description = "Of: ${COMPLETION-CANDIDATES}.")
+          @Nullable List<Mishap> chosen)
+      throws Exception {
+    Files.createDirectory(dir);
+    Path file = dir.resolve("history.jsonl");
+    List<Mishap> mishaps = chosen == null ? Mishap.possible() : chosen;
+    try (var cluster =
+        new LocalCluster(dir, nodes, shards, port == null ? LocalCluster.freePorts() : port)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
+      cluster.relayTraffic();
+      load.record(
+          cluster.http(),
+          cluster.urls(),
+          file,
+          workload -> new Nemesis(cluster, workload, load.seed).playFor(load.duration(), mishaps));
+    }
+    return check(file);
+  }
+
+  @Command(description = "Records load on any cluster. Heal all faults before its time is up.")
+  int record(
+      @Mixin Load load,
+      @Option(names = "--url", required = true, split = ",") List<String> urls,
+      @Option(names = "--token-file", required = true) Path token,
+      @Option(names = "--ca-file") @Nullable Path ca,
+      @Option(names = "--history", required = true) Path file)
+      throws Exception {
+    try (Http http = new Http(token, ca)) {
+      load.record(
+          http,
+          urls,
+          file,
+          _ -> {
+            System.out.println("The base data is in. Inject faults for " + load.duration());
+            Thread.sleep(load.duration());
+          });
+    }
+    return check(file);
+  }
+
+  @Command(description = "Checks a recorded history.")
+  int check(@Parameters(paramLabel = "HISTORY") Path file) throws IOException {
+    Verdict verdict = Checker.check(History.read(file));
+    System.out.println(verdict);
+    return verdict.broken().isEmpty() ? 0 : 1;
+  }
+}

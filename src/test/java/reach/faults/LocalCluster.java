@@ -1,0 +1,299 @@
+package reach.faults;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import reach.faults.Recorder.NoProgress;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/// A cluster of processes on this machine, run through `./reach`.
+final class LocalCluster implements AutoCloseable {
+  /// How long a node may be silent before its data is copied elsewhere.
+  static final Duration DEAD_AFTER = Duration.ofSeconds(20);
+
+  private static final String LAUNCHER = System.getProperty("reach.launcher", "./reach");
+  private static final Duration UP_LIMIT = Duration.ofMinutes(4);
+  private static final Duration POLL = Duration.ofMillis(20);
+  private static final int PORTS_PER_NODE = 3;
+  private static final int PORT_RANGE = 100;
+
+  private record Listing(List<String> urls, List<Node> nodes) {}
+
+  private record Node(String name, List<String> roles, long pid, Path data) {}
+
+  private final Path home;
+  private final Path dir;
+  private final Switchboard network = new Switchboard(this::pids);
+  private final Set<String> relayed = new HashSet<>();
+  private final Set<Long> ended = new HashSet<>();
+  private final List<String> crashes = new ArrayList<>();
+  private final Http http;
+
+  /// @param home a folder for the cluster, backups and the log of commands
+  LocalCluster(Path home, int nodes, int shards, int port)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    this.home = Files.createDirectories(home).toAbsolutePath();
+    dir = this.home.resolve("cluster");
+    try {
+      up(
+          "--nodes",
+          nodes,
+          "--shards",
+          shards,
+          "--port",
+          port,
+          "--dead-seconds",
+          DEAD_AFTER.toSeconds());
+      http = new Http(dir.resolve("token"), null);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      killAll();
+      throw e;
+    }
+  }
+
+  /// The first of a range of unused ports, below the ephemeral ones.
+  static int freePorts() throws IOException {
+    for (int attempt = 0; attempt < 50; attempt++) {
+      int first = 15_000 + PORT_RANGE * ThreadLocalRandom.current().nextInt(10);
+      if (Stream.iterate(first, port -> port + 1).limit(PORT_RANGE).allMatch(LocalCluster::free)) {
+        return first;
+      }
+    }
+    throw new IOException("no free ports from 15000 to 15999");
+  }
+
+  /// Restarts the nodes behind the [Switchboard].
+  void relayTraffic() throws IOException, InterruptedException {
+    for (String name : names()) {
+      if (relayed.add(name)) {
+        kill(name);
+        ObjectNode config = (ObjectNode) Http.JSON.readTree(configFile(name));
+        Http.JSON.writeValue(
+            configFile(name), config.put("bind", Switchboard.BEHIND.getHostAddress()));
+        for (int i = 0; i < PORTS_PER_NODE; i++) {
+          network.relay(name, port(name) + i, i == 0);
+        }
+      }
+    }
+    up();
+  }
+
+  /// Starts the nodes that are down, and waits until the cluster is whole.
+  void up(Object... options) throws IOException, InterruptedException {
+    Process up = launchUp(options);
+    try {
+      if (!up.waitFor(UP_LIMIT) || up.exitValue() != 0) {
+        throw new NoProgress("`reach up` failed or hung; see " + commandLog());
+      }
+    } finally {
+      up.destroyForcibly().waitFor();
+    }
+  }
+
+  /// Starts the nodes that are down, and gives them this long.
+  void startFor(Duration duration) throws IOException, InterruptedException {
+    Process up = launchUp();
+    while (up.isAlive() && names().stream().anyMatch(name -> process(name).isEmpty())) {
+      Thread.sleep(POLL);
+    }
+    Thread.sleep(duration);
+    up.destroyForcibly().waitFor();
+  }
+
+  String addNode() throws IOException, InterruptedException {
+    up("--nodes", listing().nodes.size() + 1);
+    if (!relayed.isEmpty()) {
+      relayTraffic();
+    }
+    return names().getLast();
+  }
+
+  void drain(String name) throws InterruptedException {
+    command("/v1/nodes/" + name + "/drain", Map.of());
+  }
+
+  void kill(String... names) {
+    List<ProcessHandle> doomed = Stream.of(names).flatMap(n -> process(n).stream()).toList();
+    doomed.forEach(process -> ended.add(process.pid()));
+    doomed.forEach(ProcessHandle::destroyForcibly);
+    while (doomed.stream().anyMatch(LocalCluster::running)) {
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+  }
+
+  void killAll() {
+    kill(names().toArray(String[]::new));
+  }
+
+  void pause(String name) throws IOException, InterruptedException {
+    signal("STOP", name);
+    // The signal is asynchronous, and a thread in a system call finishes it first.
+    Thread.sleep(POLL.multipliedBy(5));
+  }
+
+  void resume(String name) throws IOException, InterruptedException {
+    signal("CONT", name);
+  }
+
+  /// Posts an operator's request until some gateway accepts it.
+  void command(String path, Object body) throws InterruptedException {
+    long deadline = System.nanoTime() + UP_LIMIT.toNanos();
+    for (int attempt = 0; ; attempt++) {
+      Reply reply = http.post(urls().get(attempt % urls().size()) + path, body);
+      if (reply.status() / 100 == 2) {
+        return;
+      } else if (!reply.unanswered() || System.nanoTime() - deadline > 0) {
+        throw new NoProgress(path + " gave " + reply);
+      }
+      Thread.sleep(POLL.multipliedBy(10));
+    }
+  }
+
+  JsonNode status() throws IOException, InterruptedException {
+    return http.get(urls().getFirst() + "/v1/status");
+  }
+
+  String leader() throws IOException, InterruptedException {
+    return status().required("leader").asString();
+  }
+
+  Http http() {
+    return http;
+  }
+
+  Switchboard network() {
+    return network;
+  }
+
+  List<String> urls() {
+    return listing().urls;
+  }
+
+  /// The address that this node has if it is a gateway.
+  String url(String name) {
+    return "http://" + Switchboard.FRONT.getHostAddress() + ":" + port(name);
+  }
+
+  List<String> names() {
+    return listing().nodes.stream().map(Node::name).toList();
+  }
+
+  List<String> withRole(String role) {
+    return listing().nodes.stream().filter(n -> n.roles.contains(role)).map(Node::name).toList();
+  }
+
+  /// The nodes that stopped without being killed, since this was last asked.
+  List<String> takeCrashes() {
+    noteCrashes();
+    List<String> found = List.copyOf(crashes);
+    crashes.clear();
+    return found;
+  }
+
+  Path data(String name) {
+    return node(name).data;
+  }
+
+  Path scratch() {
+    return home.resolve("scratch");
+  }
+
+  void log(String line) {
+    System.out.println(LocalTime.now(ZoneOffset.UTC).withNano(0) + " " + line);
+  }
+
+  @Override
+  public void close() {
+    killAll();
+    network.close();
+    http.close();
+  }
+
+  private void noteCrashes() {
+    for (Node node : listing().nodes) {
+      if (process(node.name).isEmpty() && ended.add(node.pid)) {
+        crashes.add(node.name);
+      }
+    }
+  }
+
+  private Process launchUp(Object... options) throws IOException {
+    noteCrashes();
+    List<String> command = new ArrayList<>(List.of(LAUNCHER, "up", "--dir", dir.toString()));
+    Stream.of(options).map(String::valueOf).forEach(command::add);
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(Redirect.appendTo(commandLog().toFile()))
+        .start();
+  }
+
+  private void signal(String signal, String name) throws IOException, InterruptedException {
+    long pid = process(name).orElseThrow(() -> new NoProgress(name + " died by itself")).pid();
+    Shell.run("sh", "-c", "kill -" + signal + " " + pid);
+  }
+
+  /// Checks the command line too, because a dead node's pid may have gone to another program.
+  private Optional<ProcessHandle> process(String name) {
+    return ProcessHandle.of(node(name).pid)
+        .filter(p -> p.info().commandLine().orElse("").contains(dir.toString()));
+  }
+
+  private static boolean running(ProcessHandle process) {
+    // Counting threads sees through a zombie that nobody reaps, which the JDK calls alive.
+    String[] threads = Path.of("/proc/" + process.pid() + "/task").toFile().list();
+    return threads != null && (threads.length > 1 || process.info().command().isPresent());
+  }
+
+  private Path commandLog() {
+    return home.resolve("commands.log");
+  }
+
+  private Path configFile(String name) {
+    return data(name).resolveSibling("node.json");
+  }
+
+  private int port(String name) {
+    return Http.JSON.readTree(configFile(name)).required("self").required("port").asInt();
+  }
+
+  private Map<String, Long> pids() {
+    return listing().nodes.stream().collect(Collectors.toMap(Node::name, Node::pid));
+  }
+
+  private Node node(String name) {
+    return listing().nodes.stream().filter(node -> node.name.equals(name)).findAny().orElseThrow();
+  }
+
+  private Listing listing() {
+    Path file = dir.resolve("cluster.json");
+    return Files.exists(file)
+        ? Http.JSON.readValue(file, Listing.class)
+        : new Listing(List.of(), List.of());
+  }
+
+  private static boolean free(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException taken) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package reach.faults;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/// What the nemesis can do. Each stays within what three copies and five voters survive.
+enum Mishap {
+  KILL_ONE,
+  KILL_LEADER,
+  PAUSE_ONE,
+  PAUSE_LEADER,
+  KILL_TWO,
+  /// Then starts them all again; half the time one has an old disk.
+  KILL_ALL,
+  /// Kills a node again and again while it starts and catches up, and a peer with it.
+  CRASH_LOOP,
+  /// Long enough for its data to be copied elsewhere.
+  LONG_DEATH,
+  /// Cuts one or two nodes, often the leader among them, from the rest.
+  PARTITION,
+  ONE_WAY_PARTITION,
+  /// Cuts random single links, so that no two nodes see the same cluster.
+  FLAKY_LINKS,
+  OLD_DISK,
+  EMPTY_DISK,
+  TWO_EMPTY_DISKS,
+  /// Flips bits in, truncates, swaps or deletes a stopped node's files.
+  DAMAGED_FILES,
+  /// Flips bits in a running node's files.
+  SILENT_DAMAGE,
+  /// A bare majority commits; one of it forgets, and is left with the voters that never heard.
+  FORGETFUL_VOTER,
+  /// Needs root, to mount a small disk.
+  FULL_DISK,
+  /// Half the time the leader dies during it.
+  ROLLOUT,
+  ADD_NODE,
+  DRAIN_NODE,
+  OVERLOAD,
+  /// Adds a household that is in two million segments, while a node rebuilds an empty disk.
+  SKEW;
+
+  /// All that this user can inject.
+  static List<Mishap> possible() {
+    boolean root = System.getProperty("user.name").equals("root");
+    return Stream.of(values()).filter(mishap -> root || mishap != FULL_DISK).toList();
+  }
+
+  /// Whether clients of the other nodes must not notice it.
+  boolean unnoticeable() {
+    return switch (this) {
+      case KILL_ONE, KILL_LEADER, PAUSE_ONE, PAUSE_LEADER, LONG_DEATH -> true;
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,18 @@
+package reach.faults;
+
+/// What a history can be found to break.
+enum Promise {
+  DURABILITY,
+  SNAPSHOTS,
+  COMPLETENESS,
+  HONEST_REPORTING,
+  DETERMINISM,
+  /// Replies have the documented statuses and headers, and plans obey their constraints.
+  INTERFACE,
+  /// A healed cluster repairs itself and answers.
+  PROGRESS,
+  /// With one node dead or paused, no live gateway refuses.
+  NO_REFUSAL,
+  /// With one node dead or paused, a wait grows by at most 3 s. Only this one depends on speed.
+  SHORT_WAIT
+}

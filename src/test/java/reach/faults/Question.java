@@ -1,0 +1,73 @@
+package reach.faults;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// The body of a plan, which has `k`, or of a count, which has `segments`, as it is sent.
+record Question(
+    @Nullable Integer k,
+    @Nullable List<String> segments,
+    @Nullable Selection candidates,
+    @Nullable Selection exclude,
+    @Nullable List<String> include,
+    @Nullable Target target,
+    boolean exact,
+    @Nullable Long snapshot,
+    @Nullable Long minSnapshot) {
+
+  record Selection(List<String> prefixes, List<String> segments) {
+    boolean matches(String segment) {
+      return segments.contains(segment) || prefixes.stream().anyMatch(segment::startsWith);
+    }
+  }
+
+  record Target(List<String> allOf, List<String> anyOf, List<String> noneOf) {
+    boolean names(String segment) {
+      return allOf.contains(segment) || anyOf.contains(segment) || noneOf.contains(segment);
+    }
+  }
+
+  static Question plan(
+      int k,
+      @Nullable Selection candidates,
+      @Nullable Selection exclude,
+      @Nullable List<String> include,
+      @Nullable Target target) {
+    return new Question(k, null, candidates, exclude, include, target, false, null, null);
+  }
+
+  static Question count(List<String> segments, @Nullable Target target) {
+    return new Question(null, segments, null, null, null, target, false, null, null);
+  }
+
+  static Question exactCount(List<String> segments) {
+    return count(segments, null).exactly(true);
+  }
+
+  Question exactly(boolean value) {
+    return new Question(
+        k, segments, candidates, exclude, include, target, value, snapshot, minSnapshot);
+  }
+
+  Question pinned(long value) {
+    return new Question(k, segments, candidates, exclude, include, target, exact, value, null);
+  }
+
+  Question atLeast(long value) {
+    return new Question(k, segments, candidates, exclude, include, target, exact, null, value);
+  }
+
+  String path() {
+    return k == null ? "/v1/reach" : "/v1/plans";
+  }
+
+  List<String> included() {
+    return include == null ? List.of() : include;
+  }
+
+  boolean mayPick(String segment) {
+    return (candidates == null || candidates.matches(segment))
+        && (exclude == null || !exclude.matches(segment))
+        && (target == null || !target.names(segment));
+  }
+}

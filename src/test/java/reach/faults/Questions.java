@@ -1,0 +1,67 @@
+package reach.faults;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import reach.faults.Question.Selection;
+import reach.faults.Question.Target;
+
+/// Draws plans and counts of every kind over a dataset's segments.
+///
+/// @param alone whether the cluster holds nothing else, so that plans may leave `candidates` out
+record Questions(Dataset data, boolean alone) {
+  Question draw(SplittableRandom random) {
+    Question question =
+        random.nextInt(3) == 0
+            ? Question.count(some(random, 1 + random.nextInt(40)), target(random))
+            : plan(random);
+    return question.exactly(random.nextInt(question.k() == null ? 2 : 5) == 0);
+  }
+
+  private Question plan(SplittableRandom random) {
+    int k = 2 + random.nextInt(random.nextInt(8) == 0 ? 150 : 24);
+    Target target = target(random);
+    Selection everything = alone ? null : under("");
+    return switch (random.nextInt(7)) {
+      case 0 -> Question.plan(k, everything, null, null, null);
+      case 1 -> Question.plan(k, everything, under("batch/", "place/", "broad/"), null, target);
+      case 2 -> Question.plan(k, under("topic/"), null, null, target);
+      case 3 -> Question.plan(k, under("small/"), null, null, target);
+      case 4 -> Question.plan(k, new Selection(List.of(), some(random, 60)), null, null, target);
+      case 5 -> Question.plan(k, under(topic(random), topic(random)), null, null, target);
+      default ->
+          Question.plan(
+              k,
+              under("topic/", "broad/"),
+              under(topic(random)),
+              List.of(data.prefix() + "small/" + random.nextInt(100)),
+              target);
+    };
+  }
+
+  private @Nullable Target target(SplittableRandom random) {
+    List<String> none = List.of();
+    List<String> place = List.of(data.segment(random.nextInt(Dataset.PLACES)));
+    List<String> broad = List.of(data.prefix() + "broad/" + random.nextInt(4));
+    return switch (random.nextInt(7)) {
+      case 0, 1 -> new Target(place, none, none);
+      case 2 -> new Target(none, none, broad);
+      case 3 -> new Target(none, List.of(data.segment(1), data.segment(4)), broad);
+      default -> null;
+    };
+  }
+
+  private static String topic(SplittableRandom random) {
+    return "topic/" + random.nextInt(Dataset.TOPICS) + "/";
+  }
+
+  private Selection under(String... folders) {
+    return new Selection(
+        List.of(folders).stream().distinct().map(folder -> data.prefix() + folder).toList(),
+        List.of());
+  }
+
+  private List<String> some(SplittableRandom random, int count) {
+    return random.ints(count, 0, Dataset.SEGMENTS).distinct().mapToObj(data::segment).toList();
+  }
+}

@@ -1,0 +1,44 @@
+package reach.faults;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import reach.faults.Event.Call;
+
+/// The largest snapshot that any client had been told of at each moment, and the check that no
+/// later answer, to any client at any gateway, is older.
+final class SnapshotOrder {
+  private final NavigableMap<Long, Long> newestByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+
+  SnapshotOrder(List<Call> calls) {
+    calls.stream()
+        .filter(call -> call.reply().ok())
+        .sorted(Comparator.comparingLong(Call::end))
+        .forEachOrdered(
+            call -> {
+              if (call.snapshot() > newestByTime.lastEntry().getValue()) {
+                newestByTime.put(call.end(), call.snapshot());
+              }
+            });
+  }
+
+  long knownBefore(Call call) {
+    return newestByTime.lowerEntry(call.start()).getValue();
+  }
+
+  void check(Call call, Verdict verdict) {
+    Question question = call.question();
+    Long pinned = question == null ? null : question.snapshot();
+    Reply reply = call.reply();
+    // The workload names only snapshots that it was told of, and pins them for under an hour.
+    if (reply.status() == 410 || (reply.status() == 422 && !reply.unknownSegments())) {
+      verdict.broke(Promise.SNAPSHOTS, "a known, recent snapshot was denied", call);
+    } else if (reply.ok() && pinned != null && call.snapshot() != pinned) {
+      verdict.broke(Promise.SNAPSHOTS, "the pin was ignored", call);
+    } else if (reply.ok() && pinned == null && call.snapshot() < knownBefore(call)) {
+      verdict.broke(Promise.SNAPSHOTS, "went back from snapshot " + knownBefore(call), call);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package reach.faults;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/// Carries all traffic to the nodes, so that it can be cut without root.
+///
+/// Nodes listen on [#BEHIND] but are known to each other at [#FRONT], where this relays the same
+/// ports. A cut holds the bytes that one node sends to another, whichever of them dialled.
+final class Switchboard implements AutoCloseable {
+  static final InetAddress FRONT = InetAddress.ofLiteral("127.0.0.1");
+  static final InetAddress BEHIND = InetAddress.ofLiteral("127.0.0.2");
+
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final int BACKLOG = 1024;
+  private static final int POLL_MILLIS = 20;
+
+  private record Link(String from, String to) {}
+
+  private final Supplier<Map<String, Long>> pids;
+  private final Set<Link> cut = ConcurrentHashMap.newKeySet();
+  private final Set<Closeable> open = ConcurrentHashMap.newKeySet();
+  private final Set<Socket> held = ConcurrentHashMap.newKeySet();
+
+  /// @param pids each node's current process
+  Switchboard(Supplier<Map<String, Long>> pids) {
+    this.pids = pids;
+  }
+
+  /// @param clients whether this is the HTTP port, whose callers are never cut off
+  void relay(String node, int port, boolean clients) throws IOException {
+    ServerSocket server = new ServerSocket();
+    open.add(server);
+    server.setReuseAddress(true);
+    server.bind(new InetSocketAddress(FRONT, port), BACKLOG);
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            while (true) {
+              Socket caller = server.accept();
+              Thread.startVirtualThread(() -> new Line(caller, node, clients).connect());
+            }
+          } catch (IOException e) {
+            shut(server);
+          }
+        });
+  }
+
+  void cut(Collection<String> from, Collection<String> to) {
+    from.forEach(sender -> to.forEach(receiver -> cut.add(new Link(sender, receiver))));
+  }
+
+  /// @param deliver whether held bytes arrive late, or are lost with their connections
+  void heal(boolean deliver) {
+    if (!deliver) {
+      held.forEach(this::shut);
+    }
+    cut.clear();
+  }
+
+  @Override
+  public void close() {
+    cut.clear();
+    open.forEach(this::shut);
+  }
+
+  private void shut(Closeable socket) {
+    try {
+      open.remove(socket);
+      socket.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /// One relayed connection.
+  private final class Line {
+    private final Socket caller;
+    private final Socket callee = new Socket();
+    private final String node;
+    private volatile String callerName;
+
+    Line(Socket caller, String node, boolean client) {
+      this.caller = caller;
+      this.node = node;
+      callerName = client ? SocketOwners.NOBODY : null;
+    }
+
+    void connect() {
+      open.add(caller);
+      open.add(callee);
+      try {
+        callee.connect(new InetSocketAddress(BEHIND, caller.getLocalPort()));
+        caller.setTcpNoDelay(true);
+        callee.setTcpNoDelay(true);
+        Thread.startVirtualThread(() -> pump(callee, caller));
+        pump(caller, callee);
+      } catch (IOException e) {
+        hangUp();
+      }
+    }
+
+    private void pump(Socket from, Socket to) {
+      byte[] buffer = new byte[BUFFER_BYTES];
+      try {
+        for (int n = from.getInputStream().read(buffer);
+            n >= 0;
+            n = from.getInputStream().read(buffer)) {
+          while (!cut.isEmpty() && cut.contains(link(from))) {
+            held.add(to);
+            Thread.sleep(POLL_MILLIS);
+          }
+          held.remove(to);
+          to.getOutputStream().write(buffer, 0, n);
+        }
+      } catch (IOException | InterruptedException e) {
+        held.remove(to);
+      } finally {
+        hangUp();
+      }
+    }
+
+    /// Finding the caller reads `/proc`, so it waits until a cut makes it matter.
+    private synchronized Link link(Socket from) throws IOException {
+      if (callerName == null) {
+        callerName = SocketOwners.find(caller.getPort(), caller.getLocalPort(), pids.get());
+      }
+      return from.equals(caller) ? new Link(callerName, node) : new Link(node, callerName);
+    }
+
+    private void hangUp() {
+      shut(caller);
+      shut(callee);
+    }
+  }
+}

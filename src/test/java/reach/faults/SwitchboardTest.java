@@ -1,0 +1,38 @@
+package reach.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+@EnabledOnOs(OS.LINUX)
+class SwitchboardTest {
+  @Test
+  void oneWayCutHoldsOnlyThatDirectionUntilHealed() throws Exception {
+    int port = LocalCluster.freePorts();
+    try (var network = new Switchboard(() -> Map.of("a", ProcessHandle.current().pid()));
+        var server = new ServerSocket(port, 1, Switchboard.BEHIND)) {
+      network.relay("b", port, false);
+      try (var a = new Socket(Switchboard.FRONT, port);
+          Socket b = server.accept()) {
+        network.cut(List.of("a"), List.of("b"));
+        a.getOutputStream().write(1);
+        b.getOutputStream().write(2);
+        assertThat(a.getInputStream().read()).isEqualTo(2);
+        b.setSoTimeout(500);
+        assertThatThrownBy(b.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
+
+        network.heal(true);
+        b.setSoTimeout(0);
+        assertThat(b.getInputStream().read()).isEqualTo(1);
+      }
+    }
+  }
+}
