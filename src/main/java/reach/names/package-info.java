@@ -1,5 +1,8 @@
 /// Segment names and their numbers. A name's number is the order of its first appearance in the
 /// catalog's name log, so it is the same on every node. Numbers never decide a tie.
+///
+/// One thread adds names, and any number read without a lock. Nothing here outlives the process:
+/// every start replays the log.
 @NullMarked
 package reach.names;
 

@@ -1,0 +1,84 @@
+package reach.names;
+
+import static reach.names.NameText.CHUNK;
+import static reach.names.NameText.CHUNK_BITS;
+
+import java.util.Arrays;
+
+/// The numbers of one full chunk, sorted by name. Immutable.
+final class ChunkOrder {
+  private static final int KEY_BYTES = 5;
+
+  private final NameText text;
+  private final int first;
+  private final char[] order = new char[CHUNK];
+
+  ChunkOrder(NameText text, int chunk) {
+    this.text = text;
+    first = chunk * CHUNK;
+    long[] keys = new long[CHUNK];
+    Arrays.setAll(keys, index -> index);
+    sort(keys, 0, CHUNK, 0);
+    for (int rank = 0; rank < CHUNK; rank++) {
+      order[rank] = (char) keys[rank];
+    }
+  }
+
+  /// Sets a bit for each name with one of the prefixes, which are sorted and do not overlap. Each
+  /// search starts where the last ended, so even thousands of prefixes cost one pass at most.
+  void mark(byte[][] prefixes, long[] bits) {
+    int rank = 0;
+    for (int next = 0; next < prefixes.length && rank < CHUNK; next++) {
+      rank = gallop(rank, prefixes[next], 0);
+      for (int end = gallop(rank, prefixes[next], 1); rank < end; rank++) {
+        bits[order[rank] / Long.SIZE] |= 1L << order[rank];
+      }
+    }
+  }
+
+  /// The first rank from `from` on whose name compares to the prefix as `atLeast` or more.
+  private int gallop(int from, byte[] prefix, int atLeast) {
+    int low = from;
+    int high = from;
+    for (int step = 1; high < CHUNK && compare(high, prefix) < atLeast; step *= 4) {
+      low = high + 1;
+      high = Math.min(CHUNK, high + step);
+    }
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (compare(middle, prefix) < atLeast) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private int compare(int rank, byte[] prefix) {
+    return text.compareStart(text.span(first + order[rank]), prefix, 0, prefix.length);
+  }
+
+  /// Sorts names that share their first `depth` bytes, as primitive keys: five more bytes, how many
+  /// remain (so that an end comes before a zero byte), and the place in the chunk.
+  private void sort(long[] keys, int from, int to, int depth) {
+    for (int i = from; i < to; i++) {
+      int index = (char) keys[i];
+      long span = text.span(first + index);
+      int remaining = NameText.length(span) - depth;
+      long mask = -1L << (Byte.SIZE * (Long.BYTES - Math.min(remaining, KEY_BYTES)));
+      long digits = (text.word(span, depth) & mask) >>> 1;
+      keys[i] = digits | (long) Math.min(remaining, KEY_BYTES + 1) << CHUNK_BITS | index;
+    }
+    Arrays.sort(keys, from, to);
+    for (int start = from, end; start < to; start = end) {
+      end = start + 1;
+      while (end < to && keys[end] >>> CHUNK_BITS == keys[start] >>> CHUNK_BITS) {
+        end++;
+      }
+      if (end - start > 1) {
+        sort(keys, start, end, depth + KEY_BYTES);
+      }
+    }
+  }
+}

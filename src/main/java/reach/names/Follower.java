@@ -1,0 +1,113 @@
+package reach.names;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.catalog.Catalog;
+
+/// The one thread that replays the name log into a table. It never skips an entry: one that cannot
+/// be read is tried again, and those who wait for it are told why.
+final class Follower {
+  private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration IDLE_PAUSE = Duration.ofMillis(200);
+  private static final Duration LAG_PAUSE = Duration.ofMillis(1);
+
+  private final Catalog catalog;
+  private final NameTable table;
+  private final Thread thread;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition advanced = lock.newCondition();
+  private volatile long applied;
+  private volatile long wanted;
+  private volatile String trouble = "";
+  private volatile boolean stopped;
+
+  Follower(Catalog catalog, NameTable table) {
+    this.catalog = catalog;
+    this.table = table;
+    thread = Thread.ofPlatform().name("name-log").daemon().unstarted(this::run);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /// Waits until the table holds the first `length` entries.
+  void await(long length, Deadline deadline) throws InterruptedException {
+    if (applied >= length) {
+      return;
+    }
+    lock.lock();
+    try {
+      wanted = Math.max(wanted, length);
+      LockSupport.unpark(thread);
+      while (applied < length) {
+        if (stopped) {
+          throw new Refusal(Reason.UNAVAILABLE, "the gateway is stopping");
+        }
+        deadline.check("segment names" + trouble);
+        advanced.await(deadline.atMost(IDLE_PAUSE).remaining().toNanos(), TimeUnit.NANOSECONDS);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void stop() throws InterruptedException {
+    stopped = true;
+    thread.interrupt();
+    thread.join();
+  }
+
+  private void run() {
+    while (!stopped) {
+      try {
+        if (!replay()) {
+          idle();
+        }
+        trouble = "";
+      } catch (RuntimeException e) {
+        if (trouble.isEmpty() && !stopped) {
+          LOG.warn("cannot replay entry {} of the name log: {}", applied, e.toString());
+        }
+        trouble = ": " + e.getMessage();
+        LockSupport.parkNanos(IDLE_PAUSE.toNanos());
+      }
+    }
+  }
+
+  private boolean replay() {
+    List<byte[]> entries = catalog.readNames(applied, Deadline.after(READ_TIMEOUT));
+    for (byte[] entry : entries) {
+      table.addAll(NameEntry.decode(entry));
+      advance(applied + 1);
+    }
+    return !entries.isEmpty();
+  }
+
+  /// Sorting only speeds up prefix searches, so it takes the time in which nobody waits.
+  private void idle() {
+    Deadline nextRead = Deadline.after(IDLE_PAUSE);
+    while (wanted <= applied && !nextRead.passed() && table.sortChunk()) {}
+    LockSupport.parkNanos((wanted > applied ? LAG_PAUSE : nextRead.remaining()).toNanos());
+  }
+
+  private void advance(long length) {
+    lock.lock();
+    try {
+      applied = length;
+      advanced.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+}
