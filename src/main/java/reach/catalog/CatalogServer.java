@@ -1,0 +1,152 @@
+package reach.catalog;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static reach.base.Checks.require;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.catalog.Protocol.Entry;
+import reach.catalog.Protocol.Kind;
+import reach.catalog.Protocol.Outcome;
+import reach.cluster.NodeConfig;
+import reach.rpc.Transport;
+
+/// One voter of the catalog. It repairs itself from the others after any fault of its own.
+public final class CatalogServer implements AutoCloseable {
+  /// Bounds the bytes of names that a small command can find ahead of it in the log.
+  private static final int NAME_BYTES_IN_FLIGHT = 3 * Catalog.MAX_NAME_ENTRY_BYTES;
+
+  private final Peers peers;
+  private final Supervisor supervisor;
+  private final Thread thread;
+  private final Semaphore nameBytes = new Semaphore(NAME_BYTES_IN_FLIGHT, true);
+
+  private CatalogServer(Peers peers, Machine machine, CheckpointPolicy policy) {
+    this.peers = peers;
+    supervisor = new Supervisor(peers, machine, policy);
+    thread = Thread.ofPlatform().daemon().name("catalog-supervisor").unstarted(supervisor);
+  }
+
+  /// Returns at once; see [#ready]. The machine must not have applied any command. It is restored
+  /// to an earlier state, and replays from there, whenever the voter starts over.
+  public static CatalogServer start(NodeConfig config, Machine machine, Transport transport) {
+    return start(config, machine, transport, CheckpointPolicy.DEFAULT);
+  }
+
+  static CatalogServer start(
+      NodeConfig config, Machine machine, Transport transport, CheckpointPolicy policy) {
+    int voters = config.voters().size();
+    require(voters == 1 || voters == 3 || voters == 5, "voters must be 1, 3 or 5, got " + voters);
+    require(config.voters().contains(config.self()), config.self().name() + " is not a voter");
+    CatalogServer server = new CatalogServer(new Peers(config, transport), machine, policy);
+    transport.serve(Protocol.COMMIT, server::commit);
+    transport.serve(Protocol.RELAY, server::relay);
+    transport.serve(Protocol.NAMES, (request, _) -> server.names(request));
+    transport.serve(Protocol.CHECKPOINT, (_, _) -> server.checkpoint());
+    transport.serve(Protocol.POLL, (request, _) -> server.poll(request));
+    server.thread.start();
+    return server;
+  }
+
+  /// Whether this voter believes that it leads. A deposed leader may, for a moment.
+  public boolean isLeader() {
+    return replica().filter(Replica::isLeader).isPresent();
+  }
+
+  /// Whether this voter has passed the gate, has caught up and knows a leader.
+  public boolean ready() {
+    return replica().filter(Replica::ready).isPresent();
+  }
+
+  @Override
+  public void close() {
+    supervisor.stop();
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  Optional<Replica> replica() {
+    return supervisor.replica();
+  }
+
+  private byte[] commit(byte[] request, Deadline deadline) throws InterruptedException {
+    // Decoded before it is logged: an entry that cannot be applied would stop every voter.
+    Entry entry = Entry.decode(request);
+    entry.checkSize();
+    if (entry.kind() != Kind.NAMES) {
+      return running().commit(request, deadline).encode();
+    }
+    int bytes = entry.payload().length;
+    if (!nameBytes.tryAcquire(bytes, deadline.remaining().toNanos(), NANOSECONDS)) {
+      throw new Refusal(Reason.OVERLOADED, "names arrive faster than the catalog commits them");
+    }
+    try {
+      return running().commit(request, deadline).encode();
+    } finally {
+      nameBytes.release(bytes);
+    }
+  }
+
+  private byte[] relay(byte[] request, Deadline deadline) {
+    String leader = running().leader();
+    return leader.isEmpty()
+        ? Outcome.redirect(leader).encode()
+        : peers.call(leader, Protocol.COMMIT, request, deadline);
+  }
+
+  private byte[] poll(byte[] request) {
+    long fenceTerm = Protocol.decodeNumber(request);
+    try {
+      return Protocol.encodeReport(running().report(fenceTerm));
+    } catch (IOException e) {
+      throw new Refusal(Reason.UNAVAILABLE, "the voter cannot report: " + e);
+    }
+  }
+
+  private byte[] names(byte[] request) {
+    long from = Protocol.decodeNumber(request);
+    Replica replica = running();
+    if (replica.leader().isEmpty() && from >= replica.disk().names().length()) {
+      // Cut off or gated, it could lag for ever. A refusal sends the reader to another voter.
+      throw new Refusal(Reason.UNAVAILABLE, "the voter knows no leader");
+    }
+    return fromDisk(replica, disk -> Protocol.encodeNames(disk.names().read(from)));
+  }
+
+  private byte[] checkpoint() {
+    return fromDisk(
+        running(),
+        disk ->
+            disk.checkpoint()
+                .orElseThrow(() -> new IOException("the checkpoint is missing"))
+                .encode(peers.config().clusterId()));
+  }
+
+  private interface DiskRead {
+    byte[] from(VoterDisk disk) throws IOException;
+  }
+
+  /// A read that fails restarts the voter, whose disk check then finds and repairs the damage.
+  private static byte[] fromDisk(Replica replica, DiskRead read) {
+    try {
+      return read.from(replica.disk());
+    } catch (IOException | Refusal e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        replica.fail(e);
+      }
+      throw new Refusal(Reason.DAMAGED, "the voter cannot read its disk: " + e.getMessage());
+    }
+  }
+
+  private Replica running() {
+    return replica()
+        .orElseThrow(() -> new Refusal(Reason.UNAVAILABLE, "the catalog's voter is not running"));
+  }
+}

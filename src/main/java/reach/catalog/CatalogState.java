@@ -1,0 +1,187 @@
+package reach.catalog;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import reach.catalog.Protocol.Entry;
+
+/// Applies committed entries to the [Machine] and the [NameLog], for one run of Ratis.
+///
+/// Checkpoints are written and fetched on other threads, so that applying never waits for a sync.
+/// Ratis hears of one only when it is durable.
+final class CatalogState extends BaseStateMachine {
+  private final Machine machine;
+  private final VoterDisk disk;
+  private final Function<String, CompletableFuture<Checkpoint>> fetchFrom;
+  private final Consumer<Throwable> onFailure;
+
+  private long names;
+  private long bytesSinceCapture;
+  private long indexAtCapture;
+
+  /// The newest checkpoint that Ratis knows of, and the newest that is durable.
+  private volatile Position announced = Position.NONE;
+
+  private Position durable = Position.NONE;
+  private @Nullable Checkpoint fetched;
+
+  /// @param fetchFrom durably copies a checkpoint and its names from the named voter
+  CatalogState(
+      Machine machine,
+      VoterDisk disk,
+      Function<String, CompletableFuture<Checkpoint>> fetchFrom,
+      Consumer<Throwable> onFailure) {
+    this.machine = machine;
+    this.disk = disk;
+    this.fetchFrom = fetchFrom;
+    this.onFailure = onFailure;
+  }
+
+  synchronized void load(Checkpoint checkpoint) {
+    machine.restore(checkpoint.state());
+    names = checkpoint.names();
+    announced = checkpoint.position();
+    durable = announced;
+    indexAtCapture = announced.index();
+    bytesSinceCapture = 0;
+    setLastAppliedTermIndex(termIndex(announced));
+  }
+
+  Position applied() {
+    TermIndex applied = getLastAppliedTermIndex();
+    return new Position(applied.getTerm(), applied.getIndex());
+  }
+
+  Position announced() {
+    return announced;
+  }
+
+  synchronized boolean checkpointDue(CheckpointPolicy policy) {
+    return applied().index() - indexAtCapture >= policy.entries()
+        || bytesSinceCapture >= policy.bytes();
+  }
+
+  /// Writes a checkpoint. Ratis purges its log when it next calls [#takeSnapshot].
+  void writeCheckpoint() throws IOException {
+    Checkpoint checkpoint;
+    synchronized (this) {
+      checkpoint = new Checkpoint(applied(), names, machine.save());
+      indexAtCapture = checkpoint.position().index();
+      bytesSinceCapture = 0;
+    }
+    disk.save(checkpoint);
+    synchronized (this) {
+      durable = durable.max(checkpoint.position());
+    }
+  }
+
+  /// Returns the checkpoint before the newest, so that a voter a little behind still finds the log.
+  @Override
+  public synchronized long takeSnapshot() {
+    long purgeThrough = fetched == null ? announced.index() : Position.NONE.index();
+    announced = announced.max(durable);
+    return purgeThrough;
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    Position position = announced;
+    return position.equals(Position.NONE)
+        ? null
+        : new FileListSnapshotInfo(List.of(), termIndex(position));
+  }
+
+  @Override
+  public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto logged = transaction.getLogEntry();
+    try {
+      Entry entry = Entry.decode(logged.getStateMachineLogEntry().getLogData().toByteArray());
+      byte[] result = apply(entry);
+      bytesSinceCapture += entry.payload().length;
+      updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
+      return CompletableFuture.completedFuture(
+          Message.valueOf(UnsafeByteOperations.unsafeWrap(result)));
+    } catch (RuntimeException e) {
+      // Thrown, not returned: Ratis would skip a failed future and apply the next entry.
+      onFailure.accept(e);
+      throw e;
+    }
+  }
+
+  @Override
+  public synchronized void notifyTermIndexUpdated(long term, long index) {
+    super.notifyTermIndexUpdated(term, index);
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    onFailure.accept(cause);
+  }
+
+  @Override
+  public CompletableFuture<TermIndex> notifyInstallSnapshotFromLeader(
+      RoleInfoProto role, TermIndex firstInLeadersLog) {
+    String leader = role.getFollowerInfo().getLeaderInfo().getId().getId().toStringUtf8();
+    return fetchFrom.apply(leader).thenApply(this::stage);
+  }
+
+  /// Ratis calls this just before it drops its log for the fetched checkpoint.
+  @Override
+  public synchronized void pause() {
+    if (fetched != null) {
+      announced = fetched.position();
+    }
+  }
+
+  @Override
+  public synchronized void reinitialize() {
+    if (fetched != null) {
+      load(fetched);
+      fetched = null;
+    }
+  }
+
+  /// Ratis asks only to check that it may call [#reinitialize].
+  @Override
+  public synchronized LifeCycle.State getLifeCycleState() {
+    return fetched == null ? LifeCycle.State.RUNNING : LifeCycle.State.PAUSED;
+  }
+
+  private synchronized TermIndex stage(Checkpoint checkpoint) {
+    fetched = checkpoint;
+    return termIndex(checkpoint.position());
+  }
+
+  private byte[] apply(Entry entry) {
+    return switch (entry.kind()) {
+      case COMMAND -> machine.apply(entry.payload());
+      case NAME_COUNT -> Protocol.encodeNumber(names);
+      case NAMES -> {
+        try {
+          disk.names().put(names, entry.payload());
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+        yield Protocol.encodeNumber(++names);
+      }
+    };
+  }
+
+  private static TermIndex termIndex(Position position) {
+    return TermIndex.valueOf(position.term(), position.index());
+  }
+}

@@ -1,0 +1,124 @@
+package reach.catalog;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
+
+/// Holds one run of Ratis to its [Floor]. Until there is one, no Raft message passes either way.
+final class Doorman {
+  /// A leader repeats its notice without a pause for as long as a checkpoint is being fetched.
+  private static final Duration NOTICE_PAUSE = Duration.ofMillis(20);
+
+  private final RaftGroupId group;
+  private volatile @Nullable Floor floor;
+
+  Doorman(RaftGroupId group) {
+    this.group = group;
+  }
+
+  @Nullable Floor floor() {
+    return floor;
+  }
+
+  /// Lets the voter take part. Each floor is safe alone, so a later one replaces the last.
+  void enter(RaftServer server, Floor newFloor) throws IOException {
+    raiseTerm(server, newFloor.term());
+    floor = newFloor;
+  }
+
+  /// Durably moves to `term`, if it is later, so that Ratis refuses earlier leaders.
+  void raiseTerm(RaftServer server, long term) throws IOException {
+    if (term <= currentTerm(server)) {
+      return;
+    }
+    // Ratis has no call for this, but takes the term of a candidate even when its log loses.
+    server.requestVote(
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(server.getId().toByteString())
+                    .setReplyId(server.getId().toByteString())
+                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group)))
+            .setCandidateTerm(term)
+            .setCandidateLastEntry(TermIndexProto.getDefaultInstance())
+            .build());
+  }
+
+  /// Throws unless this voter may support the candidate, which may be itself.
+  void checkVote(RequestVoteRequestProto request) throws IOException {
+    TermIndexProto entry = request.getCandidateLastEntry();
+    Position last = new Position(entry.getTerm(), entry.getIndex());
+    Floor bound = entered();
+    boolean allowed =
+        request.getPreVote()
+            ? bound.allowsLog(last)
+            : bound.allowsVote(request.getCandidateTerm(), last);
+    if (!allowed) {
+      throw new IOException("the vote could contradict one from before this voter's restart");
+    }
+  }
+
+  RequestVoteReplyProto requestVote(RaftServer server, RequestVoteRequestProto request)
+      throws IOException {
+    checkVote(request);
+    if (request.getPreVote()) {
+      // Keeps a candidate within one term of a majority, which bounds a forgotten vote.
+      raiseTerm(server, request.getCandidateTerm());
+    }
+    // Ratis discards the vote of an empty log. Behind the gate, that vote is sound.
+    return server.requestVote(request).toBuilder().clearLastEntry().build();
+  }
+
+  CompletableFuture<AppendEntriesReplyProto> appendEntries(
+      RaftServer server, AppendEntriesRequestProto request) throws IOException {
+    entered();
+    // Ratis takes a heartbeat that names no entry as proof that entry 0 matches the leader's.
+    boolean bare = request.getEntriesCount() == 0 && !request.hasPreviousLog();
+    var info = server.getDivision(group).getInfo();
+    return server
+        .appendEntriesAsync(bare ? request.toBuilder().setLeaderCommit(-1).build() : request)
+        .thenApply(
+            reply -> {
+              // Ratis appends outside its lock, so a fence or a vote may have missed the entries.
+              long term = info.getCurrentTerm();
+              return term <= request.getLeaderTerm()
+                  ? reply
+                  : reply.toBuilder()
+                      .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+                      .setTerm(term)
+                      .build();
+            });
+  }
+
+  InstallSnapshotReplyProto installSnapshot(RaftServer server, InstallSnapshotRequestProto request)
+      throws IOException {
+    entered();
+    LockSupport.parkNanos(NOTICE_PAUSE.toNanos());
+    return server.installSnapshot(request);
+  }
+
+  private long currentTerm(RaftServer server) throws IOException {
+    return server.getDivision(group).getInfo().getCurrentTerm();
+  }
+
+  private Floor entered() throws IOException {
+    Floor bound = floor;
+    if (bound == null) {
+      throw new IOException("this voter has not heard from enough others since it started");
+    }
+    return bound;
+  }
+}

@@ -1,0 +1,124 @@
+package reach.catalog;
+
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcFactory;
+import org.apache.ratis.grpc.server.GrpcLogAppender;
+import org.apache.ratis.grpc.server.GrpcServices;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.jspecify.annotations.Nullable;
+
+/// Ratis's gRPC transport with a [Doorman] on both sides. Ratis creates it from its class name.
+final class GatedRpc implements RpcType {
+  static final String DOORMAN = "reach.catalog.doorman";
+
+  @Override
+  public String name() {
+    return GatedRpc.class.getName();
+  }
+
+  @Override
+  public RpcFactory newFactory(Parameters parameters) {
+    Doorman doorman = parameters.getNonNull(DOORMAN, Doorman.class);
+    return new GrpcFactory(parameters) {
+      @Override
+      public GrpcServices newRaftServerRpc(RaftServer server) {
+        RaftServer guarded = proxy(RaftServer.class, new Incoming(server, doorman));
+        return proxy(GrpcServices.class, new Outgoing(super.newRaftServerRpc(guarded), doorman));
+      }
+
+      @Override
+      public LogAppender newLogAppender(
+          RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+        return new RepairingAppender(server, state, follower);
+      }
+    };
+  }
+
+  private record Incoming(RaftServer server, Doorman doorman) implements InvocationHandler {
+    @Override
+    public @Nullable Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+      return switch (method.getName()) {
+        case "requestVote" -> doorman.requestVote(server, (RequestVoteRequestProto) args[0]);
+        case "appendEntriesAsync" ->
+            doorman.appendEntries(server, (AppendEntriesRequestProto) args[0]);
+        case "installSnapshot" ->
+            doorman.installSnapshot(server, (InstallSnapshotRequestProto) args[0]);
+        case "startLeaderElection" -> throw new IOException("every election needs a pre-vote");
+        default -> forward(server, method, args);
+      };
+    }
+  }
+
+  private record Outgoing(GrpcServices rpc, Doorman doorman) implements InvocationHandler {
+    @Override
+    public @Nullable Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+      return method.getName().equals("requestVote")
+          ? requestVote((RequestVoteRequestProto) args[0])
+          : forward(rpc, method, args);
+    }
+
+    private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+      doorman.checkVote(request);
+      try {
+        return rpc.requestVote(request);
+      } catch (IOException | RuntimeException e) {
+        if (Status.fromThrowable(e).getCode() != Status.Code.UNAVAILABLE) {
+          throw e;
+        }
+        // gRPC waits up to two minutes before it redials a voter that was down for long.
+        rpc.handleException(RaftPeerId.valueOf(request.getServerRequest().getReplyId()), e, true);
+        return rpc.requestVote(request);
+      }
+    }
+  }
+
+  /// Believes a follower that says its log went backwards. Ratis's own appender never sends an
+  /// entry again once it was acknowledged, so only a new leader would repair that follower.
+  private static final class RepairingAppender extends GrpcLogAppender {
+    RepairingAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+      super(server, state, follower);
+    }
+
+    @Override
+    public GrpcServicesImpl getServerRpc() {
+      Object gated = getServer().getRaftServer().getServerRpc();
+      return (GrpcServicesImpl) ((Outgoing) Proxy.getInvocationHandler(gated)).rpc();
+    }
+
+    @Override
+    protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
+      long next = Math.min(replyNextIndex, getRaftLog().getNextIndex());
+      return next == requestFirstIndex && next > 0 ? next - 1 : next;
+    }
+  }
+
+  private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  private static @Nullable Object forward(Object target, Method method, Object[] args)
+      throws Throwable {
+    try {
+      return method.invoke(target, args);
+    } catch (InvocationTargetException e) {
+      throw e.getTargetException();
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package reach.catalog;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.Member;
+import reach.cluster.NodeConfig;
+import reach.rpc.Refusals;
+import reach.rpc.Transport;
+
+/// What one voter asks of the others, outside Raft.
+record Peers(NodeConfig config, Transport transport) {
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
+
+  /// The reports of the other voters that answer in time.
+  ///
+  /// @param fenceTerm a term that each moves to first, or 0
+  List<Report> poll(long fenceTerm) {
+    Deadline deadline = Deadline.after(POLL_TIMEOUT);
+    byte[] request = Protocol.encodeNumber(fenceTerm);
+    List<CompletableFuture<byte[]>> calls =
+        config.voters().stream()
+            .filter(voter -> !voter.name().equals(config.self().name()))
+            .map(voter -> transport.call(voter.rpc(), Protocol.POLL, request, deadline))
+            .toList();
+    List<Report> reports = new ArrayList<>();
+    for (CompletableFuture<byte[]> call : calls) {
+      try {
+        reports.add(Protocol.decodeReport(Refusals.await(call)));
+      } catch (Refusal _) {
+        // The gate counts this voter as silent.
+      }
+    }
+    return reports;
+  }
+
+  /// Gets a voter's checkpoint, and adds the names that it counts and `names` lacks.
+  Checkpoint fetch(String voter, NameLog names) throws IOException {
+    byte[] file = call(voter, Protocol.CHECKPOINT, new byte[0], Deadline.after(FETCH_TIMEOUT));
+    Checkpoint checkpoint = Checkpoint.decode(file, config.clusterId());
+    for (long next = names.length(); next < checkpoint.names(); next = names.length()) {
+      byte[] request = Protocol.encodeNumber(next);
+      List<byte[]> entries =
+          Protocol.decodeNames(call(voter, Protocol.NAMES, request, Deadline.after(FETCH_TIMEOUT)));
+      if (entries.isEmpty()) {
+        throw new Refusal(Reason.UNAVAILABLE, voter + " no longer has name entry " + next);
+      }
+      for (byte[] entry : entries) {
+        names.put(next++, entry);
+      }
+    }
+    return checkpoint;
+  }
+
+  byte[] call(String voter, String method, byte[] request, Deadline deadline) {
+    Member member =
+        config.voters().stream()
+            .filter(candidate -> candidate.name().equals(voter))
+            .findFirst()
+            .orElseThrow(() -> new Refusal(Reason.UNAVAILABLE, "the leader is not known"));
+    return Refusals.await(transport.call(member.rpc(), method, request, deadline));
+  }
+}

@@ -1,0 +1,20 @@
+package reach.catalog;
+
+/// An entry of the Raft log, ordered as elections order logs: by term, then by index.
+record Position(long term, long index) implements Comparable<Position> {
+  /// The end of an empty log.
+  static final Position NONE = new Position(0, -1);
+
+  @Override
+  public int compareTo(Position other) {
+    return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
+  }
+
+  boolean atLeast(Position other) {
+    return compareTo(other) >= 0;
+  }
+
+  Position max(Position other) {
+    return atLeast(other) ? this : other;
+  }
+}

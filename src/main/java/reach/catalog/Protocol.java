@@ -1,0 +1,145 @@
+package reach.catalog;
+
+import static reach.base.Checks.require;
+
+import java.util.ArrayList;
+import java.util.List;
+import reach.base.Json;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.base.WireReader;
+import reach.base.WireWriter;
+
+/// The calls that voters serve, and their messages. Every message starts with [#VERSION].
+final class Protocol {
+  static final int VERSION = 1;
+
+  /// An [Entry] in, an [Outcome] out.
+  static final String COMMIT = "catalog.commit";
+
+  /// As [#COMMIT], but a follower passes the entry on, for a caller that cannot reach the leader.
+  static final String RELAY = "catalog.relay";
+
+  /// An index in, entries of the name log out.
+  static final String NAMES = "catalog.names";
+
+  /// A term to move to (or 0) in, a [Report] out.
+  static final String POLL = "catalog.poll";
+
+  /// Nothing in, the newest [Checkpoint] out.
+  static final String CHECKPOINT = "catalog.checkpoint";
+
+  /// The largest command for the [Machine].
+  static final int MAX_COMMAND_BYTES = 3 << 20;
+
+  /// A kind is stored as its place in this list.
+  private static final List<Kind> KINDS = List.of(Kind.COMMAND, Kind.NAMES, Kind.NAME_COUNT);
+
+  private Protocol() {}
+
+  /// What an entry does.
+  enum Kind {
+    COMMAND,
+    NAMES,
+    NAME_COUNT
+  }
+
+  /// The content of one Raft entry. Ratis stores it under a checksum.
+  @SuppressWarnings("ArrayRecordComponent")
+  record Entry(Kind kind, byte[] payload) {
+    void checkSize() {
+      int limit = kind == Kind.COMMAND ? MAX_COMMAND_BYTES : Catalog.MAX_NAME_ENTRY_BYTES;
+      if (payload.length > limit) {
+        throw new Refusal(
+            Reason.TOO_LARGE,
+            "a catalog entry of kind %s may have %d bytes, got %d"
+                .formatted(kind, limit, payload.length));
+      }
+    }
+
+    byte[] encode() {
+      WireWriter out = writer(payload.length);
+      out.writeVarint(KINDS.indexOf(kind));
+      out.writeBytes(payload);
+      return out.toBytes();
+    }
+
+    static Entry decode(byte[] message) {
+      WireReader in = reader(message);
+      long kind = in.readVarint();
+      require(kind >= 0 && kind < KINDS.size(), "unknown kind of catalog entry: " + kind);
+      return new Entry(KINDS.get((int) kind), in.readBytes());
+    }
+  }
+
+  /// @param leader the name of the leader as far as the answering voter knows, or empty
+  /// @param result what applying the entry returned, if it was committed
+  @SuppressWarnings("ArrayRecordComponent")
+  record Outcome(boolean committed, String leader, byte[] result) {
+    static Outcome redirect(String leader) {
+      return new Outcome(false, leader, new byte[0]);
+    }
+
+    byte[] encode() {
+      WireWriter out = writer(result.length + leader.length());
+      out.writeBoolean(committed);
+      out.writeText(leader);
+      out.writeBytes(result);
+      return out.toBytes();
+    }
+
+    static Outcome decode(byte[] message) {
+      WireReader in = reader(message);
+      return new Outcome(in.readBoolean(), in.readText(), in.readBytes());
+    }
+  }
+
+  static byte[] encodeNumber(long number) {
+    WireWriter out = writer(0);
+    out.writeVarint(number);
+    return out.toBytes();
+  }
+
+  static long decodeNumber(byte[] message) {
+    long number = reader(message).readVarint();
+    require(number >= 0, "an index or term must not be negative, got " + number);
+    return number;
+  }
+
+  static byte[] encodeNames(List<byte[]> entries) {
+    WireWriter out = writer(entries.stream().mapToInt(entry -> entry.length + 4).sum());
+    entries.forEach(out::writeBytes);
+    return out.toBytes();
+  }
+
+  static List<byte[]> decodeNames(byte[] message) {
+    WireReader in = reader(message);
+    List<byte[]> entries = new ArrayList<>();
+    while (in.hasMore()) {
+      entries.add(in.readBytes());
+    }
+    return entries;
+  }
+
+  static byte[] encodeReport(Report report) {
+    WireWriter out = writer(0);
+    out.writeBytes(Json.write(report));
+    return out.toBytes();
+  }
+
+  static Report decodeReport(byte[] message) {
+    return Json.read(reader(message).readBytes(), Report.class);
+  }
+
+  private static WireWriter writer(int payloadBytes) {
+    WireWriter out = new WireWriter(payloadBytes + 32);
+    out.writeVarint(VERSION);
+    return out;
+  }
+
+  private static WireReader reader(byte[] message) {
+    WireReader in = new WireReader(message);
+    in.expectVersion("a catalog message", VERSION);
+    return in;
+  }
+}

@@ -1,0 +1,259 @@
+package reach.catalog;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.catalog.Protocol.Outcome;
+import reach.catalog.Report.Standing;
+import reach.cluster.NodeConfig;
+
+/// One run of a Ratis server on a checked disk. After any failure it is closed, never reused.
+final class Replica implements Closeable {
+  private static final long ADMIN_TIMEOUT_MILLIS = 10_000;
+
+  private final Peers peers;
+  private final VoterDisk disk;
+  private final RaftGroupId group;
+  private final Doorman doorman;
+  private final CatalogState state;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong callIds = new AtomicLong();
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private volatile boolean open;
+
+  /// @param initial the machine's state before any command
+  Replica(Peers peers, VoterDisk disk, Machine machine, byte[] initial) throws IOException {
+    NodeConfig config = peers.config();
+    this.peers = peers;
+    this.disk = disk;
+    group = RaftSettings.groupId(config.clusterId());
+    doorman = new Doorman(group);
+    state = new CatalogState(machine, disk, this::fetchFrom, this::fail);
+    state.load(disk.checkpoint().orElse(new Checkpoint(Position.NONE, 0, initial)));
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(config.self().name()))
+            .setGroup(RaftSettings.group(config))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(RaftSettings.properties(config, disk.raftDir()))
+            .setParameters(RaftSettings.parameters(config, doorman))
+            .setStateMachine(state)
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(group);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  VoterDisk disk() {
+    return disk;
+  }
+
+  RaftServer.Division division() {
+    return division;
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
+  boolean hasFloor() {
+    return doorman.floor() != null;
+  }
+
+  boolean isLeader() {
+    return hasFloor() && info().isLeaderReady();
+  }
+
+  /// Whether it has caught up, and has applied an entry of the present leader.
+  boolean ready() {
+    return open && !leader().isEmpty() && state.applied().term() == info().getCurrentTerm();
+  }
+
+  /// The leader's name, or empty.
+  String leader() {
+    RaftPeerId id = info().getLeaderId();
+    return id == null ? "" : id.toString();
+  }
+
+  /// Moves to `fenceTerm` if it is later, and then describes this voter.
+  Report report(long fenceTerm) throws IOException {
+    doorman.raiseTerm(server, fenceTerm);
+    Standing standing = open ? Standing.OPEN : disk.standing();
+    // Ratis changes its term and role under this lock.
+    synchronized (division) {
+      return new Report(standing, info().getCurrentTerm(), lastEntry(), info().isLeader());
+    }
+  }
+
+  void enter(Floor floor) throws IOException {
+    if (floor.last().equals(Position.NONE)) {
+      // A founder is marked before it can vote, so no log ever exists beside a blank majority.
+      disk.markCaughtUp();
+    }
+    doorman.enter(server, floor);
+  }
+
+  /// Opens the gate once everything that this voter may have acknowledged is applied here.
+  void openIfCaughtUp() throws IOException {
+    Floor floor = doorman.floor();
+    if (floor != null && state.applied().atLeast(floor.last())) {
+      disk.markCaughtUp();
+      open = true;
+    }
+  }
+
+  /// Commits an encoded [Protocol.Entry] if this voter leads, and otherwise names the leader.
+  Outcome commit(byte[] entry, Deadline deadline) throws InterruptedException {
+    if (!isLeader()) {
+      return Outcome.redirect(leader());
+    }
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(server.getId())
+            .setGroupId(group)
+            .setCallId(callIds.incrementAndGet())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    try {
+      RaftClientReply reply =
+          server.submitClientRequestAsync(request).get(deadline.remaining().toNanos(), NANOSECONDS);
+      return reply.isSuccess()
+          ? new Outcome(true, leader(), reply.getMessage().getContent().toByteArray())
+          : Outcome.redirect(leader());
+    } catch (IOException | ExecutionException | TimeoutException | RuntimeException e) {
+      throw new Refusal(Reason.UNAVAILABLE, "the catalog's leader could not commit: " + e);
+    }
+  }
+
+  boolean checkpointDue(CheckpointPolicy policy) {
+    return state.checkpointDue(policy);
+  }
+
+  /// Writes a checkpoint and has Ratis purge its log.
+  void checkpoint() throws IOException {
+    state.writeCheckpoint();
+    var _ =
+        server.snapshotManagementAsync(
+            SnapshotManagementRequest.newCreate(
+                clientId,
+                server.getId(),
+                group,
+                callIds.incrementAndGet(),
+                ADMIN_TIMEOUT_MILLIS,
+                1));
+  }
+
+  /// Steps down if it leads but hears from no majority. Ratis checks this only while idle, and a
+  /// leader that can send but not receive keeps its followers from electing another.
+  void stepDownIfUnheard() throws IOException {
+    if (!info().isLeaderReady()) {
+      return;
+    }
+    long heard =
+        info().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+            .filter(
+                follower -> follower.getLastRpcElapsedTimeMs() <= RaftSettings.ELECTION_MAX_MILLIS)
+            .count();
+    if (heard < peers.config().voters().size() / 2) {
+      var _ =
+          server.transferLeadershipAsync(
+              new TransferLeadershipRequest(
+                  clientId,
+                  server.getId(),
+                  group,
+                  callIds.incrementAndGet(),
+                  null,
+                  ADMIN_TIMEOUT_MILLIS));
+    }
+  }
+
+  /// Asks the supervisor to close this run, check the disk and start another.
+  void fail(Throwable cause) {
+    failure.compareAndSet(null, cause);
+  }
+
+  /// Throws if this run cannot go on.
+  void checkHealth() throws IOException {
+    Throwable cause = failure.get();
+    if (cause != null) {
+      throw new IOException(cause.toString(), cause);
+    }
+    if (!info().isAlive() || server.getLifeCycleState().isClosingOrClosed()) {
+      throw new IOException("Ratis closed itself");
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    open = false;
+    server.close();
+  }
+
+  private DivisionInfo info() {
+    return division.getInfo();
+  }
+
+  private Position lastEntry() {
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    return state
+        .announced()
+        .max(last == null ? Position.NONE : new Position(last.getTerm(), last.getIndex()));
+  }
+
+  private CompletableFuture<Checkpoint> fetchFrom(String voter) {
+    CompletableFuture<Checkpoint> done = new CompletableFuture<>();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            done.complete(install(peers.fetch(voter, disk.names())));
+          } catch (IOException e) {
+            fail(e);
+            done.completeExceptionally(e);
+          } catch (RuntimeException e) {
+            // The leader repeats its notice, and the names copied so far are kept.
+            done.completeExceptionally(e);
+          }
+        });
+    return done;
+  }
+
+  private Checkpoint install(Checkpoint checkpoint) throws IOException {
+    disk.save(checkpoint);
+    if (lastEntry().index() >= checkpoint.position().index()) {
+      // Ratis cannot install under a log that reaches this far. The disk check can.
+      throw new IOException("the fetched checkpoint overlaps the log");
+    }
+    return checkpoint;
+  }
+}

@@ -1,0 +1,162 @@
+package reach.catalog;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.Closeable;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.apache.ratis.util.FileUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.catalog.Report.Standing;
+
+/// A voter's folder, checked so that Ratis can start on it.
+///
+///     raft/         Ratis's log, term and vote
+///     checkpoint    see [Checkpoint]
+///     names         see [NameLog]
+///     joined        empty; the voter has caught up on this disk at least once
+///     damaged/      files that failed a check, kept until the voter has caught up
+///     accept-loss   empty; the operator's override of the gate
+final class VoterDisk implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(VoterDisk.class);
+  private static final String RAFT = "raft";
+  private static final String CHECKPOINT = "checkpoint";
+  private static final String NAMES = "names";
+  private static final String JOINED = "joined";
+  private static final String DAMAGED = "damaged";
+  static final String ACCEPT_LOSS = "accept-loss";
+
+  /// With less room a voter stays out, so that it cannot win an election and then fail to write.
+  private static final long MIN_FREE_BYTES = 16 << 20;
+
+  private final Path dir;
+  private final String clusterId;
+  private final NameLog names;
+  private Position saved;
+  private boolean closed;
+
+  private VoterDisk(Path dir, String clusterId) throws IOException {
+    this.dir = dir;
+    this.clusterId = clusterId;
+    Optional<Checkpoint> checkpoint = checkpoint();
+    saved = checkpoint.map(Checkpoint::position).orElse(Position.NONE);
+    new RaftLogCheck(raftDir(), RaftSettings.groupId(clusterId), saved)
+        .repair(cause -> quarantine(dir, cause));
+    names =
+        NameLog.open(dir.resolve(NAMES), clusterId, checkpoint.map(Checkpoint::names).orElse(0L));
+  }
+
+  /// Keeps what passes its checks, and sets the rest aside.
+  static VoterDisk open(Path dir, String clusterId) throws IOException {
+    Files.createDirectories(dir);
+    long free = Files.getFileStore(dir).getUsableSpace();
+    if (free < MIN_FREE_BYTES) {
+      throw new IOException("the disk is full: %d bytes are free in %s".formatted(free, dir));
+    }
+    try {
+      return new VoterDisk(dir, clusterId);
+    } catch (Refusal refusal) {
+      if (refusal.reason() != Reason.DAMAGED) {
+        throw refusal;
+      }
+      Path aside = quarantine(dir, refusal.detail());
+      for (String name : new String[] {RAFT, CHECKPOINT, NAMES}) {
+        if (Files.exists(dir.resolve(name))) {
+          Files.move(dir.resolve(name), aside.resolve(name));
+        }
+      }
+      syncFolder(dir);
+      return new VoterDisk(dir, clusterId);
+    }
+  }
+
+  Path raftDir() {
+    return dir.resolve(RAFT);
+  }
+
+  NameLog names() {
+    return names;
+  }
+
+  /// What the disk alone says of a voter that has not caught up.
+  Standing standing() {
+    if (Files.exists(dir.resolve(DAMAGED))) {
+      return Standing.DAMAGED;
+    }
+    return Files.exists(dir.resolve(JOINED)) ? Standing.RESTARTED : Standing.BLANK;
+  }
+
+  boolean acceptsLoss() {
+    return Files.exists(dir.resolve(ACCEPT_LOSS));
+  }
+
+  void markCaughtUp() throws IOException {
+    Files.write(dir.resolve(JOINED), new byte[0]);
+    if (acceptsLoss() && Files.exists(dir.resolve(DAMAGED))) {
+      // These files may hold the only copy of what was lost.
+      Files.move(dir.resolve(DAMAGED), Files.createTempDirectory(dir, "lost-").resolve(DAMAGED));
+    }
+    FileUtils.deleteFully(dir.resolve(DAMAGED));
+    Files.deleteIfExists(dir.resolve(ACCEPT_LOSS));
+    syncFolder(dir);
+    syncFolder(dir.resolve(".."));
+  }
+
+  Optional<Checkpoint> checkpoint() throws IOException {
+    Path path = dir.resolve(CHECKPOINT);
+    return Files.exists(path)
+        ? Optional.of(Checkpoint.decode(Files.readAllBytes(path), clusterId))
+        : Optional.empty();
+  }
+
+  /// Durably replaces the checkpoint, unless the stored one is as new.
+  synchronized void save(Checkpoint checkpoint) throws IOException {
+    if (closed) {
+      throw new IOException("the catalog's disk is closed");
+    }
+    if (saved.atLeast(checkpoint.position())) {
+      return;
+    }
+    names.sync();
+    replace(dir.resolve(CHECKPOINT), checkpoint.encode(clusterId));
+    saved = checkpoint.position();
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    closed = true;
+    names.close();
+  }
+
+  /// Gives a file new content, whole or not at all.
+  static void replace(Path file, byte[] content) throws IOException {
+    Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
+    try (FileOutputStream out = new FileOutputStream(temporary.toFile())) {
+      out.write(content);
+      out.getFD().sync();
+    }
+    Files.move(temporary, file, ATOMIC_MOVE);
+    syncFolder(file.resolveSibling("."));
+  }
+
+  static void syncFolder(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder)) {
+      channel.force(true);
+    }
+  }
+
+  /// Durably marks the disk as damaged, and returns a new folder for the files at fault.
+  private static Path quarantine(Path dir, String cause) throws IOException {
+    Path aside = Files.createTempDirectory(Files.createDirectories(dir.resolve(DAMAGED)), "");
+    syncFolder(dir);
+    LOG.warn("{}; setting files aside in {} until the other voters restore them", cause, aside);
+    return aside;
+  }
+}

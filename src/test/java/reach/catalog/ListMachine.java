@@ -1,0 +1,36 @@
+package reach.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/// A set of words in order of arrival. A command adds one, and the empty command lists them.
+final class ListMachine implements Machine {
+  private final Set<String> words = new LinkedHashSet<>();
+
+  static List<String> parse(byte[] saved) {
+    return new String(saved, UTF_8).lines().toList();
+  }
+
+  @Override
+  public synchronized byte[] apply(byte[] command) {
+    if (command.length == 0) {
+      return save();
+    }
+    words.add(new String(command, UTF_8));
+    return command;
+  }
+
+  @Override
+  public synchronized byte[] save() {
+    return String.join("\n", words).getBytes(UTF_8);
+  }
+
+  @Override
+  public synchronized void restore(byte[] checkpoint) {
+    words.clear();
+    words.addAll(parse(checkpoint));
+  }
+}
