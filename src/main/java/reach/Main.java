@@ -12,6 +12,9 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 import reach.base.Refusal;
+import reach.cli.CountCommand;
+import reach.cli.LoadCommand;
+import reach.cli.PlanCommand;
 
 /// Runs one command. It exits with 0 on success, 1 on a failure and 2 on bad usage.
 @Command(
@@ -23,6 +26,9 @@ import reach.base.Refusal;
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      LoadCommand.class,
+      PlanCommand.class,
+      CountCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

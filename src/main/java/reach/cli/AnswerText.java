@@ -1,0 +1,107 @@
+package reach.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import reach.api.PlanAnswer;
+import reach.api.ReachAnswer;
+
+/// Answers as lines of text, for people and for spreadsheets.
+public final class AnswerText {
+  private AnswerText() {}
+
+  /// A row for each pick, and then the totals, where they are still on the screen. The ID is last,
+  /// so that its width moves no column.
+  public static List<String> table(PlanAnswer plan, int k) {
+    List<String> lines = new ArrayList<>();
+    if (!plan.segments().isEmpty()) {
+      long largest = plan.segments().stream().mapToLong(PlanAnswer.Pick::size).max().orElse(0);
+      int width = Math.max("reach".length(), number(Math.max(largest, plan.reach())).length());
+      int rankWidth = String.valueOf(plan.segments().size()).length();
+      String row = "%" + rankWidth + "s" + ("  %" + width + "s").repeat(3) + "  %s";
+      lines.add(row.formatted("#", "size", "gain", "reach", "segment"));
+      long reach = 0;
+      for (PlanAnswer.Pick pick : plan.segments()) {
+        reach += pick.gain();
+        lines.add(
+            row.formatted(
+                lines.size(),
+                number(pick.size()),
+                number(pick.gain()),
+                number(reach),
+                Terminal.printable(pick.id())));
+      }
+      lines.add("");
+    }
+    lines.addAll(summary(plan, k));
+    return lines;
+  }
+
+  static List<String> csv(PlanAnswer plan) {
+    List<String> lines = new ArrayList<>(List.of("rank,segment,size,gain,reach,snapshot"));
+    long reach = 0;
+    for (PlanAnswer.Pick pick : plan.segments()) {
+      reach += pick.gain();
+      lines.add(
+          "%s,%s,%s,%s,%s,%s"
+              .formatted(
+                  lines.size(), cell(pick.id()), pick.size(), pick.gain(), reach, plan.snapshot()));
+    }
+    return lines;
+  }
+
+  static String reach(ReachAnswer answer) {
+    String bounds =
+        answer.exact()
+            ? "exact"
+            : "%s to %s, with 99.9%% confidence"
+                .formatted(number(answer.reachLow()), number(answer.reachHigh()));
+    return "Reach: %s (%s) on snapshot %s"
+        .formatted(count(answer.reach(), "household"), bounds, answer.snapshot());
+  }
+
+  static String count(long count, String noun) {
+    return number(count) + " " + noun + (count == 1 ? "" : "s");
+  }
+
+  private static List<String> summary(PlanAnswer plan, int k) {
+    List<String> lines = new ArrayList<>();
+    int picked = plan.segments().size();
+    if (picked == 0) {
+      lines.add(
+          "No candidate reaches a household in the target. Check the prefixes and the target.");
+    } else if (picked < k) {
+      lines.add(
+          "Picked %s, not %s: more would add under 0.5%%."
+              .formatted(count(picked, "segment"), number(k)));
+    }
+    lines.add(
+        reach(
+            new ReachAnswer(
+                plan.snapshot(), plan.reach(), plan.reachLow(), plan.reachHigh(), plan.exact())));
+    PlanAnswer.Comparison comparison = plan.comparison();
+    if (comparison != null && comparison.targetHouseholds() > 0) {
+      // Two estimates can cross when a plan reaches nearly everyone.
+      double percent = Math.min(100, 100.0 * plan.reach() / comparison.targetHouseholds());
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "That is %.1f%% of the target's %s. Buying the %s largest would reach %s.",
+              percent,
+              number(comparison.targetHouseholds()),
+              number(k),
+              number(comparison.largestReach())));
+    }
+    return lines;
+  }
+
+  /// A spreadsheet runs `=1+1` and turns `007` into 7. After an apostrophe, both stay text.
+  private static String cell(String id) {
+    String text = Character.isLetter(id.codePointAt(0)) ? id : "'" + id;
+    return '"' + Terminal.printable(text).replace("\"", "\"\"") + '"';
+  }
+
+  private static String number(long value) {
+    return String.format(Locale.ROOT, "%,d", value);
+  }
+}

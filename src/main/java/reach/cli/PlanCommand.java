@@ -1,0 +1,119 @@
+package reach.cli;
+
+import static reach.base.Checks.require;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import reach.api.PlanRequest;
+import reach.api.Selection;
+import reach.client.Connection;
+import reach.client.ReachClient;
+
+@Command(
+    name = "plan",
+    description = "Picks the segments that together reach the most households.",
+    footer = "%nRepeat an option to give it several IDs or prefixes.",
+    sortOptions = false,
+    abbreviateSynopsis = true)
+public final class PlanCommand implements Callable<Integer> {
+  @Mixin private Connection connection;
+
+  @Option(
+      names = {"-k", "--k"},
+      paramLabel = "K",
+      description = "The most segments to pick.")
+  private int k = 300;
+
+  @Option(
+      names = {"--prefix", "--candidate-prefix"},
+      paramLabel = "TEXT",
+      description = "Pick from the segments whose ID starts with this. Default: all.")
+  private List<String> prefixes = new ArrayList<>();
+
+  @Option(names = "--candidate", paramLabel = "ID", description = "Pick from these segments.")
+  private List<String> candidate = new ArrayList<>();
+
+  @Option(
+      names = "--candidate-file",
+      paramLabel = "FILE",
+      description = "The same, from a file with one ID a line.")
+  private List<Path> candidateFiles = new ArrayList<>();
+
+  @Option(
+      names = "--exclude-prefix",
+      paramLabel = "TEXT",
+      description = "Never pick a segment whose ID starts with this.")
+  private List<String> excludedPrefixes = new ArrayList<>();
+
+  @Option(names = "--exclude", paramLabel = "ID", description = "Never pick these segments.")
+  private List<String> exclude = new ArrayList<>();
+
+  @Option(
+      names = "--exclude-file",
+      paramLabel = "FILE",
+      description = "The same, from a file with one ID a line.")
+  private List<Path> excludeFiles = new ArrayList<>();
+
+  @Option(
+      names = "--include",
+      paramLabel = "ID",
+      description = "Start the plan with these segments, in this order.")
+  private List<String> include = new ArrayList<>();
+
+  @Option(
+      names = "--include-file",
+      paramLabel = "FILE",
+      description = "The same, from a file with one ID a line.")
+  private List<Path> includeFiles = new ArrayList<>();
+
+  @Mixin private QuestionOptions question;
+
+  @Option(
+      names = "--compare",
+      description = "Add the target's size, and the reach of the k largest segments.")
+  private boolean compare;
+
+  @Option(names = "--json", description = "Print the HTTP answer.")
+  private boolean json;
+
+  @Option(names = "--csv", description = "Print CSV that is safe to open in a spreadsheet.")
+  private boolean csv;
+
+  @Override
+  public Integer call() {
+    return Terminal.run(this::plan);
+  }
+
+  private int plan() {
+    require(!(json && csv), "choose --json or --csv, not both");
+    PlanRequest request = request();
+    try (ReachClient client = connection.open()) {
+      if (json) {
+        Terminal.json(client.planJson(request));
+      } else if (csv) {
+        AnswerText.csv(client.plan(request)).forEach(Terminal::result);
+      } else {
+        AnswerText.table(client.plan(request), k).forEach(Terminal::result);
+      }
+    }
+    return 0;
+  }
+
+  private PlanRequest request() {
+    var candidates = new Selection(prefixes, IdLists.of(candidate, candidateFiles));
+    return new PlanRequest(
+        k,
+        candidates.equals(Selection.NONE) ? null : candidates,
+        new Selection(excludedPrefixes, IdLists.of(exclude, excludeFiles)),
+        IdLists.of(include, includeFiles),
+        question.target(),
+        question.exact(),
+        compare,
+        question.when());
+  }
+}

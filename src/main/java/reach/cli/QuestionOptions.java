@@ -1,0 +1,78 @@
+package reach.cli;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import reach.api.Target;
+import reach.api.When;
+
+/// The options that `plan` and `count` share.
+final class QuestionOptions {
+  @Option(
+      names = "--all-of",
+      paramLabel = "ID",
+      description = "Count only households in every one of these segments.")
+  private List<String> allOf = new ArrayList<>();
+
+  @Option(
+      names = "--all-of-file",
+      paramLabel = "FILE",
+      description = "The same, from a file with one ID a line.")
+  private List<Path> allOfFiles = new ArrayList<>();
+
+  @Option(
+      names = "--any-of",
+      paramLabel = "ID",
+      description = "Count only households in at least one of these segments.")
+  private List<String> anyOf = new ArrayList<>();
+
+  @Option(
+      names = "--any-of-file",
+      paramLabel = "FILE",
+      description = "The same, from a file with one ID a line.")
+  private List<Path> anyOfFiles = new ArrayList<>();
+
+  @Option(
+      names = {"--none-of", "--bought"},
+      paramLabel = "ID",
+      description = "Count no household in these segments, such as those already bought.")
+  private List<String> noneOf = new ArrayList<>();
+
+  @Option(
+      names = {"--none-of-file", "--bought-file"},
+      paramLabel = "FILE",
+      description = "The same, from a file with one ID a line.")
+  private List<Path> noneOfFiles = new ArrayList<>();
+
+  @Option(names = "--snapshot", paramLabel = "N", description = "Answer on exactly this snapshot.")
+  private @Nullable Long snapshot;
+
+  @Option(
+      names = "--min-snapshot",
+      paramLabel = "N",
+      description = "Answer on this snapshot or a later one.")
+  private @Nullable Long minSnapshot;
+
+  @Option(names = "--exact", description = "Count the reach exactly instead of estimating it.")
+  private boolean exact;
+
+  @Option(names = "--timeout-ms", paramLabel = "MS", description = "Give up after this long.")
+  private int timeoutMs = When.NOW.timeoutMs();
+
+  Target target() {
+    return new Target(
+        IdLists.of(allOf, allOfFiles),
+        IdLists.of(anyOf, anyOfFiles),
+        IdLists.of(noneOf, noneOfFiles));
+  }
+
+  When when() {
+    return new When(snapshot, minSnapshot, timeoutMs);
+  }
+
+  boolean exact() {
+    return exact;
+  }
+}

@@ -1,0 +1,82 @@
+package reach.load;
+
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.ToLongFunction;
+
+/// Loads files, folders and pipes.
+///
+/// The smallest inputs are read through once before anything is sent, so a small load with a bad
+/// row saves nothing. After that, a bad input stops only itself.
+public final class Loader {
+  /// How much input, as it is stored, is checked first. That takes a second or two.
+  static final int CHECKED_BYTES = 32 * 1024 * 1024;
+
+  private static final int MOST_READERS = 4;
+
+  private final Layout layout;
+  private final List<Input> inputs;
+  private final List<String> notes = new ArrayList<>();
+
+  /// @param paths files, folders, or `-` for `stdin`
+  public Loader(List<Path> paths, InputStream stdin, Layout layout) {
+    this.layout = layout;
+    this.inputs = Inputs.of(paths, stdin, notes::add);
+  }
+
+  /// Reads everything and saves nothing.
+  public LoadReport check(Progress progress) {
+    return check(inputs, progress);
+  }
+
+  /// @param save saves a batch of CSV and returns a snapshot that holds it
+  /// @param parallel the most batches to have in flight
+  public LoadReport load(ToLongFunction<byte[]> save, int parallel, Progress progress) {
+    LoadReport checked = check(smallest(), Progress.NONE);
+    return checked.succeeded()
+        ? read(inputs, new Uploader(save, parallel), true, progress)
+        : checked;
+  }
+
+  private LoadReport check(List<Input> some, Progress progress) {
+    return read(some, new Uploader(_ -> 0, MOST_READERS), false, progress);
+  }
+
+  private List<Input> smallest() {
+    List<Input> smallest = new ArrayList<>();
+    long bytes = 0;
+    for (Input input : inputs.stream().sorted(Comparator.comparingLong(Input::size)).toList()) {
+      if (input.size() != Input.UNKNOWN_SIZE && bytes + input.size() <= CHECKED_BYTES) {
+        bytes += input.size();
+        smallest.add(input);
+      }
+    }
+    return smallest;
+  }
+
+  private LoadReport read(List<Input> some, Uploader uploader, boolean sent, Progress progress) {
+    boolean piped = some.stream().anyMatch(input -> input.size() == Input.UNKNOWN_SIZE);
+    progress.start(piped ? Input.UNKNOWN_SIZE : some.stream().mapToLong(Input::size).sum());
+    List<Reading> readings =
+        some.stream().map(input -> new Reading(input, uploader, progress)).toList();
+    int readers = Math.min(MOST_READERS, Runtime.getRuntime().availableProcessors());
+    try (ExecutorService pool = Executors.newFixedThreadPool(readers)) {
+      readings.stream()
+          .map(reading -> CompletableFuture.runAsync(() -> reading.run(layout), pool))
+          .toList()
+          .forEach(CompletableFuture::join);
+    } finally {
+      uploader.drain();
+    }
+    List<LoadReport.Outcome> outcomes = readings.stream().map(Reading::outcome).toList();
+    List<String> allNotes = new ArrayList<>(notes);
+    outcomes.forEach(outcome -> allNotes.addAll(outcome.notes()));
+    return new LoadReport(outcomes, uploader.snapshot(), sent, uploader.failure(), allNotes);
+  }
+}

@@ -1,0 +1,120 @@
+package reach.load;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import reach.client.FileErrors;
+
+/// One pass over one input, and the account of what came of it.
+final class Reading {
+  private final Input input;
+  private final Uploader uploader;
+  private final Progress progress;
+  private final List<String> notes = new ArrayList<>();
+  private final AtomicLong savedPairs = new AtomicLong();
+  private long sentPairs;
+  private boolean whole;
+  private String savedThrough = "";
+  private @Nullable String problem;
+
+  Reading(Input input, Uploader uploader, Progress progress) {
+    this.input = input;
+    this.uploader = uploader;
+    this.progress = progress;
+  }
+
+  void run(Layout layout) {
+    if (uploader.failure() != null) {
+      return;
+    }
+    var rows = new Rows();
+    try {
+      problem = read(layout, rows);
+      whole = problem == null;
+      // Once part of a bad input is saved, saving every good row gives a boundary that is easy to
+      // state. Until then, saving nothing is better.
+      if (whole || sentPairs > 0) {
+        savedThrough = rows.unit + " " + rows.lastTaken;
+        rows.batcher.flush();
+      }
+      rows.progress(input.size());
+    } catch (Uploader.Stopped e) {
+      whole = false;
+    }
+  }
+
+  /// Call it only after the uploader has drained.
+  LoadReport.Outcome outcome() {
+    long saved = savedPairs.get();
+    return new LoadReport.Outcome(
+        input.name(), saved, whole && saved == sentPairs, savedThrough, problem, notes);
+  }
+
+  /// Returns what is wrong with the input, if anything.
+  private @Nullable String read(Layout layout, Rows rows) {
+    try {
+      Format.read(input, layout, rows);
+      return null;
+    } catch (BadInput e) {
+      String place = rows.position == 0 ? "" : ", %s %d".formatted(rows.unit, rows.position);
+      return input.name() + place + ": " + e.getMessage();
+    } catch (IOException e) {
+      return FileErrors.cannotRead(input.name(), e).detail();
+    } catch (UncheckedIOException e) {
+      return FileErrors.cannotRead(input.name(), Objects.requireNonNull(e.getCause())).detail();
+    }
+  }
+
+  private void send(byte[] csv, int pairs) {
+    uploader.send(
+        csv,
+        () -> {
+          savedPairs.addAndGet(pairs);
+          progress.saved(pairs);
+        });
+    sentPairs += pairs;
+  }
+
+  /// Apart from its `Reading`, so that the batch buffer goes once the input has been read.
+  private final class Rows implements RowSink {
+    private final Batcher batcher = new Batcher(Reading.this::send);
+    private String unit = "line";
+    private long position;
+    private long lastTaken;
+    private long bytesRead;
+
+    @Override
+    public void atLine(long line) {
+      position = line;
+    }
+
+    @Override
+    public void atRow(long row) {
+      unit = "row";
+      position = row;
+    }
+
+    @Override
+    public void row(String household, List<String> segments) {
+      batcher.add(household, segments);
+      lastTaken = position;
+    }
+
+    @Override
+    public void note(String text) {
+      notes.add(input.name() + ": " + text);
+    }
+
+    @Override
+    public void progress(long bytes) {
+      if (bytes > bytesRead) {
+        progress.read(bytes - bytesRead);
+        bytesRead = bytes;
+      }
+    }
+  }
+}

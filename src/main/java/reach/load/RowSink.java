@@ -1,0 +1,21 @@
+package reach.load;
+
+import java.util.List;
+
+/// Where a format's reader puts what it finds.
+interface RowSink {
+  /// Says which line of text is being read, counting from 1, for any failure that follows.
+  void atLine(long line);
+
+  /// The same for a format that has rows and no lines.
+  void atRow(long row);
+
+  /// Takes a row whole or, if an ID is bad, throws [BadInput] and takes none of it.
+  void row(String household, List<String> segments);
+
+  /// Tells the user how something unusual was read.
+  void note(String text);
+
+  /// Says how many bytes of the input, as it is stored, have been read.
+  void progress(long bytes);
+}

@@ -1,0 +1,63 @@
+package reach.load;
+
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/// Saves a bounded number of batches at once, and stops at the first that cannot be saved.
+final class Uploader {
+  /// Ends a reader whose batches can no longer be saved.
+  static final class Stopped extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final ToLongFunction<byte[]> save;
+  private final int parallel;
+  private final Semaphore slots;
+  private final AtomicLong snapshot = new AtomicLong();
+  private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
+
+  /// @param save saves a batch and returns a snapshot that holds it
+  Uploader(ToLongFunction<byte[]> save, int parallel) {
+    this.save = save;
+    this.parallel = parallel;
+    this.slots = new Semaphore(parallel, true);
+  }
+
+  /// Waits for a free slot, and saves the batch in the background.
+  void send(byte[] csv, Runnable onSaved) {
+    slots.acquireUninterruptibly();
+    if (failure() != null) {
+      slots.release();
+      throw new Stopped();
+    }
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            snapshot.accumulateAndGet(save.applyAsLong(csv), Math::max);
+            onSaved.run();
+          } catch (RuntimeException | OutOfMemoryError e) {
+            failure.compareAndSet(null, e.getMessage() == null ? e.toString() : e.getMessage());
+          } finally {
+            slots.release();
+          }
+        });
+  }
+
+  /// Waits until every batch has been saved or given up on.
+  void drain() {
+    slots.acquireUninterruptibly(parallel);
+    slots.release(parallel);
+  }
+
+  /// Holds every batch that has been saved.
+  long snapshot() {
+    return snapshot.get();
+  }
+
+  @Nullable String failure() {
+    return failure.get();
+  }
+}

@@ -1,0 +1,145 @@
+package reach.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import reach.base.Json;
+import reach.client.FakeGateway;
+
+class CommandsTest {
+  private static final String PLAN =
+      """
+      {"snapshot":8,"reach":1500,"reach_low":1490,"reach_high":1510,"exact":false,"segments":[\
+      {"id":"cars \\"é\\"","gain":1200,"size":12000},{"id":"=1+1","gain":200,"size":900},\
+      {"id":"a\\u001b[2J\\u009b","gain":100,"size":100}],\
+      "sketch":{"spec":1,"rounds":2,"sampled_households":9,"pairs":9,"scanned_pairs":9,"bytes":9},\
+      "comparison":{"target_households":3000,"largest_reach":1300}}""";
+
+  @TempDir Path folder;
+
+  private record Run(int code, String out, String err, String request) {}
+
+  @Test
+  void everyPlanOptionReachesTheRequest() throws IOException {
+    String list = Files.writeString(folder.resolve("ids"), "\uFEFFf,1\r\n\r\n007\r\n").toString();
+    String options =
+        "-k 5 --prefix p/ --candidate c --candidate-file LIST --exclude-prefix q/ --exclude e"
+            + " --include i2 --include i1 --all-of a --any-of-file LIST --bought n --min-snapshot 4"
+            + " --exact --compare --timeout-ms 9000";
+    String[] arguments =
+        Stream.of(options.split(" "))
+            .map(word -> word.replace("LIST", list))
+            .toArray(String[]::new);
+
+    assertThat(Json.MAPPER.readTree(run(new PlanCommand(), 200, PLAN, arguments).request()))
+        .isEqualTo(
+            Json.MAPPER.readTree(
+                """
+                {"k": 5, "candidates": {"prefixes": ["p/"], "segments": ["c", "f,1", "007"]},
+                 "exclude": {"prefixes": ["q/"], "segments": ["e"]}, "include": ["i2", "i1"],
+                 "target": {"all_of": ["a"], "any_of": ["f,1", "007"], "none_of": ["n"]},
+                 "min_snapshot": 4, "exact": true, "compare": true, "timeout_ms": 9000}"""));
+  }
+
+  @Test
+  void tableSpellsOutControlCharacters() throws IOException {
+    assertThat(run(new PlanCommand(), 200, PLAN, "-k", "3").out())
+        .isEqualTo(
+            """
+            #    size    gain   reach  segment
+            1  12,000   1,200   1,200  cars "é"
+            2     900     200   1,400  =1+1
+            3     100     100   1,500  a\\u001b[2J\\u009b
+
+            Reach: 1,500 households (1,490 to 1,510, with 99.9% confidence) on snapshot 8
+            That is 50.0% of the target's 3,000. Buying the 3 largest would reach 1,300.
+            """);
+  }
+
+  @Test
+  void jsonIsTheAnswerAsSent() throws IOException {
+    assertThat(run(new PlanCommand(), 200, PLAN, "--json").out()).isEqualTo(PLAN + "\n");
+  }
+
+  @Test
+  void csvHoldsNoFormula() throws IOException {
+    assertThat(run(new PlanCommand(), 200, PLAN, "--csv").out().lines())
+        .containsExactly(
+            "rank,segment,size,gain,reach,snapshot",
+            "1,\"cars \"\"é\"\"\",12000,1200,1200,8",
+            "2,\"'=1+1\",900,200,1400,8",
+            "3,\"a\\u001b[2J\\u009b\",100,100,1500,8");
+  }
+
+  @Test
+  void refusalIsOneLineThatNamesTheSegments() throws IOException {
+    String problem = "{\"detail\": \"unknown segments\", \"unknown_segments\": [\"x\\ny\"]}";
+    Run run = run(new CountCommand(), 422, problem, "x\ny");
+    assertThat(run.code()).isEqualTo(1);
+    assertThat(run.out()).isEmpty();
+    assertThat(run.err()).endsWith("reach: unknown segments: x\\u" + "000ay\n");
+  }
+
+  @Test
+  void emptyListFileIsNotTakenForNoConstraint() throws IOException {
+    Path empty = Files.writeString(folder.resolve("ids"), "\n");
+    Run run = run(new PlanCommand(), 200, PLAN, "--candidate-file", empty.toString());
+    assertThat(run.err()).endsWith("lists no segments\n");
+    assertThat(run.request()).isEmpty();
+  }
+
+  @Test
+  void countPrintsOneLine() throws IOException {
+    String answer = "{\"snapshot\":2,\"reach\":1,\"reach_low\":1,\"reach_high\":1,\"exact\":true}";
+    assertThat(run(new CountCommand(), 200, answer, "a", "--exact").out())
+        .isEqualTo("Reach: 1 household (exact) on snapshot 2\n");
+  }
+
+  @Test
+  void loadSendsBatchesAndNamesTheSnapshot() throws IOException {
+    Path file = Files.writeString(folder.resolve("a.tsv"), "household\tsegment\n1\ta,b\n");
+    Run run =
+        run(new LoadCommand(), 200, "{\"snapshot\":3,\"pairs\":1}", file.toString(), "--progress");
+    assertThat(run.request()).isEqualTo("segment,household\n\"a,b\",1\n");
+    assertThat(run.out())
+        .startsWith("Loaded 1 pair from 1 file")
+        .endsWith("Snapshot 3 holds them.\n");
+    assertThat(run.err()).contains("100%");
+    assertThat(run(new LoadCommand(), 200, "{}", file.toString(), "--check").request()).isEmpty();
+  }
+
+  private Run run(Object command, int status, String answer, String... arguments)
+      throws IOException {
+    var out = new ByteArrayOutputStream();
+    var err = new ByteArrayOutputStream();
+    PrintStream realOut = System.out;
+    PrintStream realErr = System.err;
+    try (var gateway = FakeGateway.answering(status, answer)) {
+      Files.writeString(folder.resolve("token"), "secret\n");
+      Files.writeString(
+          folder.resolve("cluster.json"),
+          "{\"urls\": [\"%s\"], \"nodes\": []}".formatted(gateway.url()));
+      System.setOut(new PrintStream(out, true, UTF_8));
+      System.setErr(new PrintStream(err, true, UTF_8));
+      int code =
+          new CommandLine(command)
+              .execute(
+                  Stream.concat(Stream.of("--dir", folder.toString()), Stream.of(arguments))
+                      .toArray(String[]::new));
+      String request = gateway.requests().isEmpty() ? "" : gateway.requests().getFirst().body();
+      return new Run(code, out.toString(UTF_8), err.toString(UTF_8), request);
+    } finally {
+      System.setOut(realOut);
+      System.setErr(realErr);
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package reach.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reach.api.ReachAnswer;
+import reach.api.ReachRequest;
+import reach.api.Target;
+import reach.api.When;
+import reach.base.Json;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.client.FakeGateway.Reply;
+import reach.client.FakeGateway.Request;
+import tools.jackson.databind.JsonNode;
+
+class ReachClientTest {
+  private static final Reply SNAPSHOT = new Reply(200, "{\"snapshot\": 7, \"pairs\": 1}");
+  private static final byte[] BATCH = "segment,household\na,1\n".getBytes(UTF_8);
+
+  private final List<AutoCloseable> opened = new ArrayList<>();
+
+  @AfterEach
+  void closeAll() throws Exception {
+    for (AutoCloseable closeable : opened) {
+      closeable.close();
+    }
+  }
+
+  @Test
+  void questionIsSentFlatWithTheTokenAndNewAnswerFieldsAreSkipped() {
+    String answer =
+        """
+        {"snapshot": 3, "reach": 9, "reach_low": 8, "reach_high": 10, "exact": false, "new": 1}""";
+    FakeGateway gateway = gateway(_ -> new Reply(200, answer));
+    var request = new ReachRequest(List.of("a"), Target.EVERYONE, false, new When(3L, null, 9000));
+
+    assertThat(client(gateway).reach(request)).isEqualTo(new ReachAnswer(3, 9, 8, 10, false));
+
+    Request sent = gateway.requests().getFirst();
+    assertThat(sent.authorization()).isEqualTo("Bearer secret");
+    assertThat(Json.MAPPER.readTree(sent.body()))
+        .isEqualTo(
+            Json.MAPPER.readTree(
+                """
+                {"segments": ["a"], "target": {"all_of": [], "any_of": [], "none_of": []},
+                 "exact": false, "snapshot": 3, "timeout_ms": 9000}"""));
+  }
+
+  @Test
+  void prefixStaysOneQueryValue() {
+    FakeGateway gateway =
+        gateway(_ -> new Reply(200, "{\"snapshot\":1,\"matches\":0,\"segments\":[]}"));
+    client(gateway).segments("a b&limit=1+é", 5);
+    assertThat(gateway.requests().getFirst().uri())
+        .isEqualTo("/v1/segments?prefix=a%20b%26limit%3D1%2B%C3%A9&limit=5");
+  }
+
+  @Test
+  void gatewaysTakeTurns() {
+    List<URI> urls =
+        List.of(URI.create("http://a"), URI.create("http://b"), URI.create("http://c"));
+    var gateways = new Gateways(urls);
+    assertThat(urls.stream().map(_ -> gateways.next().getFirst()))
+        .containsExactlyInAnyOrderElementsOf(urls);
+
+    gateways.avoid(urls.getFirst());
+    assertThat(urls.stream().map(_ -> gateways.next().getLast())).containsOnly(urls.getFirst());
+  }
+
+  @Test
+  void patienceFollowsTheUsualWaitSoThatASlowClusterIsNotAskedTwice() {
+    URI url = URI.create("http://a");
+    var gateways = new Gateways(List.of(url));
+    gateways.answered(url, "/v1/plans", Duration.ofSeconds(4));
+    assertThat(gateways.patience("/v1/plans")).isEqualTo(Duration.ofSeconds(12));
+    assertThat(gateways.patience("/v1/snapshot")).isEqualTo(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void everyCallIsAnsweredWhileOneGatewayWorks() {
+    FakeGateway dead = gateway(_ -> SNAPSHOT);
+    FakeGateway paused = gateway(_ -> Reply.SILENCE);
+    ReachClient client =
+        client(
+            dead,
+            paused,
+            gateway(_ -> Reply.HANG_UP),
+            gateway(_ -> new Reply(502, "<html>Bad gateway</html>")),
+            gateway(_ -> SNAPSHOT));
+    dead.close();
+    for (int call = 0; call < 10; call++) {
+      assertThat(client.ingest(BATCH)).isEqualTo(new ReachClient.Receipt(7, 1));
+    }
+  }
+
+  @Test
+  void silentGatewayIsJoinedByAnotherAndThenAvoided() {
+    var first = new AtomicInteger();
+    Function<Request, Reply> silentOnce =
+        _ -> first.getAndIncrement() == 0 ? Reply.SILENCE : SNAPSHOT;
+    FakeGateway one = gateway(silentOnce);
+    FakeGateway other = gateway(silentOnce);
+    ReachClient client = client(one, other);
+    for (int call = 0; call < 3; call++) {
+      assertThat(client.snapshot()).isEqualTo(7);
+    }
+    assertThat(List.of(one.requests().size(), other.requests().size()))
+        .containsExactlyInAnyOrder(1, 3);
+  }
+
+  @Test
+  void retryWaitsForRetryAfter() {
+    var calls = new AtomicInteger();
+    FakeGateway gateway =
+        gateway(_ -> calls.getAndIncrement() == 0 ? new Reply(429, "{}") : SNAPSHOT);
+    assertThat(client(gateway).snapshot()).isEqualTo(7);
+    List<Request> requests = gateway.requests();
+    assertThat(Duration.ofNanos(requests.get(1).nanos() - requests.get(0).nanos()))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void timeoutReportsTheLastRefusal() {
+    ReachClient client = client(gateway(_ -> new Reply(503, "{\"detail\": \"shard 4 is gone\"}")));
+    assertThatThrownBy(() -> client.ingest(BATCH, Duration.ofSeconds(3)))
+        .hasMessage("shard 4 is gone");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "400, about:blank, MALFORMED",
+    "401, x, UNAUTHENTICATED",
+    "410, urn:reach:snapshot-expired, SNAPSHOT_EXPIRED",
+    "422, urn:reach:unknown-segments, UNKNOWN_SEGMENTS",
+    "422, urn:reach:future-snapshot, FUTURE_SNAPSHOT",
+    "415, x, MALFORMED"
+  })
+  void problemBecomesARefusalAndIsNotRetried(int status, String type, Reason reason) {
+    String problem =
+        "{\"type\": \"%s\", \"detail\": \"why\", \"unknown_segments\": [\"a\"]}".formatted(type);
+    FakeGateway gateway = gateway(_ -> new Reply(status, problem));
+    Refusal refusal = catchThrowableOfType(Refusal.class, client(gateway)::snapshot);
+    assertThat(refusal.reason()).isEqualTo(reason);
+    assertThat(refusal.detail()).isEqualTo("why");
+    assertThat(refusal.segments()).containsExactly("a");
+    assertThat(gateway.requests()).hasSize(1);
+  }
+
+  @Test
+  void postThatMayHaveTakenEffectIsNotRepeated() {
+    var posts = new AtomicInteger();
+    Function<Request, Reply> diesOnPost =
+        request -> {
+          boolean post = request.method().equals("POST");
+          posts.addAndGet(post ? 1 : 0);
+          return post ? Reply.HANG_UP : SNAPSHOT;
+        };
+    ReachClient client = client(gateway(diesOnPost), gateway(diesOnPost));
+    assertThatThrownBy(() -> client.post("/v1/sketch-specs", Map.of("seed", 7), JsonNode.class))
+        .hasMessageContaining("may have taken effect");
+    assertThat(posts).hasValue(1);
+  }
+
+  @Test
+  void postGoesAroundAPausedGateway() {
+    FakeGateway paused = gateway(_ -> Reply.SILENCE);
+    ReachClient client = client(paused, gateway(_ -> SNAPSHOT));
+    client.post("/v1/tokens", Map.of(), JsonNode.class);
+    client.delete("/v1/tokens/a");
+    assertThat(paused.requests()).allMatch(request -> request.uri().equals("/healthz"));
+  }
+
+  @Test
+  void stoppedClusterIsReportedWithoutWaitingForTheTimeout() {
+    FakeGateway gateway = gateway(_ -> SNAPSHOT);
+    ReachClient client = client(gateway);
+    gateway.close();
+    assertThatThrownBy(client::snapshot)
+        .hasMessage("cannot reach %s: nothing is listening there", gateway.url());
+  }
+
+  @Test
+  void badTokenIsNeverQuoted() {
+    assertThatThrownBy(() -> new ReachClient(List.of(URI.create("http://a")), "top\nsecret"))
+        .isInstanceOf(Refusal.class)
+        .hasMessageNotContaining("secret");
+  }
+
+  private FakeGateway gateway(Function<Request, Reply> behaviour) {
+    var gateway = new FakeGateway(behaviour);
+    opened.add(gateway);
+    return gateway;
+  }
+
+  private ReachClient client(FakeGateway... gateways) {
+    var client = new ReachClient(Arrays.stream(gateways).map(FakeGateway::url).toList(), "secret");
+    opened.add(client);
+    return client;
+  }
+}

@@ -1,0 +1,41 @@
+package reach.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/// Run it with `JAZZER_FUZZ=1 mvn test -Dtest=LoadFuzzTest`, and add what it finds to [TextTest].
+@EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
+class LoadFuzzTest {
+  private static final List<Layout> LAYOUTS =
+      List.of(
+          Layout.FROM_HEADER,
+          new Layout(List.of("household", "segments"), null, null, null, null, true),
+          new Layout(null, null, null, ';', ' ', false));
+
+  static Stream<byte[]> seeds() {
+    return Stream.of(
+            "Title\n\nsegment, household\r\n\"a\"\"b\", 1\n",
+            "\uFEFFhousehold;segments\n1;a|b|\n2;c;d\n",
+            "household\tsegment_ids\n1\t['a', \"b\", 12]\n")
+        .map(text -> text.getBytes(UTF_8));
+  }
+
+  @MethodSource("seeds")
+  @FuzzTest(maxDuration = "2m")
+  void anyBytesAreSavedAsValidBatchesOrRefusedWhole(byte[] bytes) {
+    for (Layout layout : LAYOUTS) {
+      Loaded loaded = Loaded.bytes(bytes == null ? new byte[0] : bytes, layout);
+      if (loaded.report().succeeded()) {
+        assertThat(loaded.saved()).allMatch(pair -> pair.length() >= 3 && pair.length() <= 513);
+      } else {
+        assertThat(loaded.refusal()).contains("standard input");
+      }
+    }
+  }
+}

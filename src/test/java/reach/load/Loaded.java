@@ -1,0 +1,59 @@
+package reach.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import de.siegmar.fastcsv.reader.CsvReader;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/// The result of a load into memory.
+///
+/// @param pairs what was sent, each as `segment>household`
+record Loaded(List<String> pairs, LoadReport report) {
+  static Loaded text(String text) {
+    return text(text, Layout.FROM_HEADER);
+  }
+
+  static Loaded text(String text, Layout layout) {
+    return bytes(text.getBytes(UTF_8), layout);
+  }
+
+  static Loaded bytes(byte[] bytes, Layout layout) {
+    return of(new Loader(List.of(Path.of("-")), new ByteArrayInputStream(bytes), layout));
+  }
+
+  static Loaded files(Path... paths) {
+    return of(new Loader(List.of(paths), InputStream.nullInputStream(), Layout.FROM_HEADER));
+  }
+
+  static Loaded of(Loader loader) {
+    List<String> pairs = new ArrayList<>();
+    LoadReport report = loader.load(csv -> save(csv, pairs), 1, Progress.NONE);
+    return new Loaded(pairs, report);
+  }
+
+  /// The pairs of a load that must have succeeded.
+  List<String> saved() {
+    assertThat(report.errors()).isEmpty();
+    assertThat(report.pairs()).isEqualTo(pairs.size());
+    return pairs;
+  }
+
+  /// The message of a load that must have failed and sent nothing.
+  String refusal() {
+    assertThat(report.succeeded()).isFalse();
+    assertThat(pairs).isEmpty();
+    assertThat(report.errors()).singleElement().asString().endsWith(". Nothing was saved.");
+    return report.errors().getFirst();
+  }
+
+  private static long save(byte[] csv, List<String> pairs) {
+    CsvReader.builder().ofNamedCsvRecord(new String(csv, UTF_8)).stream()
+        .forEach(row -> pairs.add(row.getField("segment") + ">" + row.getField("household")));
+    return pairs.size();
+  }
+}

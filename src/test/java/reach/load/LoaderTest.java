@@ -1,0 +1,159 @@
+package reach.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.Zstd;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reach.base.Reason;
+import reach.base.Refusal;
+
+class LoaderTest {
+  private static final String HEADER = "segment,household\n";
+  private static final String LONG_ROW = "s".repeat(200) + ",1\n";
+
+  /// Enough long rows that the input is not checked before it is sent.
+  private static final int MANY = Loader.CHECKED_BYTES / LONG_ROW.length() + 1;
+
+  @TempDir Path folder;
+
+  @Test
+  void folderIsReadByContentWithoutItsMarkersAndNotes() throws IOException {
+    Files.write(folder.resolve("a.csv.gz"), gzip(HEADER + "a,1\n", "a,2\n"));
+    Files.write(folder.resolve("misnamed.csv"), Zstd.compress((HEADER + "b,1\n").getBytes(UTF_8)));
+    Files.writeString(
+        Files.createDirectory(folder.resolve("day=1")).resolve("part-00000"), HEADER + "c,1\n");
+    Files.writeString(folder.resolve("part-00001"), "");
+    Files.writeString(folder.resolve("_SUCCESS"), "x");
+    Files.writeString(folder.resolve(".a.csv.crc"), "x");
+    Files.writeString(folder.resolve("README.md"), "x");
+
+    Loaded loaded = Loaded.files(folder);
+
+    assertThat(loaded.saved()).containsExactlyInAnyOrder("a>1", "a>2", "b>1", "c>1");
+    assertThat(loaded.report().notes()).hasSize(2).allMatch(note -> note.contains("skipped"));
+  }
+
+  @Test
+  void missingFileAndEmptyFolderAreRefused() {
+    assertThatThrownBy(() -> Loaded.files(folder.resolve("a.csv")))
+        .hasMessageEndingWith("a.csv: no such file");
+    assertThatThrownBy(() -> Loaded.files(folder)).hasMessageContaining("holds no CSV");
+  }
+
+  @Test
+  void compressedFileCutAnywhereSavesNothing() throws IOException {
+    String text = HEADER + "a,1\n".repeat(20);
+    for (byte[] whole : List.of(gzip(text), Zstd.compress(text.getBytes(UTF_8)))) {
+      for (int length = 1; length < whole.length; length++) {
+        assertThat(Loaded.bytes(Arrays.copyOf(whole, length), Layout.FROM_HEADER).refusal())
+            .contains("standard input");
+      }
+    }
+  }
+
+  @Test
+  void smallBadFileKeepsTheOthersFromBeingSaved() throws IOException {
+    Path good = Files.writeString(folder.resolve("good.csv"), HEADER + "a,1\n");
+    Path bad =
+        Files.writeString(
+            folder.resolve("bad.csv"), HEADER + "a,1\n".repeat(2 * Batcher.MOST_PAIRS) + "a,\n");
+    assertThat(Loaded.files(good, bad).refusal())
+        .startsWith(bad + ", line 400002: the household is empty");
+  }
+
+  @Test
+  void largeBadFileIsSavedExactlyUpToItsBadRow() throws IOException {
+    Path good = Files.writeString(folder.resolve("good.csv"), HEADER + "a,1\n");
+    Path bad =
+        Files.writeString(folder.resolve("bad.csv"), HEADER + LONG_ROW.repeat(MANY) + "b,\nc,1\n");
+
+    Loaded loaded = Loaded.files(bad, good);
+
+    assertThat(loaded.pairs().size()).isEqualTo(MANY + 1);
+    assertThat(loaded.report().errors())
+        .containsExactly(
+            ("%s, line %d: the household is empty. Its rows through line %d were saved (%,d pairs),"
+                    + " and none after. Loading it again is safe.")
+                .formatted(bad, MANY + 2, MANY + 1, MANY),
+            "Every other file was saved whole.");
+  }
+
+  @Test
+  void rowLongerThanABatchIsSplit() {
+    int count = 2 * Batcher.MOST_PAIRS + 1;
+    assertThat(Loaded.text("household,segments\n1," + "a|".repeat(count)).saved().size())
+        .isEqualTo(count);
+  }
+
+  @Test
+  void refusedBatchStopsTheLoadAndCountsOnlyWhatWasAcknowledged() {
+    var batches = new AtomicInteger();
+    InputStream pipe =
+        new ByteArrayInputStream((HEADER + "a,1\n".repeat(5 * Batcher.MOST_PAIRS)).getBytes(UTF_8));
+
+    LoadReport report =
+        new Loader(List.of(Path.of("-")), pipe, Layout.FROM_HEADER)
+            .load(
+                _ -> {
+                  if (batches.incrementAndGet() == 2) {
+                    throw new Refusal(Reason.UNAVAILABLE, "no log node");
+                  }
+                  return 1;
+                },
+                1,
+                Progress.NONE);
+
+    assertThat(batches).hasValue(2);
+    assertThat(report.succeeded()).isFalse();
+    assertThat(report.errors())
+        .singleElement()
+        .asString()
+        .startsWith(
+            "no log node. Stopped with 200,000 pairs acknowledged and 0 of 1 files complete");
+  }
+
+  @Test
+  void longPipeIsSentInBoundedBatchesBeforeItEnds() {
+    var pipe = new ByteArrayInputStream((HEADER + LONG_ROW.repeat(MANY + 1000)).getBytes(UTF_8));
+    var loader = new Loader(List.of(Path.of("-")), pipe, Layout.FROM_HEADER);
+    var largest = new AtomicInteger();
+    var unreadAtFirstBatch = new AtomicInteger();
+
+    LoadReport report =
+        loader.load(
+            csv -> {
+              unreadAtFirstBatch.accumulateAndGet(pipe.available(), Math::max);
+              return largest.accumulateAndGet(csv.length, Math::max);
+            },
+            1,
+            Progress.NONE);
+
+    assertThat(report.pairs()).isEqualTo(MANY + 1000);
+    assertThat(largest).hasValueLessThanOrEqualTo(Batcher.MOST_BYTES);
+    assertThat(unreadAtFirstBatch).hasPositiveValue();
+  }
+
+  /// One gzip member for each text, as `cat a.gz b.gz` gives.
+  private static byte[] gzip(String... texts) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    for (String text : texts) {
+      try (var out = new GZIPOutputStream(bytes)) {
+        out.write(text.getBytes(UTF_8));
+      }
+    }
+    return bytes.toByteArray();
+  }
+}

@@ -1,0 +1,111 @@
+package reach.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ParquetTest {
+  private static final String MANY =
+      "SELECT 's' || (i % 7) AS segment, i AS household FROM range(5000) t(i)";
+
+  @TempDir Path folder;
+
+  @Test
+  void integerHouseholdIsTheSameAsItsText() throws Exception {
+    Path parquet = write("SELECT 'a' AS segment, 123 AS household", "");
+    Path csv = Files.writeString(folder.resolve("a.csv"), "segment,household\na,123\n");
+    assertThat(Loaded.files(parquet, csv).saved()).containsExactly("a>123", "a>123");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "VARCHAR, 007",
+    "BLOB, 007",
+    "TINYINT, -5",
+    "UTINYINT, 200",
+    "USMALLINT, 65535",
+    "UINTEGER, 4294967295",
+    "BIGINT, 9007199254740993",
+    "UBIGINT, 18446744073709551615",
+    "'DECIMAL(9,0)', 1000",
+    "'DECIMAL(38,0)', 12345678901234567890123456789012345678",
+    "UUID, 123e4567-e89b-12d3-a456-426614174000"
+  })
+  void idKeepsEveryDigit(String type, String id) throws Exception {
+    String value = "'%s'::%s".formatted(id, type);
+    Path flat = write("SELECT 1.5 AS x, %s AS Household_ID, 'a' AS Segment".formatted(value), "");
+    assertThat(Loaded.files(flat).saved()).containsExactly("a>" + id);
+    Path listed = write("SELECT [%s] AS segments, %s AS household".formatted(value, value), "");
+    assertThat(Loaded.files(listed).saved()).containsExactly(id + ">" + id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"uncompressed", "snappy", "gzip", "zstd", "lz4_raw", "zstd, PARQUET_VERSION v2"})
+  void commonCodecsAreRead(String codec) throws Exception {
+    assertThat(Loaded.files(write(MANY, ", ROW_GROUP_SIZE 2048, COMPRESSION " + codec)).saved())
+        .isEqualTo(IntStream.range(0, 5000).mapToObj(i -> "s" + i % 7 + ">" + i).toList());
+  }
+
+  @Test
+  void listsMayBeEmptyOrMissingOrText() throws Exception {
+    Path lists =
+        write(
+            "FROM (VALUES (1, ['a', 'b|c']), (2, []), (3, NULL), (4, ['d'])) t(household, segment)",
+            "");
+    assertThat(Loaded.files(lists).saved()).containsExactly("a>1", "b|c>1", "d>4");
+    Path text = write("SELECT 1 AS household, 'a|b' AS segments", "");
+    assertThat(Loaded.bytes(Files.readAllBytes(text), Layout.FROM_HEADER).saved())
+        .containsExactly("a>1", "b>1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          FROM (VALUES ('a', 1), ('b', NULL)) t(segment, household) | row 2: the household is empty
+          SELECT ['a', NULL] AS segments, 1 AS household            | row 1: the segment is empty
+          SELECT 'a' AS segment, 123::DOUBLE AS household           | write it as text or integers
+          SELECT {'id': 1} AS segment, 1 AS household               | write it as text or integers
+          SELECT 'a' AS audience, 1 AS household                    | it has the columns "audience"
+          """)
+  void badFileSavesNothingAndIsExplained(String query, String message) throws Exception {
+    assertThat(Loaded.files(write(query, "")).refusal()).contains(message);
+  }
+
+  @Test
+  void codecThatIsNotShippedIsNamed() throws Exception {
+    assertThat(Loaded.files(write(MANY, ", COMPRESSION brotli")).refusal())
+        .containsIgnoringCase("brotli");
+  }
+
+  @Test
+  void fileThatIsCutShortSavesNothing() throws Exception {
+    Path file = write(MANY, "");
+    byte[] bytes = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
+    assertThat(Loaded.files(file).refusal()).startsWith("cannot read " + file);
+  }
+
+  private Path write(String query, String options) throws SQLException, IOException {
+    Path file = Files.createTempFile(folder, "pairs", ".parquet");
+    try (var duckdb = DriverManager.getConnection("jdbc:duckdb:");
+        var statement = duckdb.createStatement()) {
+      statement.execute("COPY (%s) TO '%s' (FORMAT parquet%s)".formatted(query, file, options));
+    }
+    return file;
+  }
+}
