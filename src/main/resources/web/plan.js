@@ -1,0 +1,73 @@
+// Shows a plan, and saves it as CSV.
+
+import { Chart } from "./chart.js";
+import { byId, count, element, fill, number, printable } from "./text.js";
+
+let chart;
+
+function rowsOf(answer) {
+  let reach = 0;
+  return answer.segments.map((pick, index) => ({ ...pick, rank: index + 1, reach: (reach += pick.gain) }));
+}
+
+function lift(reach, largestReach) {
+  if (largestReach === 0) return `+${number(reach)}`;
+  const percent = (100 * (reach - largestReach)) / largestReach;
+  if (Math.abs(percent) < 0.05) return "The same";
+  return `${percent > 0 ? "+" : "−"}${number(Number(Math.abs(percent).toFixed(1)))}%`;
+}
+
+function tableRow(row, largestGain) {
+  const gain = element("td", number(row.gain), "gain");
+  gain.style.setProperty("--bar", `${(100 * row.gain) / largestGain}%`);
+  const tr = element("tr");
+  tr.append(
+    element("td", row.rank),
+    element("td", printable(row.id), "id"),
+    element("td", number(row.size)),
+    gain,
+    element("td", number(row.reach)),
+  );
+  return tr;
+}
+
+export function showPlan(answer, k, isFromLink) {
+  const rows = rowsOf(answer);
+  const { target_households: target, largest_reach: largestReach } = answer.comparison;
+  // Two estimates can cross when a plan reaches nearly everyone.
+  const share = Math.min(100, (100 * answer.reach) / Math.max(1, target));
+  const why = rows.length < k ? ": more would add under 0.5%" : "";
+  fill({
+    "plan-title": count(rows.length, "segment") + why,
+    reach: number(answer.reach),
+    "reach-note": answer.exact ? "Counted exactly" : `${number(answer.reach_low)} to ${number(answer.reach_high)}`,
+    "share-reached": `${share.toFixed(1)}%`,
+    "share-note": `of ${count(target, "household")}`,
+    "lift-title": `Against the ${number(k)} largest`,
+    lift: lift(answer.reach, largestReach),
+    "lift-note": `They reach ${number(largestReach)}`,
+    snapshot: answer.snapshot,
+    "snapshot-note": isFromLink ? "Pinned by the link" : "The newest when it ran",
+    "band-note": answer.exact ? "" : "The band is the total’s 99.9% margin, scaled along the curve.",
+  });
+  byId("exact").setAttribute("aria-disabled", answer.exact);
+  const largestGain = Math.max(1, ...rows.map((row) => row.gain));
+  byId("picks").replaceChildren(...rows.map((row) => tableRow(row, largestGain)));
+  chart ??= new Chart(byId("chart"));
+  chart.show(answer, rows);
+}
+
+/** A spreadsheet runs `=1+1` and turns `007` into 7. After an apostrophe, both stay text. */
+function cell(id) {
+  const text = /^\p{L}/u.test(id) ? id : `'${id}`;
+  return `"${printable(text).replaceAll('"', '""')}"`;
+}
+
+export function downloadPlan(answer) {
+  const lines = rowsOf(answer).map((row) => [row.rank, cell(row.id), row.size, row.gain, row.reach, answer.snapshot]);
+  // Without the byte-order mark, Excel does not read the file as UTF-8.
+  const csv = ["\ufeffrank,segment,size,gain,reach,snapshot", ...lines, ""].join("\r\n");
+  const href = URL.createObjectURL(new Blob([csv], { type: "text/csv" }));
+  Object.assign(element("a"), { href, download: `plan-snapshot-${answer.snapshot}.csv` }).click();
+  URL.revokeObjectURL(href);
+}

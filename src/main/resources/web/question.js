@@ -1,0 +1,48 @@
+// A question is {k, lists, snapshot?, exact?}. `lists` maps each field to its entries, and an entry
+// is {text, isPrefix}. This file turns one into a request, and into a link and back.
+
+const FIELDS = ["pool", "exclude", "include", "all_of", "any_of", "none_of"];
+const PREFIX = "_prefix";
+
+export function toRequest({ k, lists, snapshot, exact }) {
+  const texts = (field, isPrefix = false) =>
+    lists[field].filter((entry) => entry.isPrefix === isPrefix).map((entry) => entry.text);
+  const selection = (field) => ({ prefixes: texts(field, true), segments: texts(field) });
+  return {
+    k,
+    candidates: lists.pool.length > 0 ? selection("pool") : undefined,
+    exclude: selection("exclude"),
+    include: texts("include"),
+    target: { all_of: texts("all_of"), any_of: texts("any_of"), none_of: texts("none_of") },
+    snapshot,
+    exact,
+    compare: true,
+  };
+}
+
+/** The question goes in the fragment, which a browser sends to no server. */
+export function toLink({ k, lists, snapshot, exact }) {
+  const fields = new URLSearchParams({ k, snapshot });
+  if (exact) fields.set("exact", "true");
+  for (const field of FIELDS) {
+    for (const { text, isPrefix } of lists[field]) fields.append(isPrefix ? field + PREFIX : field, text);
+  }
+  // Last, so that a link that was cut short is noticed rather than read as another question.
+  fields.set("v", "1");
+  return `${location.origin}${location.pathname}#${fields}`;
+}
+
+/** Null if the link is damaged. */
+export function fromLink(fields) {
+  const isWhole = (name) => /^\d{1,15}$/.test(fields.get(name) ?? "");
+  if (fields.get("v") !== "1" || !isWhole("k") || !isWhole("snapshot")) return null;
+  const entries = (name, isPrefix) => fields.getAll(name).map((text) => ({ text, isPrefix }));
+  return {
+    k: Number(fields.get("k")),
+    snapshot: Number(fields.get("snapshot")),
+    exact: fields.has("exact"),
+    lists: Object.fromEntries(
+      FIELDS.map((field) => [field, [...entries(field + PREFIX, true), ...entries(field, false)]]),
+    ),
+  };
+}
