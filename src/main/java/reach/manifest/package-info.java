@@ -1,5 +1,13 @@
 /// The catalog's state: block order, placement, sketch specs and tokens, as a pure function of its
-/// records.
+/// commands.
+///
+/// - A command may be applied twice, or long after it was sent. Each one either is idempotent or
+///   names the state that it was decided on, and is refused once that state has changed.
+/// - A block is committed at most once, and never after it has been called garbage.
+/// - Time is the catalog's own, and never runs faster than a monotonic clock.
+///
+/// [reach.manifest.ManifestMachine] guards the mutable state with its monitor, and
+/// [reach.manifest.ManifestClient] is safe to share. Records are immutable.
 @NullMarked
 package reach.manifest;
 

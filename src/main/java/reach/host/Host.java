@@ -1,0 +1,19 @@
+package reach.host;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import reach.cluster.NodeConfig;
+import reach.rpc.Transport;
+
+/// One node's settings and its means of acting on the world.
+public record Host(
+    NodeConfig config, Transport transport, MeterRegistry meters, Scheduler scheduler, Disk disk) {
+
+  /// A host on the real clock and disk.
+  public static Host of(NodeConfig config, Transport transport, MeterRegistry meters) {
+    return new Host(config, transport, meters, new SystemScheduler(), new SystemDisk());
+  }
+
+  public String name() {
+    return config.self().name();
+  }
+}

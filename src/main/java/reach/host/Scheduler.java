@@ -1,0 +1,52 @@
+package reach.host;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import reach.base.Clock;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+
+/// The source of time, threads and chance.
+public interface Scheduler {
+  Clock clock();
+
+  /// Runs tasks in the order given on at most `threads` platform threads, which end when idle.
+  /// Callers bound how many tasks wait.
+  Executor pool(String name, int threads);
+
+  /// Blocks until the future is done or the timeout has passed, and says whether it is done.
+  boolean await(CompletableFuture<?> future, Duration timeout);
+
+  long randomLong();
+
+  default Deadline after(Duration timeout) {
+    return Deadline.after(clock(), timeout);
+  }
+
+  default void pause(Duration duration) {
+    await(new CompletableFuture<Void>(), duration);
+  }
+
+  /// The future's value. Rethrows its refusal, and refuses as `UNAVAILABLE` at the deadline.
+  default <T> T get(CompletableFuture<T> future, Deadline deadline, String waitingFor) {
+    if (!await(future, deadline.remaining())) {
+      throw new Refusal(Reason.UNAVAILABLE, "timed out waiting for " + waitingFor);
+    }
+    if (future.isCompletedExceptionally()) {
+      throw asRefusal(future.exceptionNow());
+    }
+    return future.resultNow();
+  }
+
+  /// A failure as a caller on another node would see it.
+  static Refusal asRefusal(Throwable failure) {
+    if (failure instanceof Refusal refusal) {
+      return refusal;
+    }
+    var refusal = new Refusal(Reason.UNAVAILABLE, failure.toString());
+    refusal.initCause(failure);
+    return refusal;
+  }
+}

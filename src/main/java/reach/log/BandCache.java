@@ -1,0 +1,51 @@
+package reach.log;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.concurrent.CompletableFuture;
+import reach.manifest.BlockId;
+
+/// The bands that a relay has lately fetched or is fetching. The oldest are dropped first.
+final class BandCache {
+  private static final long MAX_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 10);
+  private static final int SLICE_OVERHEAD_BYTES = 64;
+
+  record Key(BlockId block, int band) {}
+
+  private final LinkedHashMap<Key, CompletableFuture<byte[][]>> bands = new LinkedHashMap<>();
+  private final LinkedHashMap<Key, Long> sizes = new LinkedHashMap<>();
+  private long bytes;
+
+  /// A band's slices, now or later.
+  ///
+  /// @param onMiss arranges for a [#fill] or a [#fail] of this key, without blocking
+  synchronized CompletableFuture<byte[][]> get(Key key, Runnable onMiss) {
+    return bands.computeIfAbsent(
+        key,
+        _ -> {
+          onMiss.run();
+          return new CompletableFuture<>();
+        });
+  }
+
+  synchronized void fill(Key key, byte[][] slices) {
+    var claim = bands.get(key);
+    if (claim != null && claim.complete(slices)) {
+      long size = Arrays.stream(slices).mapToLong(s -> s.length + SLICE_OVERHEAD_BYTES).sum();
+      sizes.put(key, size);
+      bytes += size;
+    }
+    while (bytes > MAX_BYTES) {
+      var oldest = sizes.pollFirstEntry();
+      bands.remove(oldest.getKey());
+      bytes -= oldest.getValue();
+    }
+  }
+
+  synchronized void fail(Key key, Throwable failure) {
+    var claim = bands.get(key);
+    if (claim != null && claim.completeExceptionally(failure)) {
+      bands.remove(key);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package reach.log;
+
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.Member;
+import reach.cluster.Role;
+import reach.host.Host;
+import reach.host.Peers;
+import reach.manifest.Block;
+import reach.manifest.BlockId;
+import reach.manifest.Command;
+import reach.manifest.Layout;
+import reach.manifest.ManifestClient;
+
+/// Syncs one block on three log nodes and then commits it.
+///
+/// Each gateway has its own place in the ring of log nodes and uses the three that follow, so the
+/// load is even and there are few distinct triples. Later ones stand in for any that is slow.
+final class BlockCommitter {
+  private static final Duration ATTEMPT = Duration.ofSeconds(5);
+  private static final Duration RETRY = Duration.ofMillis(200);
+
+  /// Beyond these, a write that nobody takes would only spread its load over the cluster.
+  private static final int MAX_CANDIDATES = 8;
+
+  private final Host host;
+  private final ManifestClient manifest;
+  private final Peers logs;
+  private final Counter committedBytes;
+
+  BlockCommitter(Host host, ManifestClient manifest) {
+    this.host = host;
+    this.manifest = manifest;
+    logs = new Peers(host.transport(), host.scheduler());
+    committedBytes = host.meters().counter("reach.ingest.committed.bytes");
+  }
+
+  long commit(byte[][] slices, Deadline deadline) {
+    while (true) {
+      var id = new BlockId(manifest.progress().timeMillis(), host.scheduler().randomLong());
+      byte[] bytes = BlockFormat.encode(id, slices);
+      int checksum = BlockFormat.header(bytes, slices.length).checksum();
+      var block = new Block(id, checksum, bytes.length, store(bytes, deadline));
+      try {
+        long snapshot = manifest.submit(new Command.Commit(block), deadline).number();
+        committedBytes.increment(bytes.length);
+        return snapshot;
+      } catch (Refusal refusal) {
+        // A barred block may have been collected, so it is written again under a new name.
+        if (refusal.reason() != Reason.MISMATCH || deadline.passed()) {
+          throw refusal;
+        }
+      }
+    }
+  }
+
+  private List<String> store(byte[] block, Deadline deadline) {
+    while (true) {
+      Layout layout = manifest.layout();
+      var call =
+          new Peers.Call(
+              LogNode.PUT, block, LogNode.patience(block.length), deadline.atMost(ATTEMPT));
+      try {
+        return List.copyOf(logs.ask(candidates(layout), layout.copies(Role.LOG), call).keySet());
+      } catch (Refusal refusal) {
+        if (refusal.reason() != Reason.UNAVAILABLE || deadline.remaining().compareTo(RETRY) <= 0) {
+          throw new Refusal(
+              refusal.reason() == Reason.OVERLOADED ? Reason.OVERLOADED : Reason.UNAVAILABLE,
+              "fewer than %d log nodes can take a block: %s"
+                  .formatted(layout.copies(Role.LOG), refusal.detail()));
+        }
+        host.scheduler().pause(RETRY);
+      }
+    }
+  }
+
+  /// The responsive log nodes from this gateway's place on, led by some in distinct domains.
+  private List<Member> candidates(Layout layout) {
+    List<Member> gateways = layout.ring(Role.GATEWAY);
+    int place = Math.max(0, gateways.indexOf(host.config().self()));
+    var ring = layout.ringFrom(Role.LOG, place, Math.max(1, gateways.size()));
+    var spread = new ArrayList<Member>();
+    var others = new ArrayList<Member>();
+    for (Member log : logs.promptFirst(manifest.silentLast(ring))) {
+      boolean repeats = spread.stream().anyMatch(other -> other.domain().equals(log.domain()));
+      (repeats ? others : spread).add(log);
+    }
+    spread.addAll(others);
+    return manifest.silentLast(spread).stream().limit(MAX_CANDIDATES).toList();
+  }
+}

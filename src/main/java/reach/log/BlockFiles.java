@@ -1,0 +1,201 @@
+package reach.log;
+
+import static reach.log.BlockFormat.check;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.host.Disk;
+import reach.manifest.Audit;
+import reach.manifest.Block;
+import reach.manifest.BlockId;
+
+/// A log node's folder: one file for each block, named by its id.
+///
+/// Writing fills a temporary file, syncs it, renames it and syncs the folder. A file that fails a
+/// read is remembered as damaged but kept, as its other slices may be the last good ones.
+public final class BlockFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(BlockFiles.class);
+  private static final String TEMPORARY = ".tmp";
+  private static final int MAX_BLOCK_BYTES = 2 * BlockWriter.MAX_BATCH_BYTES;
+
+  private final Disk disk;
+  private final Path folder;
+  private final int groups;
+  private final Set<BlockId> damaged = ConcurrentHashMap.newKeySet();
+  private final Map<BlockId, Integer> sizes = new ConcurrentHashMap<>();
+  private final Set<String> beingWritten = ConcurrentHashMap.newKeySet();
+  private final AtomicLong writes = new AtomicLong();
+
+  /// @param data the node's data folder
+  public BlockFiles(Disk disk, Path data, int groups) {
+    this.disk = disk;
+    this.folder = data.resolve("log");
+    this.groups = groups;
+  }
+
+  /// Stores a block durably. A repeat succeeds, and other contents under the same id are refused.
+  void put(byte[] bytes) throws IOException {
+    BlockFormat block = BlockFormat.whole(bytes, groups);
+    BlockId id = block.id();
+    if (isSound(id)) {
+      if (header(id).checksum() != block.checksum()) {
+        throw new Refusal(Reason.CONFLICT, "block " + id + " is stored with other contents");
+      }
+      return;
+    }
+    disk.createFolder(folder);
+    if (disk.spareBytes(folder) < bytes.length) {
+      throw new Refusal(Reason.OVERLOADED, "a log node's disk is nearly full");
+    }
+    String name = id + "-" + writes.incrementAndGet() + TEMPORARY;
+    beingWritten.add(name);
+    try {
+      Path temporary = folder.resolve(name);
+      disk.delete(temporary);
+      disk.append(temporary, bytes);
+      disk.sync(temporary);
+      disk.rename(temporary, file(id));
+      disk.sync(folder);
+      sizes.put(id, bytes.length);
+      damaged.remove(id);
+    } finally {
+      beingWritten.remove(name);
+    }
+  }
+
+  /// The checked slices of the groups from `first` up to `end`.
+  byte[][] slices(Block block, int first, int end) {
+    return reading(
+        block.id(),
+        () -> {
+          BlockFormat header = header(block.id());
+          check(header.checksum() == block.checksum(), "a block differs from the manifest's");
+          int base = header.start(first);
+          byte[] bytes = disk.read(file(block.id()), base, header.end(end - 1) - base);
+          byte[][] slices = new byte[end - first][];
+          for (int group = first; group < end; group++) {
+            int from = header.start(group) - base;
+            header.checkSlice(group, bytes, from);
+            slices[group - first] =
+                slices.length == 1
+                    ? bytes
+                    : Arrays.copyOfRange(bytes, from, header.end(group) - base);
+          }
+          return slices;
+        });
+  }
+
+  /// Reads a block back and checks every byte. Refuses as `DAMAGED` if it fails.
+  public int verify(BlockId id) {
+    return reading(
+        id,
+        () -> {
+          long size = disk.size(file(id));
+          check(size <= MAX_BLOCK_BYTES, "a block is too long");
+          checkId(BlockFormat.whole(disk.read(file(id), 0, (int) size), groups), id);
+          return (int) size;
+        });
+  }
+
+  /// Counts a block from an earlier boot as a copy, if it is whole.
+  void adopt(BlockId id) {
+    sizes.put(id, verify(id));
+  }
+
+  /// Whether this boot wrote or checked the block, and has seen no damage since.
+  boolean isSound(BlockId id) {
+    return sizes.containsKey(id) && !damaged.contains(id);
+  }
+
+  boolean isUnchecked(BlockId id) {
+    return !sizes.containsKey(id) && !damaged.contains(id);
+  }
+
+  boolean hasDamage() {
+    return !damaged.isEmpty();
+  }
+
+  public List<BlockId> list() throws IOException {
+    return disk.list(folder).stream().flatMap(name -> BlockId.parse(name).stream()).toList();
+  }
+
+  /// Lists the blocks, forgets those that have vanished, and clears away abandoned writes.
+  Audit.Request inventory(String node) throws IOException {
+    var known = new HashSet<>(sizes.keySet());
+    known.addAll(damaged);
+    disk.createFolder(folder);
+    for (String name : disk.list(folder)) {
+      if (name.endsWith(TEMPORARY) && !beingWritten.contains(name)) {
+        disk.delete(folder.resolve(name));
+      }
+    }
+    List<BlockId> present = list();
+    present.forEach(known::remove);
+    known.forEach(this::forget);
+    if (present.stream().anyMatch(this::isUnchecked)) {
+      // An earlier boot may have died between a rename and its sync.
+      disk.sync(folder);
+    }
+    return new Audit.Request(
+        node,
+        present.stream().filter(id -> !damaged.contains(id)).toList(),
+        present.stream().filter(damaged::contains).toList());
+  }
+
+  void delete(BlockId id) throws IOException {
+    disk.delete(file(id));
+    forget(id);
+  }
+
+  long bytes() {
+    return sizes.values().stream().mapToLong(size -> size).sum();
+  }
+
+  private void forget(BlockId id) {
+    sizes.remove(id);
+    damaged.remove(id);
+  }
+
+  private BlockFormat header(BlockId id) throws IOException {
+    byte[] bytes = disk.read(file(id), 0, BlockFormat.headerBytes(groups));
+    return checkId(BlockFormat.header(bytes, groups), id);
+  }
+
+  private static BlockFormat checkId(BlockFormat block, BlockId id) {
+    check(block.id().equals(id), "a file holds another block");
+    return block;
+  }
+
+  private Path file(BlockId id) {
+    return folder.resolve(id.toString());
+  }
+
+  private interface Read<T> {
+    T run() throws IOException;
+  }
+
+  private <T> T reading(BlockId id, Read<T> read) {
+    try {
+      return read.run();
+    } catch (NoSuchFileException e) {
+      throw new Refusal(Reason.UNAVAILABLE, "block " + id + " is not on this log node");
+    } catch (IOException | Refusal failure) {
+      if (damaged.add(id)) {
+        LOG.warn("{} is damaged: {}", file(id), failure.getMessage());
+      }
+      throw new Refusal(Reason.DAMAGED, "block " + id + ": " + failure.getMessage());
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package reach.log;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import reach.base.Deadline;
+import reach.host.Host;
+import reach.host.Peers;
+import reach.manifest.Block;
+import reach.manifest.ManifestClient;
+
+/// Reads blocks from the other log nodes that hold them.
+final class Holders {
+  private final Host host;
+  private final ManifestClient manifest;
+  private final Peers peers;
+  private final int groups;
+
+  Holders(Host host, ManifestClient manifest) {
+    this.host = host;
+    this.manifest = manifest;
+    peers = new Peers(host.transport(), host.scheduler());
+    groups = host.config().sharding().groups();
+  }
+
+  /// @param read of blocks that all have the same holders
+  List<byte[][]> read(SliceRead read, Deadline deadline) {
+    var holders = new ArrayList<>(manifest.layout().named(read.blocks().getFirst().holders()));
+    holders.remove(host.config().self());
+    // Different readers favour different holders.
+    Collections.rotate(holders, host.name().hashCode() & 0xFFFF);
+    long bytes = read.blocks().stream().mapToLong(Block::bytes).sum();
+    var patience = LogNode.patience(bytes * (read.end() - read.first()) / groups);
+    return read.parse(
+        peers.askOne(
+            manifest.silentLast(holders),
+            new Peers.Call(SliceRead.METHOD, read.toBytes(), patience, deadline)));
+  }
+}

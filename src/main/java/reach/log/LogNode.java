@@ -1,0 +1,87 @@
+package reach.log;
+
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
+import java.time.Duration;
+import reach.host.Host;
+import reach.host.Loop;
+import reach.host.Versioned;
+import reach.host.Workers;
+import reach.manifest.ManifestClient;
+
+/// The log role: stores blocks for gateways, serves them to other log nodes, and relays to shards.
+public final class LogNode implements AutoCloseable {
+  static final String PUT = "log.put";
+
+  private static final Duration BASE_PATIENCE = Duration.ofMillis(120);
+  private static final int PATIENT_BYTES_PER_MILLI = 25_000;
+
+  /// What a log node tells the controller.
+  ///
+  /// @param auditedEpoch the manifest's epoch when its files were last held against it
+  /// @param missing the blocks that it should keep and lacks a sound copy of
+  public record Report(long auditedEpoch, int missing, long bytes) {}
+
+  private final BlockFiles files;
+  private final LogKeeper keeper;
+  private final Loop keeping;
+
+  private LogNode(Host host, ManifestClient manifest) {
+    int groups = host.config().sharding().groups();
+    files = new BlockFiles(host.disk(), host.config().data(), groups);
+    var holders = new Holders(host, manifest);
+    keeper = new LogKeeper(host, manifest, files, holders);
+    keeping = new Loop(host.scheduler(), "log-keeper");
+    // Separate pools, because a relay waits for reads on other log nodes.
+    var writers = new Workers(host.scheduler(), "log-write", 8, 64);
+    var readers = new Workers(host.scheduler(), "log-read", 4, 1_024);
+    var relays = new Workers(host.scheduler(), "log-relay", 16, 4_096);
+    var relay = new Relay(host, manifest, files, holders);
+    host.transport().serve(PUT, (block, deadline) -> writers.call(() -> put(block), deadline));
+    host.transport()
+        .serve(
+            SliceRead.METHOD,
+            (request, deadline) ->
+                readers.call(() -> SliceRead.fromBytes(request, groups).answer(files), deadline));
+    host.transport()
+        .serve(
+            LogReader.METHOD,
+            (message, deadline) -> {
+              var request = Versioned.read(message, LogReader.Request.class);
+              return relays.call(() -> relay.follow(request, deadline).toBytes(), deadline);
+            });
+  }
+
+  public static LogNode start(Host host, ManifestClient manifest) {
+    var node = new LogNode(host, manifest);
+    Gauge.builder("reach.log.bytes", node.files, BlockFiles::bytes).register(host.meters());
+    node.keeping.start(node.keeper::step);
+    return node;
+  }
+
+  /// How long a healthy log node may take to move this many bytes.
+  static Duration patience(long bytes) {
+    return BASE_PATIENCE.plusMillis(bytes / PATIENT_BYTES_PER_MILLI);
+  }
+
+  private byte[] put(byte[] block) throws IOException {
+    files.put(block);
+    return new byte[0];
+  }
+
+  public Report report() {
+    LogKeeper.Findings findings = keeper.findings();
+    int missing = Math.max(findings.missing(), files.hasDamage() ? 1 : 0);
+    return new Report(findings.epoch(), missing, files.bytes());
+  }
+
+  /// Holds the files against the manifest now, rather than at the next turn.
+  public void auditSoon() {
+    keeping.wake();
+  }
+
+  @Override
+  public void close() {
+    keeping.close();
+  }
+}

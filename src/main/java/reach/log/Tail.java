@@ -1,0 +1,100 @@
+package reach.log;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.host.Scheduler;
+import reach.host.SharedRead;
+import reach.host.Versioned;
+import reach.manifest.Block;
+import reach.manifest.ManifestClient;
+import reach.manifest.Page;
+
+/// A log node's cache of the newest committed blocks. It asks the catalog only when a reader wants
+/// a snapshot that it lacks, and one call at a time, however many readers and commits there are.
+final class Tail {
+  private static final int MAX_CACHED = 4 * Page.MAX_BLOCKS;
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /// With the wait for a reply, this bounds each log node's calls to the catalog.
+  private static final Duration SPACING = Duration.ofMillis(5);
+
+  private final Scheduler scheduler;
+  private final ManifestClient manifest;
+  private final SharedRead<Page> refresh;
+  private final List<Block> blocks = new ArrayList<>();
+  private long start;
+  private long newest;
+  private Deadline nextRefresh;
+
+  Tail(Scheduler scheduler, ManifestClient manifest) {
+    this.scheduler = scheduler;
+    this.manifest = manifest;
+    nextRefresh = scheduler.after(Duration.ZERO);
+    refresh = new SharedRead<>(scheduler, "the log's tail", this::extend);
+  }
+
+  /// The blocks that directly follow a snapshot, which are some if `wanted` is later.
+  Page after(long after, long wanted, Deadline deadline) {
+    if (end() < wanted) {
+      refresh.get(deadline);
+    }
+    Page page = cached(after);
+    if (page.blocks().isEmpty() && wanted > after) {
+      page = fetch(after);
+    }
+    if (page.after() != after || (page.blocks().isEmpty() && wanted > after)) {
+      throw new Refusal(Reason.UNAVAILABLE, "the log has no block after snapshot " + after);
+    }
+    return page;
+  }
+
+  /// Drops the cache, whose lists of holders may be out of date.
+  synchronized void forget() {
+    start = end();
+    blocks.clear();
+  }
+
+  private synchronized long end() {
+    return start + blocks.size();
+  }
+
+  private synchronized Page cached(long after) {
+    if (after < start || after > end()) {
+      return new Page(after, newest, List.of());
+    }
+    int from = (int) (after - start);
+    int to = Math.min(blocks.size(), from + Page.MAX_BLOCKS);
+    return new Page(after, newest, List.copyOf(blocks.subList(from, to)));
+  }
+
+  private Page extend() {
+    scheduler.pause(nextRefresh.remaining());
+    nextRefresh = scheduler.after(SPACING);
+    Page page = fetch(Math.max(end(), manifest.progress().snapshot() - Page.MAX_BLOCKS / 2));
+    append(page);
+    return page;
+  }
+
+  private synchronized void append(Page page) {
+    if (page.after() > end()) {
+      blocks.clear();
+      start = page.after();
+    }
+    if (page.after() == end()) {
+      blocks.addAll(page.blocks());
+    }
+    newest = Math.max(newest, page.newest());
+    int surplus = Math.max(0, blocks.size() - MAX_CACHED);
+    blocks.subList(0, surplus).clear();
+    start += surplus;
+  }
+
+  private Page fetch(long after) {
+    byte[] request = Versioned.write(new Page.Request(after));
+    return Page.fromBytes(manifest.askLeader(Page.METHOD, request, scheduler.after(TIMEOUT)));
+  }
+}

@@ -1,0 +1,20 @@
+package reach.manifest;
+
+import java.util.List;
+
+/// A log node's files, held against the manifest. Garbage stays garbage, so even an audit by a
+/// deposed leader is safe to act on.
+///
+/// @param garbage the blocks to delete
+/// @param missing the first of the blocks that the node should keep and did not list
+/// @param missingCount how many such blocks there are in all
+/// @param epoch the manifest's [Progress#epoch] at the time
+public record Audit(List<BlockId> garbage, List<Block> missing, int missingCount, long epoch) {
+  /// The call that a log node makes to the catalog's leader.
+  public static final String METHOD = "manifest.audit";
+
+  static final int MAX_MISSING = 2_048;
+
+  /// A log node's blocks, sound or damaged.
+  public record Request(String node, List<BlockId> sound, List<BlockId> damaged) {}
+}

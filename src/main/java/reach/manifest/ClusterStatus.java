@@ -1,0 +1,47 @@
+package reach.manifest;
+
+import java.util.List;
+import reach.cluster.Role;
+
+/// The cluster as its nodes described it after the request arrived.
+///
+/// @param healthy every node that is not drained is up and has caught up, all data has its full
+///   number of verified copies, and no group is moving
+/// @param truncated the newest snapshot whose block the log has dropped
+/// @param logBytes the size of one copy of the blocks that the log keeps
+/// @param unavailableShards the shards that no replica can answer for
+public record ClusterStatus(
+    boolean healthy,
+    String leader,
+    long snapshot,
+    long truncated,
+    long logBytes,
+    int missingBlockCopies,
+    int missingGroupCopies,
+    int movingGroups,
+    List<String> unavailableShards,
+    List<Node> nodes) {
+  /// The call that the catalog's leader answers with a status.
+  public static final String METHOD = "control.status";
+
+  /// One member.
+  ///
+  /// @param boot grows each time the node starts or finds damage; 0 before its first start
+  /// @param ready whether it has caught up in all its roles
+  /// @param lag how many snapshots its slowest replica is behind
+  /// @param drained whether it is draining and holds nothing any more, so that it may be turned off
+  /// @param groups how many groups are placed on it
+  /// @param diskBytes what its blocks and replicas take
+  public record Node(
+      String name,
+      List<Role> roles,
+      String domain,
+      boolean alive,
+      long boot,
+      boolean ready,
+      long lag,
+      boolean draining,
+      boolean drained,
+      int groups,
+      long diskBytes) {}
+}

@@ -1,0 +1,49 @@
+package reach.manifest;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import reach.cluster.Member;
+import reach.sketch.SketchSpec;
+
+/// A record in the catalog's log. The names of these types and their fields are a stored format.
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface Command {
+  /// Changes nothing, so its outcome is a linearizable read.
+  record Read() implements Command {}
+
+  /// Numbers a block as the next snapshot. Sent only once every holder has synced it.
+  record Commit(Block block) implements Command {}
+
+  /// Makes a snapshot with no new pairs, from which on the spec governs.
+  record ActivateSpec(int number, SketchSpec spec) implements Command {}
+
+  /// Moves the catalog's time on, if it still is `fromMillis`. The sender measured the step on its
+  /// monotonic clock, starting after it saw `fromMillis`. This expires pins and bars old blocks.
+  record Tick(long fromMillis, long toMillis, int pinSeconds) implements Command {}
+
+  /// Voids all that a node has claimed so far, and gives it a new boot number for later claims. A
+  /// node that is not a member joins.
+  record Boot(Member member) implements Command {}
+
+  /// Drops the blocks through a snapshot, unless a boot or a placement has changed since `epoch`.
+  record Truncate(long epoch, long through) implements Command {}
+
+  /// Changes where groups live, unless a boot or a placement has changed since `epoch`.
+  record Place(long epoch, List<Move> moves) implements Command {}
+
+  /// Makes more log nodes keep blocks. Holders are never removed, so no copy is given up early.
+  record AddHolders(List<NewHolder> holders) implements Command {}
+
+  record Drain(String node) implements Command {}
+
+  /// Names the view that it was decided on, so that a late repeat cannot undo a revocation.
+  record AddToken(long viewVersion, Token token) implements Command {}
+
+  record RevokeToken(Token token) implements Command {}
+
+  /// A group's next placement.
+  record Move(int group, Placement placement) {}
+
+  /// A further log node for the block of a snapshot.
+  record NewHolder(long snapshot, String node) {}
+}

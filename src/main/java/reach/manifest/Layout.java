@@ -1,0 +1,129 @@
+package reach.manifest;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import reach.cluster.Member;
+import reach.cluster.NodeConfig;
+import reach.cluster.Role;
+
+/// A [View] joined with the founders, and indexed. Immutable.
+public final class Layout {
+  /// How many copies of each block and each group a large enough cluster keeps.
+  public static final int COPIES = 3;
+
+  private final List<Member> founders;
+  private final View view;
+  private final Map<String, Member> members = new LinkedHashMap<>();
+  private final Map<Role, List<Member>> rings = new HashMap<>();
+
+  private Layout(List<Member> founders, View view) {
+    this.founders = founders;
+    this.view = view;
+    Stream.concat(founders.stream(), view.joined().stream())
+        .forEach(member -> members.put(member.name(), member));
+    for (Role role : Role.values()) {
+      var active = members().stream().filter(m -> m.has(role) && !isDraining(m.name()));
+      rings.put(role, interleaveDomains(active.toList()));
+    }
+  }
+
+  /// The layout that a cluster starts with. The catalog's log is replayed on top of it, so it must
+  /// never change for a given configuration.
+  public static Layout first(NodeConfig config) {
+    var unplaced =
+        new Layout(config.founders(), new View(0, List.of(), List.of(), List.of(), List.of()));
+    var placements = new ArrayList<Placement>();
+    var load = new HashMap<String, Integer>();
+    for (int group = 0; group < config.sharding().groups(); group++) {
+      var holders = new ArrayList<String>();
+      while (holders.size() < unplaced.copies(Role.SHARD)) {
+        Member next =
+            Collections.min(
+                unplaced.ring(Role.SHARD).stream()
+                    .filter(m -> !holders.contains(m.name()))
+                    .toList(),
+                Comparator.comparing((Member m) -> unplaced.sharesDomain(m, holders))
+                    .thenComparing(m -> load.getOrDefault(m.name(), 0)));
+        holders.add(next.name());
+        load.merge(next.name(), 1, Integer::sum);
+      }
+      placements.add(Placement.settled(holders));
+    }
+    return unplaced.with(new View(0, List.of(), List.of(), placements, List.of()));
+  }
+
+  public Layout with(View changed) {
+    return new Layout(founders, changed);
+  }
+
+  public View view() {
+    return view;
+  }
+
+  public List<Member> members() {
+    return List.copyOf(members.values());
+  }
+
+  public Optional<Member> member(String name) {
+    return Optional.ofNullable(members.get(name));
+  }
+
+  /// The members with these names, in order. Names that this layout does not know yet are left out.
+  public List<Member> named(Collection<String> names) {
+    return names.stream().flatMap(name -> member(name).stream()).toList();
+  }
+
+  public boolean isDraining(String name) {
+    return view.draining().contains(name);
+  }
+
+  public Placement placement(int group) {
+    return view.placements().get(group);
+  }
+
+  /// The members of a role that are not draining, with neighbours in different failure domains as
+  /// far as possible.
+  public List<Member> ring(Role role) {
+    return Objects.requireNonNull(rings.get(role));
+  }
+
+  /// The ring, begun at the `index`th of `count` evenly spaced points.
+  public List<Member> ringFrom(Role role, int index, int count) {
+    var ring = new ArrayList<>(ring(role));
+    Collections.rotate(ring, (int) -((long) index * ring.size() / count));
+    return ring;
+  }
+
+  /// The full number of copies on nodes of this role.
+  public int copies(Role role) {
+    return Math.min(COPIES, ring(role).size());
+  }
+
+  public boolean sharesDomain(Member member, Collection<String> others) {
+    return named(others).stream().anyMatch(other -> other.domain().equals(member.domain()));
+  }
+
+  private static List<Member> interleaveDomains(List<Member> nodes) {
+    var position = new HashMap<Member, Double>();
+    for (var domain : nodes.stream().collect(Collectors.groupingBy(Member::domain)).values()) {
+      for (int rank = 0; rank < domain.size(); rank++) {
+        position.put(domain.get(rank), (rank + 0.5) / domain.size());
+      }
+    }
+    return nodes.stream()
+        .sorted(
+            Comparator.comparing((Member m) -> position.getOrDefault(m, 0.0))
+                .thenComparing(Member::domain))
+        .toList();
+  }
+}

@@ -1,0 +1,214 @@
+package reach.manifest;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.catalog.Catalog;
+import reach.cluster.Member;
+import reach.cluster.NodeConfig;
+import reach.host.Peers;
+import reach.host.Scheduler;
+import reach.host.SharedRead;
+import reach.host.SystemScheduler;
+import reach.host.Versioned;
+import reach.rpc.Transport;
+import reach.sketch.SketchSpec;
+
+/// The manifest as one node sees it. It sends commands, and remembers the newest state that any
+/// outcome or bulletin has shown.
+public final class ManifestClient implements Ledger {
+  private static final Duration READ_ATTEMPT = Duration.ofSeconds(5);
+  private static final Duration RETRY = Duration.ofMillis(20);
+  private static final Duration TOKENS_TRUSTED = Duration.ofSeconds(1);
+  private static final Duration BULLETIN_TRUSTED = Duration.ofSeconds(5);
+  private static final Duration LEADER_PATIENCE = Duration.ofMillis(150);
+
+  private final Catalog catalog;
+  private final List<Member> voters;
+  private final Scheduler scheduler;
+  private final Peers peers;
+  private final SharedRead<Head> head;
+  private volatile Layout layout;
+  private volatile Progress progress = Progress.START;
+  private volatile Bulletin bulletin = new Bulletin("", Progress.START, null, List.of(), false);
+  private volatile Deadline bulletinExpiry;
+  private volatile Deadline tokensExpiry;
+
+  public ManifestClient(NodeConfig config, Catalog catalog, Transport transport) {
+    this(config, catalog, transport, new SystemScheduler());
+  }
+
+  public ManifestClient(
+      NodeConfig config, Catalog catalog, Transport transport, Scheduler scheduler) {
+    this.catalog = catalog;
+    this.scheduler = scheduler;
+    voters = config.voters();
+    peers = new Peers(transport, scheduler);
+    layout = Layout.first(config);
+    bulletinExpiry = scheduler.after(Duration.ZERO);
+    tokensExpiry = bulletinExpiry;
+    head = new SharedRead<>(scheduler, "the catalog", this::readHead);
+  }
+
+  @Override
+  public Head head(Deadline deadline) {
+    return retrying(deadline, Reason.UNAVAILABLE, () -> head.get(deadline));
+  }
+
+  private Head readHead() {
+    Deadline expiry = scheduler.after(TOKENS_TRUSTED);
+    Outcome outcome = submit(new Command.Read(), scheduler.after(READ_ATTEMPT));
+    tokensExpiry = expiry;
+    return new Head(outcome.progress().snapshot(), outcome.progress().horizon(), outcome.specs());
+  }
+
+  @Override
+  public List<Member> replicas(int group) {
+    Layout known = layout;
+    return known.named(known.placement(group).holders());
+  }
+
+  /// Makes a spec govern every later snapshot. The one in force stays if it is the same.
+  public ActiveSpec activate(SketchSpec spec, Deadline deadline) {
+    return retrying(
+        deadline,
+        Reason.MISMATCH,
+        () -> {
+          ActiveSpec current = head(deadline).specs().getLast();
+          if (current.spec().equals(spec)) {
+            return current;
+          }
+          int number = current.number() + 1;
+          return new ActiveSpec(
+              number, submit(new Command.ActivateSpec(number, spec), deadline).number(), spec);
+        });
+  }
+
+  /// The token with this secret. A new token works at once, and a revoked one for a second more.
+  public Optional<Token> authenticate(String secret, Deadline deadline) {
+    String digest = Token.digest(secret);
+    Supplier<Optional<Token>> find =
+        () -> layout.view().tokens().stream().filter(t -> t.sha256().equals(digest)).findAny();
+    if (tokensExpiry.passed() || find.get().isEmpty()) {
+      head(deadline);
+    }
+    return find.get();
+  }
+
+  public List<Token> tokens(Deadline deadline) {
+    head(deadline);
+    return layout.view().tokens();
+  }
+
+  /// Returns the new token's secret, which cannot be had again.
+  public String createToken(String name, Token.Role role, Deadline deadline) {
+    var random = ByteBuffer.allocate(32);
+    while (random.hasRemaining()) {
+      random.putLong(scheduler.randomLong());
+    }
+    String secret = Base64.getUrlEncoder().withoutPadding().encodeToString(random.array());
+    var token = new Token(name, role, Token.digest(secret));
+    retrying(
+        deadline,
+        Reason.MISMATCH,
+        () -> submit(new Command.AddToken(layout.view().version(), token), deadline));
+    return secret;
+  }
+
+  public void revokeToken(String name, Deadline deadline) {
+    Token token =
+        tokens(deadline).stream()
+            .filter(candidate -> candidate.name().equals(name))
+            .findAny()
+            .orElseThrow(() -> new Refusal(Reason.NOT_FOUND, "there is no token named " + name));
+    submit(new Command.RevokeToken(token), deadline);
+  }
+
+  /// Starts moving all data off a node, for good. [#status] tells when it is drained.
+  public void drain(String node, Deadline deadline) {
+    submit(new Command.Drain(node), deadline);
+  }
+
+  public ClusterStatus status(Deadline deadline) {
+    byte[] request = Versioned.write(new Command.Read());
+    return retrying(
+        deadline,
+        Reason.UNAVAILABLE,
+        () ->
+            Versioned.read(
+                askLeader(ClusterStatus.METHOD, request, deadline), ClusterStatus.class));
+  }
+
+  /// Commits a command, and rethrows the manifest's refusal of it.
+  public Outcome submit(Command command, Deadline deadline) {
+    byte[] request = Versioned.write(new Envelope(layout.view().version(), command));
+    Outcome outcome = Versioned.read(catalog.submit(request, deadline), Outcome.class);
+    learn(outcome.progress(), Optional.ofNullable(outcome.view()));
+    if (outcome.refused() != null) {
+      throw new Refusal(outcome.refused(), outcome.detail());
+    }
+    return outcome;
+  }
+
+  /// Calls a method that only the catalog's leader answers, trying each voter once.
+  public byte[] askLeader(String method, byte[] request, Deadline deadline) {
+    String leader = bulletin.leader();
+    var leaderFirst = Comparator.comparing((Member voter) -> !voter.name().equals(leader));
+    return peers.askOne(
+        voters.stream().sorted(leaderFirst).toList(),
+        new Peers.Call(method, request, LEADER_PATIENCE, deadline));
+  }
+
+  public void hear(Bulletin news) {
+    learn(news.progress(), Optional.ofNullable(news.view()));
+    bulletin = news;
+    bulletinExpiry = scheduler.after(BULLETIN_TRUSTED);
+  }
+
+  /// The layout is published first, so that whoever sees an epoch also sees its placement.
+  private synchronized void learn(Progress seen, Optional<View> view) {
+    view.filter(v -> v.version() > layout.view().version()).ifPresent(v -> layout = layout.with(v));
+    progress = progress.latest(seen);
+  }
+
+  /// The newest layout heard of.
+  public Layout layout() {
+    return layout;
+  }
+
+  /// The newest progress heard of.
+  public Progress progress() {
+    return progress;
+  }
+
+  /// Whether the leader has lately asked writers to wait for the shards.
+  public boolean backedUp() {
+    return bulletin.backedUp() && !bulletinExpiry.passed();
+  }
+
+  /// These log nodes in their order, but with those that the leader cannot reach last.
+  public List<Member> silentLast(List<Member> logs) {
+    List<String> silent = bulletin.silentLogs();
+    return logs.stream().sorted(Comparator.comparing(log -> silent.contains(log.name()))).toList();
+  }
+
+  private <T> T retrying(Deadline deadline, Reason passing, Supplier<T> attempt) {
+    while (true) {
+      try {
+        return attempt.get();
+      } catch (Refusal refusal) {
+        if (refusal.reason() != passing || deadline.remaining().compareTo(RETRY) <= 0) {
+          throw refusal;
+        }
+        scheduler.pause(RETRY);
+      }
+    }
+  }
+}

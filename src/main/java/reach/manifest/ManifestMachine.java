@@ -1,0 +1,189 @@
+package reach.manifest;
+
+import static reach.base.Checks.require;
+
+import java.util.HashSet;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reach.base.Json;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.base.WireReader;
+import reach.base.WireWriter;
+import reach.catalog.Machine;
+import reach.cluster.Member;
+import reach.cluster.NodeConfig;
+import reach.host.Checksum;
+import reach.host.Versioned;
+import reach.manifest.Ledger.ActiveSpec;
+import reach.sketch.SketchSpec;
+
+/// The manifest on one voter. Its readers see committed state only, but possibly old state.
+///
+/// A checkpoint is a format version, the length-prefixed body, and the body's CRC32C. The body is
+/// [Saved] as length-prefixed JSON and then the [BlockLog].
+public final class ManifestMachine implements Machine {
+  private static final int CHECKPOINT_VERSION = 1;
+
+  private record Saved(View view, Timeline timeline, long epoch, TreeMap<String, Long> boots) {}
+
+  /// The manifest at one moment.
+  ///
+  /// @param boots each node's current boot number
+  /// @param log every block that is not truncated
+  public record State(Progress progress, Layout layout, Map<String, Long> boots, Page log) {}
+
+  private Layout layout;
+  private Timeline timeline = Timeline.START;
+  private BlockLog log = new BlockLog();
+  private TreeMap<String, Long> boots = new TreeMap<>();
+  private long epoch;
+
+  public ManifestMachine(NodeConfig config) {
+    layout = Layout.first(config);
+  }
+
+  @Override
+  public synchronized byte[] apply(byte[] command) {
+    long senderView = Long.MAX_VALUE;
+    try {
+      Envelope envelope = Versioned.read(command, Envelope.class);
+      senderView = envelope.viewVersion();
+      return outcome(null, "", apply(envelope.command()), senderView);
+    } catch (Refusal refusal) {
+      return outcome(refusal.reason(), refusal.detail(), 0, senderView);
+    }
+  }
+
+  private byte[] outcome(@Nullable Reason refused, String detail, long number, long senderView) {
+    View newer = layout.view().version() > senderView ? layout.view() : null;
+    return Versioned.write(
+        new Outcome(refused, detail, number, progress(), timeline.specs(), newer));
+  }
+
+  private long apply(Command command) {
+    switch (command) {
+      case Command.Read() -> {}
+      case Command.Commit(Block block) -> {
+        require(block.id().bornMillis() <= timeline.timeMillis(), "a block from the future");
+        return log.commit(block);
+      }
+      case Command.ActivateSpec(int number, SketchSpec spec) -> {
+        return activate(number, spec);
+      }
+      case Command.Tick(long from, long to, int pinSeconds) -> {
+        if (from == timeline.timeMillis() && to > from) {
+          timeline = timeline.tick(to, log.snapshot(), pinSeconds);
+          log.advanceTime(to);
+        }
+      }
+      case Command.Boot(Member member) -> {
+        change(ViewChanges.join(layout, member));
+        boots.put(member.name(), ++epoch);
+        return epoch;
+      }
+      case Command.Truncate(long decidedOn, long through) -> {
+        expectEpoch(decidedOn);
+        log.truncate(through);
+      }
+      case Command.Place(long decidedOn, var moves) -> {
+        expectEpoch(decidedOn);
+        change(ViewChanges.place(layout.view(), moves));
+        epoch++;
+      }
+      case Command.AddHolders(var holders) ->
+          holders.forEach(holder -> log.addHolder(holder.snapshot(), holder.node()));
+      case Command.Drain(String node) -> change(ViewChanges.drain(layout, node));
+      case Command.AddToken(long decidedOn, Token token) ->
+          change(ViewChanges.addToken(layout.view(), decidedOn, token));
+      case Command.RevokeToken(Token token) ->
+          change(ViewChanges.revokeToken(layout.view(), token));
+    }
+    return 0;
+  }
+
+  private long activate(int number, SketchSpec spec) {
+    for (ActiveSpec active : timeline.specs()) {
+      if (active.number() == number && active.spec().equals(spec)) {
+        return active.sinceSnapshot();
+      }
+    }
+    if (number != timeline.specs().getLast().number() + 1) {
+      throw new Refusal(Reason.MISMATCH, "another rollout took spec number " + number);
+    }
+    timeline = timeline.with(new ActiveSpec(number, log.snapshot() + 1, spec));
+    return log.appendEmpty();
+  }
+
+  private void expectEpoch(long decidedOn) {
+    if (decidedOn != epoch) {
+      throw new Refusal(Reason.MISMATCH, "a node restarted or a group moved meanwhile");
+    }
+  }
+
+  private void change(View view) {
+    if (view.version() != layout.view().version()) {
+      layout = layout.with(view);
+    }
+  }
+
+  public synchronized Progress progress() {
+    return new Progress(
+        log.snapshot(), timeline.horizon(), log.truncated(), timeline.timeMillis(), epoch);
+  }
+
+  public synchronized State state() {
+    return new State(progress(), layout, Map.copyOf(boots), log.page(0, Integer.MAX_VALUE));
+  }
+
+  public synchronized Page page(long after) {
+    return log.page(after, Page.MAX_BLOCKS);
+  }
+
+  public synchronized Audit audit(Audit.Request files) {
+    var sound = new HashSet<>(files.sound());
+    var missing =
+        log.page(0, Integer.MAX_VALUE).blocks().stream()
+            .filter(block -> block.holders().contains(files.node()) && !sound.contains(block.id()))
+            .toList();
+    return new Audit(
+        Stream.concat(files.sound().stream(), files.damaged().stream())
+            .filter(log::isGarbage)
+            .toList(),
+        missing.stream().limit(Audit.MAX_MISSING).toList(),
+        missing.size(),
+        epoch);
+  }
+
+  @Override
+  public synchronized byte[] save() {
+    var body = new WireWriter();
+    body.writeBytes(Json.write(new Saved(layout.view(), timeline, epoch, boots)));
+    log.write(body);
+    byte[] bytes = body.toBytes();
+    var out = new WireWriter(bytes.length + 32);
+    out.writeVarint(CHECKPOINT_VERSION);
+    out.writeBytes(bytes);
+    out.writeInt(Checksum.of(bytes));
+    return out.toBytes();
+  }
+
+  @Override
+  public synchronized void restore(byte[] checkpoint) {
+    var in = new WireReader(checkpoint);
+    in.expectVersion("the manifest's checkpoint", CHECKPOINT_VERSION);
+    byte[] bytes = in.readBytes();
+    if (in.readInt() != Checksum.of(bytes)) {
+      throw new Refusal(Reason.DAMAGED, "the manifest's checkpoint fails its checksum");
+    }
+    var body = new WireReader(bytes);
+    Saved saved = Json.read(body.readBytes(), Saved.class);
+    log = BlockLog.read(body);
+    layout = layout.with(saved.view());
+    timeline = saved.timeline();
+    epoch = saved.epoch();
+    boots = saved.boots();
+  }
+}

@@ -1,0 +1,19 @@
+package reach.manifest;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reach.base.Reason;
+import reach.manifest.Ledger.ActiveSpec;
+
+/// What became of a command, and the state just after it.
+///
+/// @param refused why it changed nothing; `MISMATCH` means that it was decided on an older state
+/// @param number the snapshot of a commit or a spec, or a boot's number
+/// @param view present when the sender's is older
+public record Outcome(
+    @Nullable Reason refused,
+    String detail,
+    long number,
+    Progress progress,
+    List<ActiveSpec> specs,
+    @Nullable View view) {}

@@ -1,0 +1,19 @@
+package reach.manifest;
+
+/// The quickly changing part of the manifest. Every number in it only grows.
+///
+/// @param truncated the newest snapshot whose block has been dropped
+/// @param timeMillis the catalog's time, which stands still while there is no leader
+/// @param epoch counts boots and changes of placement
+public record Progress(long snapshot, long horizon, long truncated, long timeMillis, long epoch) {
+  static final Progress START = new Progress(0, 0, 0, 0, 0);
+
+  Progress latest(Progress other) {
+    return new Progress(
+        Math.max(snapshot, other.snapshot),
+        Math.max(horizon, other.horizon),
+        Math.max(truncated, other.truncated),
+        Math.max(timeMillis, other.timeMillis),
+        Math.max(epoch, other.epoch));
+  }
+}

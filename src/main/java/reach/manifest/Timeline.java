@@ -1,0 +1,52 @@
+package reach.manifest;
+
+import java.util.ArrayList;
+import java.util.List;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.manifest.Ledger.ActiveSpec;
+import reach.sketch.SketchSpec;
+
+/// The catalog's time, and the snapshots and specs that can still be pinned. Immutable.
+///
+/// @param marks which snapshot was the newest at moments within the pin period, oldest first
+record Timeline(long timeMillis, long horizon, List<Mark> marks, List<ActiveSpec> specs) {
+  static final Timeline START =
+      new Timeline(0, 0, List.of(), List.of(new ActiveSpec(1, 0, SketchSpec.DEFAULT)));
+
+  /// Every query reads the specs, so they are kept few.
+  static final int MAX_SPECS = 1_000;
+
+  /// A pin lasts up to this fraction of its period longer, which bounds the marks.
+  private static final int MARKS_PER_PERIOD = 256;
+
+  record Mark(long timeMillis, long snapshot) {}
+
+  Timeline tick(long toMillis, long snapshot, int pinSeconds) {
+    long pinMillis = 1_000L * pinSeconds;
+    var kept = new ArrayList<>(marks);
+    if (kept.isEmpty() || toMillis - kept.getLast().timeMillis() >= pinMillis / MARKS_PER_PERIOD) {
+      kept.add(new Mark(toMillis, snapshot));
+    }
+    long oldest = horizon;
+    while (!kept.isEmpty() && toMillis - kept.getFirst().timeMillis() >= pinMillis) {
+      oldest = kept.removeFirst().snapshot();
+    }
+    int first = 0;
+    while (first + 1 < specs.size() && specs.get(first + 1).sinceSnapshot() <= oldest) {
+      first++;
+    }
+    return new Timeline(toMillis, oldest, kept, List.copyOf(specs.subList(first, specs.size())));
+  }
+
+  Timeline with(ActiveSpec spec) {
+    if (specs.size() >= MAX_SPECS) {
+      throw new Refusal(
+          Reason.OVERLOADED,
+          MAX_SPECS + " sketch specs can still be pinned; wait for one to expire");
+    }
+    var more = new ArrayList<>(specs);
+    more.add(spec);
+    return new Timeline(timeMillis, horizon, marks, List.copyOf(more));
+  }
+}

@@ -1,0 +1,42 @@
+package reach.manifest;
+
+import java.util.List;
+import reach.cluster.Member;
+
+/// The slowly changing part of the manifest, which every node caches. It leaves out the founders,
+/// which every node has in its configuration.
+///
+/// @param version grows with every change
+/// @param joined the members added since the cluster was made
+/// @param draining the members that are to hold no data
+/// @param placements by group
+public record View(
+    long version,
+    List<Member> joined,
+    List<String> draining,
+    List<Placement> placements,
+    List<Token> tokens) {
+
+  public View {
+    joined = List.copyOf(joined);
+    draining = List.copyOf(draining);
+    placements = List.copyOf(placements);
+    tokens = List.copyOf(tokens);
+  }
+
+  View withJoined(List<Member> changed) {
+    return new View(version + 1, changed, draining, placements, tokens);
+  }
+
+  View withDraining(List<String> changed) {
+    return new View(version + 1, joined, changed, placements, tokens);
+  }
+
+  View withPlacements(List<Placement> changed) {
+    return new View(version + 1, joined, draining, changed, tokens);
+  }
+
+  View withTokens(List<Token> changed) {
+    return new View(version + 1, joined, draining, placements, changed);
+  }
+}

@@ -1,0 +1,86 @@
+package reach.manifest;
+
+import static reach.base.Checks.require;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.Member;
+import reach.cluster.Role;
+
+/// The rules for changing members, placements and tokens. Each returns the next view, which is the
+/// same one for a repeat, or refuses.
+final class ViewChanges {
+  static final int MAX_TOKENS = 1_000;
+
+  private ViewChanges() {}
+
+  static View join(Layout layout, Member member) {
+    View view = layout.view();
+    Member known = layout.member(member.name()).orElse(null);
+    if (known == null) {
+      require(!member.has(Role.CATALOG), "the catalog's voters are fixed when a cluster is made");
+      return view.withJoined(plus(view.joined(), member));
+    }
+    if (!known.equals(member)) {
+      throw new Refusal(Reason.CONFLICT, "%s cannot join as %s".formatted(member, known));
+    }
+    return view;
+  }
+
+  static View drain(Layout layout, String node) {
+    Member member =
+        layout
+            .member(node)
+            .orElseThrow(() -> new Refusal(Reason.NOT_FOUND, "there is no node named " + node));
+    View view = layout.view();
+    if (layout.isDraining(node)) {
+      return view;
+    }
+    for (Role role : List.of(Role.LOG, Role.SHARD)) {
+      if (member.has(role) && layout.ring(role).size() <= Layout.COPIES) {
+        throw new Refusal(
+            Reason.CONFLICT,
+            "draining %s would leave fewer than %d %s nodes; add one first"
+                .formatted(node, Layout.COPIES, role));
+      }
+    }
+    return view.withDraining(plus(view.draining(), node));
+  }
+
+  static View place(View view, List<Command.Move> moves) {
+    var placements = new ArrayList<>(view.placements());
+    for (Command.Move move : moves) {
+      require(move.group() >= 0 && move.group() < placements.size(), "no such group");
+      placements.set(move.group(), move.placement());
+    }
+    return view.withPlacements(placements);
+  }
+
+  static View addToken(View view, long decidedOn, Token token) {
+    if (view.tokens().contains(token)) {
+      return view;
+    }
+    if (view.tokens().stream().anyMatch(other -> other.name().equals(token.name()))) {
+      throw new Refusal(Reason.CONFLICT, "there is already a token named " + token.name());
+    }
+    if (view.tokens().size() >= MAX_TOKENS) {
+      throw new Refusal(Reason.TOO_LARGE, "a cluster has at most " + MAX_TOKENS + " tokens");
+    }
+    if (decidedOn != view.version()) {
+      throw new Refusal(Reason.MISMATCH, "the tokens may have changed");
+    }
+    return view.withTokens(plus(view.tokens(), token));
+  }
+
+  static View revokeToken(View view, Token token) {
+    var others = view.tokens().stream().filter(other -> !other.equals(token)).toList();
+    return others.size() == view.tokens().size() ? view : view.withTokens(others);
+  }
+
+  private static <T> List<T> plus(List<T> list, T last) {
+    return Stream.concat(list.stream(), Stream.of(last)).toList();
+  }
+}
