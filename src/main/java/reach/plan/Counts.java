@@ -1,0 +1,67 @@
+package reach.plan;
+
+import java.util.Arrays;
+import reach.sketch.Arc;
+
+/// Sampled households by label, and what they say of all households.
+final class Counts {
+  /// With this many, an estimate is over 2% out less than once in a billion times.
+  static final long RELIABLE = 95_000;
+
+  /// Standard deviations for 99.9% confidence.
+  private static final double Z = 3.29;
+
+  private final long[] sampled;
+  private final long total;
+  private final Arc arc;
+
+  Counts(long[] sampled, Arc arc) {
+    this.sampled = sampled;
+    this.arc = arc;
+    total = Arrays.stream(sampled).sum();
+  }
+
+  Arc arc() {
+    return arc;
+  }
+
+  boolean exact() {
+    return arc.isWhole();
+  }
+
+  boolean reliable() {
+    return exact() || total >= RELIABLE;
+  }
+
+  long reach() {
+    return scaled(total);
+  }
+
+  /// The standard deviation of [#reach].
+  double deviation() {
+    return Math.sqrt(total * (1 - arc.rate())) / arc.rate();
+  }
+
+  long low() {
+    return reach() - Math.round(Z * deviation());
+  }
+
+  long high() {
+    return reach() + Math.round(Z * deviation());
+  }
+
+  /// Each label's households, rounded so that they sum to [#reach].
+  long[] gains() {
+    long[] gains = new long[sampled.length];
+    long sum = 0;
+    for (int label = 0; label < gains.length; label++) {
+      gains[label] = scaled(sum + sampled[label]) - scaled(sum);
+      sum += sampled[label];
+    }
+    return gains;
+  }
+
+  private long scaled(long count) {
+    return Math.round(count / arc.rate());
+  }
+}

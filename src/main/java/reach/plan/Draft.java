@@ -1,0 +1,111 @@
+package reach.plan;
+
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntUnaryOperator;
+import reach.sketch.Arc;
+import reach.sketch.Coverage;
+import reach.sketch.Greedy;
+import reach.sketch.Sketch;
+
+/// Picks, and what the sketch that chose them expects of them.
+///
+/// @param gains each pick's expected gain among all households; inflated by luck in the sample and
+///   deflated by the cap
+/// @param sawPool whether the sketch held every candidate, and not a shortlist
+@SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+record Draft(
+    int[] picks,
+    double[] gains,
+    Arc arc,
+    boolean capped,
+    boolean sawPool,
+    int households,
+    int pairs) {
+
+  /// Greedy on a sketch of the whole pool, labelled by number.
+  static Draft ofPool(Problem problem, Sketch sketch, Coverage coverage) {
+    List<Greedy.Pick> picks = pick(problem, coverage, problem.include(), problem.byName(), _ -> 1);
+    return of(picks, label -> label, sketch, true);
+  }
+
+  /// Greedy on a sketch of a shortlist, which starts with the included segments.
+  ///
+  /// Where the sketch holds each segment's whole sample, its exact size says how lucky it was, and
+  /// gains are corrected for that. Only the share that is already covered is then left to chance.
+  static Draft ofShortlist(Problem problem, Sketch sketch, int[] shortlist) {
+    Coverage coverage = new Coverage(sketch);
+    boolean correctable = problem.audience().isEveryone() && !sketch.capped();
+    IntToDoubleFunction weight =
+        label -> {
+          int size = correctable ? problem.sizes().get(shortlist[label]) : 0;
+          return size == 0
+              ? 1
+              : size * sketch.arc().rate() / Math.max(1, coverage.sizeOfLabel(label));
+        };
+    int[] included = new int[problem.include().length];
+    Arrays.setAll(included, label -> label);
+    IntComparator byName = (a, b) -> problem.byName().compare(shortlist[a], shortlist[b]);
+    return of(
+        pick(problem, coverage, included, byName, weight),
+        label -> shortlist[label],
+        sketch,
+        problem.ranking().beyondHead() == 0);
+  }
+
+  private static List<Greedy.Pick> pick(
+      Problem problem,
+      Coverage coverage,
+      int[] included,
+      IntComparator tieOrder,
+      IntToDoubleFunction weight) {
+    List<Greedy.Pick> picks = new ArrayList<>();
+    for (int label : included) {
+      int gain = coverage.take(label);
+      picks.add(new Greedy.Pick(label, gain, gain * weight.applyAsDouble(label)));
+    }
+    picks.addAll(new Greedy(coverage, tieOrder, weight).take(problem.slots()));
+    return picks;
+  }
+
+  private static Draft of(
+      List<Greedy.Pick> picks, IntUnaryOperator segmentOf, Sketch sketch, boolean sawPool) {
+    return new Draft(
+        picks.stream().mapToInt(Greedy.Pick::label).map(segmentOf).toArray(),
+        picks.stream().mapToDouble(pick -> pick.value() / sketch.arc().rate()).toArray(),
+        sketch.arc(),
+        sketch.capped(),
+        sawPool,
+        sketch.households(),
+        sketch.pairs());
+  }
+
+  /// The expected reach, and at least one sampled household's worth.
+  double reach() {
+    return Math.max(Arrays.stream(gains).sum(), 1 / arc.rate());
+  }
+
+  /// Whether this is exact greedy on all the pairs that matter, so that its gains are true.
+  boolean isExact() {
+    return arc.isWhole() && sawPool && !capped;
+  }
+
+  /// The most that the plan could gain from segments that each add at most `size`.
+  double roomFor(int size, Problem problem) {
+    double room = (double) size * (problem.k() - picks.length);
+    for (int i = problem.include().length; i < picks.length; i++) {
+      room += Math.max(0, size - gains[i]);
+    }
+    return room;
+  }
+
+  /// This draft with more picks at its end.
+  Draft filledWith(int[] more, int k) {
+    int[] filled = Shortlist.first(Shortlist.join(picks, more), k);
+    return new Draft(
+        filled, Arrays.copyOf(gains, filled.length), arc, capped, sawPool, households, pairs);
+  }
+}

@@ -1,0 +1,118 @@
+package reach.plan;
+
+import java.util.Arrays;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+import reach.question.Segments;
+import reach.sketch.Coverage;
+import reach.sketch.Sketch;
+import reach.sketch.SketchSpec;
+
+/// Chooses the shortlist, threshold and cap of each sketch of a plan, and picks on it.
+final class Picker {
+  /// No sketch is asked to hold more pairs than this.
+  static final int MAX_PAIRS = 12_000_000;
+
+  /// The `k` that a spec's numbers are for. Other plans scale them.
+  private static final double SPEC_K = 300;
+
+  private final Problem problem;
+  private final Samples samples;
+  private final Shards shards;
+  private final double coveredHouseholds;
+  private int[] shortlist;
+  private double rate;
+  private int cap;
+  private int budget;
+
+  Picker(Problem problem, SketchSpec spec, Samples samples, Shards shards) {
+    this.problem = problem;
+    this.samples = samples;
+    this.shards = shards;
+    double scale = Math.max(0.5, problem.slots() / SPEC_K);
+    coveredHouseholds = spec.coveredHouseholds() * scale;
+    budget = (int) Math.min(MAX_PAIRS / 4, spec.sketchPairs() * Math.max(1, scale));
+    cap = spec.degreeCap();
+    shortlist = Shortlist.join(problem.include(), problem.ranking().head());
+    rate = coveredHouseholds / problem.guessReach();
+  }
+
+  /// The budget of a pilot or a probe.
+  int probeBudget() {
+    return budget / 4;
+  }
+
+  Draft first() {
+    boolean small = shortlistPairs() <= budget;
+    if (small && problem.ranking().beyondHead() == 0) {
+      rate = 1;
+      return pick();
+    }
+    if (!problem.audience().isSelective() && !small) {
+      return pick();
+    }
+    // Overall sizes say little about a selective target, and little data may fit whole.
+    RoaringBitmap pool =
+        RoaringBitmap.or(problem.pool(), RoaringBitmap.bitmapOfUnordered(problem.include()));
+    Sketch pilot =
+        new Round(shards)
+            .sketch(
+                problem.audience(),
+                new Segments.Pool(pool),
+                samples.whole(),
+                Sketch.UNCAPPED,
+                small ? budget : budget / 2)
+            .get();
+    Coverage coverage = new Coverage(pilot);
+    Draft draft = Draft.ofPool(problem, pilot, coverage);
+    if (draft.isExact() || draft.reach() * pilot.arc().rate() >= coveredHouseholds) {
+      rate = pilot.arc().rate();
+      return draft;
+    }
+    int[] commonest = Shortlist.commonest(coverage, shortlist.length, problem.byName());
+    shortlist = Shortlist.join(problem.include(), commonest, draft.picks(), shortlist);
+    rate = coveredHouseholds / draft.reach();
+    return pick();
+  }
+
+  boolean canDeepen(Draft draft) {
+    return !draft.arc().isWhole() && draft.pairs() < MAX_PAIRS / 2;
+  }
+
+  /// Raises the threshold by a factor.
+  void deepen(Draft draft, double factor) {
+    rate = draft.arc().rate() * factor;
+    budget = (int) Math.clamp(1.2 * factor * draft.pairs(), budget, MAX_PAIRS);
+  }
+
+  /// Puts the probes' contenders on the shortlist, ahead of all but the picks, and loosens the cap.
+  void widen(Draft draft, List<Probe> objections) {
+    int count = problem.ranking().head().length;
+    int[] contenders =
+        Shortlist.join(objections.stream().map(p -> p.contenders(count)).toArray(int[][]::new));
+    shortlist = Shortlist.join(draft.picks(), contenders, shortlist);
+    cap = draft.capped() ? 2 * cap : cap;
+    budget = Math.min(MAX_PAIRS, 2 * budget);
+  }
+
+  Draft pick() {
+    // A sketch that nearly fits its budget is better whole, at a slightly lower threshold.
+    boolean fits =
+        problem.audience().isEveryone() && shortlistPairs() * Math.min(1, rate) <= 2.0 * budget;
+    Sketch sketch =
+        new Round(shards)
+            .sketch(
+                problem.audience(),
+                new Segments.Ranked(shortlist),
+                samples.picking(rate),
+                fits || shortlistPairs() <= budget ? Sketch.UNCAPPED : cap,
+                budget)
+            .get();
+    return Draft.ofShortlist(problem, sketch, shortlist);
+  }
+
+  /// The pairs of the shortlist among all households, as far as its sizes are known.
+  private double shortlistPairs() {
+    return Arrays.stream(shortlist).mapToDouble(problem.sizes()::get).sum();
+  }
+}

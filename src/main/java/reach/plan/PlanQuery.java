@@ -1,0 +1,124 @@
+package reach.plan;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
+import reach.api.PlanAnswer;
+import reach.api.PlanRequest;
+import reach.api.Selection;
+import reach.names.Names;
+import reach.question.Segments;
+
+/// The segments that together reach the most households.
+public final class PlanQuery implements Query<PlanAnswer> {
+  private static final int MIN_HEAD = 2_000;
+  private static final int HEAD_PER_PICK = 4;
+  private static final int TIER_PER_HEAD = 12;
+
+  private final PlanRequest request;
+  private final Names names;
+  private final Named listed;
+  private final Named excluded;
+  private final Named include;
+  private final NamedTarget target;
+
+  public PlanQuery(PlanRequest request, Names names) {
+    this.request = request;
+    this.names = names;
+    Selection candidates = request.candidates();
+    listed = new Named(candidates == null ? List.of() : candidates.segments(), names);
+    excluded = new Named(request.exclude().segments(), names);
+    include = new Named(request.include(), names);
+    target = new NamedTarget(request.target(), names);
+  }
+
+  @Override
+  public RoaringBitmap segments() {
+    RoaringBitmap all = RoaringBitmap.or(pool(), target.segments());
+    all.add(listed.numbers());
+    all.add(include.numbers());
+    return all;
+  }
+
+  private RoaringBitmap pool() {
+    Selection candidates = request.candidates();
+    RoaringBitmap pool =
+        candidates == null
+            ? RoaringBitmap.bitmapOfRange(0, names.size())
+            : select(candidates, listed);
+    RoaringBitmap barred = select(request.exclude(), excluded);
+    barred.or(target.segments());
+    barred.add(include.numbers());
+    pool.andNot(barred);
+    return pool;
+  }
+
+  private RoaringBitmap select(Selection selection, Named segments) {
+    RoaringBitmap selected = RoaringBitmap.bitmapOfUnordered(segments.numbers());
+    if (!selection.prefixes().isEmpty()) {
+      selected.or(names.withPrefixes(selection.prefixes()));
+    }
+    return selected;
+  }
+
+  @Override
+  public Job<PlanAnswer> survey(SizeTable sizes) {
+    Named.requireKnown(sizes, listed, include, target.allOf(), target.anyOf(), target.noneOf());
+    RoaringBitmap pool = pool();
+    int headCount = Math.max(MIN_HEAD, HEAD_PER_PICK * request.k());
+    Ranking ranking =
+        new Ranking(sizes, pool, headCount, TIER_PER_HEAD * headCount, names::compare);
+    Int2IntMap known = new Int2IntOpenHashMap(ranking.head(), ranking.headSizes());
+    for (int segment : include.numbers()) {
+      known.put(segment, sizes.sizeOf(segment));
+    }
+    Problem problem =
+        new Problem(
+            request.k(),
+            include.numbers(),
+            pool,
+            target.audience(sizes),
+            ranking,
+            known,
+            names::compare);
+    return setting -> answer(problem, setting);
+  }
+
+  private PlanAnswer answer(Problem problem, Setting setting) {
+    Samples samples = new Samples(setting.spec().seed());
+    ReachCounter counter = new ReachCounter(setting.shards(), samples, problem.audience());
+    Planner.Plan plan = new Planner(problem, setting.spec(), counter).plan(request.exact());
+    Counts counts = plan.counts();
+    long[] gains = counts.gains();
+    PlanAnswer.Comparison comparison =
+        request.compare() ? compare(problem, counter, counts.reach()) : null;
+    Shards.Usage usage = setting.shards().usage();
+    return new PlanAnswer(
+        setting.snapshot(),
+        counts.reach(),
+        counts.low(),
+        counts.high(),
+        counts.exact(),
+        IntStream.range(0, gains.length)
+            .mapToObj(
+                i -> new PlanAnswer.Pick(names.name(plan.picks()[i]), gains[i], plan.sizes()[i]))
+            .toList(),
+        new PlanAnswer.Effort(
+            setting.specNumber(),
+            usage.rounds(),
+            plan.households(),
+            plan.pairs(),
+            usage.scannedPairs(),
+            usage.replyBytes()),
+        comparison);
+  }
+
+  private static PlanAnswer.Comparison compare(Problem problem, ReachCounter counter, long reach) {
+    // Two estimates can cross, but a plan cannot reach more than its target.
+    long target = Math.max(reach, counter.count(new Segments.All(), reach).reach());
+    return new PlanAnswer.Comparison(
+        target, counter.count(new Segments.Ranked(problem.largest()), reach * 0.7).reach());
+  }
+}

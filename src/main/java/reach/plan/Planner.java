@@ -1,0 +1,87 @@
+package reach.plan;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import reach.question.Segments;
+import reach.sketch.SketchSpec;
+
+/// Picks on a sketch, reviews the picks on other households, and goes deeper or wider until the
+/// review has no objection.
+final class Planner {
+  /// The share of a draft's expected reach that may be luck. Greedy's picks are at most as good as
+  /// the draft expects to be, so this bounds the loss to sampling; the real loss is about a third.
+  private static final double MAX_LUCK = 0.045;
+
+  /// Deepening aims for this much luck.
+  private static final double AIMED_LUCK = 0.028;
+
+  private static final int MAX_REVIEWS = 12;
+
+  /// The picks with their gains and sizes, and the size of the sketch that chose them.
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  record Plan(int[] picks, Counts counts, long[] sizes, int households, int pairs) {}
+
+  private final Problem problem;
+  private final SketchSpec spec;
+  private final Samples samples;
+  private final Shards shards;
+  private final ReachCounter counter;
+
+  Planner(Problem problem, SketchSpec spec, ReachCounter counter) {
+    this.problem = problem;
+    this.spec = spec;
+    this.counter = counter;
+    samples = counter.samples();
+    shards = counter.shards();
+  }
+
+  Plan plan(boolean exact) {
+    if (problem.slots() == 0 || problem.ranking().head().length == 0) {
+      Segments included = new Segments.Ranked(problem.include());
+      Counts counts =
+          exact ? counter.exactly(included) : counter.count(included, problem.guessReach());
+      return new Plan(problem.include(), counts, sizesOf(problem.include()), 0, 0);
+    }
+    Picker picker = new Picker(problem, spec, samples, shards);
+    Draft draft = picker.first();
+    for (int reviews = 1; !draft.isExact(); reviews++) {
+      Review review = new Review(problem, draft, samples, shards, picker.probeBudget(), exact);
+      Draft next = reviews < MAX_REVIEWS ? improve(picker, draft, review) : draft;
+      if (next == draft) {
+        Counts counts = counter.deepened(new Segments.Ranked(draft.picks()), review.reported);
+        return new Plan(draft.picks(), counts, review.sizes, draft.households(), draft.pairs());
+      }
+      draft = next;
+    }
+    long[] gains = Arrays.stream(draft.gains()).mapToLong(Math::round).toArray();
+    return new Plan(
+        draft.picks(),
+        new Counts(gains, draft.arc()),
+        sizesOf(draft.picks()),
+        draft.households(),
+        draft.pairs());
+  }
+
+  /// A better draft, or the same one if it passes its review.
+  private Draft improve(Picker picker, Draft draft, Review review) {
+    List<Probe> objections = review.objections();
+    boolean lucky = review.luck() > MAX_LUCK && picker.canDeepen(draft);
+    if (lucky) {
+      picker.deepen(draft, Math.clamp(Math.pow(review.luck() / AIMED_LUCK, 1.4), 2, 32));
+    }
+    if (!objections.isEmpty()) {
+      picker.widen(draft, objections);
+    }
+    if (lucky || !objections.isEmpty()) {
+      return picker.pick();
+    }
+    int[] filling = review.filling();
+    return filling.length == 0 ? draft : draft.filledWith(filling, problem.k());
+  }
+
+  private long[] sizesOf(int[] segments) {
+    Supplier<long[]> sizes = Review.sizes(new Round(shards), problem, segments);
+    return sizes.get();
+  }
+}

@@ -1,0 +1,72 @@
+package reach.plan;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
+import java.util.Arrays;
+import org.roaringbitmap.RoaringBitmap;
+
+/// A pool's largest segments at one snapshot: a *head* in exact order, within a wider *tier*. No
+/// segment can add more than its size, so the sizes just outside them bound what they leave out.
+public final class Ranking {
+  private final int[] head;
+  private final int[] headSizes;
+  private final int[] tier;
+  private final int beyondHead;
+  private final int beyondTier;
+
+  /// Ranks by size and then by name. The tier holds the head and at most `tierCount` segments.
+  public Ranking(
+      SizeTable sizes, RoaringBitmap pool, int headCount, int tierCount, IntComparator byName) {
+    SizeTable.Leaders leaders = sizes.leaders(pool, tierCount);
+    long[] ascending = leaders.entries().toLongArray();
+    Arrays.sort(ascending);
+    IntArrayList ranked = new IntArrayList(ascending.length);
+    for (int i = ascending.length - 1; i >= 0; i--) {
+      ranked.add((int) ascending[i]);
+    }
+    for (int from = 0, to = 0; from < Math.min(headCount, ranked.size()); from = to) {
+      int size = sizes.sizeOf(ranked.getInt(from));
+      while (to < ranked.size() && sizes.sizeOf(ranked.getInt(to)) == size) {
+        to++;
+      }
+      IntArrays.quickSort(ranked.elements(), from, to, byName);
+    }
+    beyondTier = leaders.cutoff();
+    if (ranked.size() < headCount && beyondTier > 0) {
+      IntArrayList ties = sizes.ofSize(pool, beyondTier);
+      var firstNames = new IntHeapPriorityQueue(ties.elements(), ties.size(), byName);
+      while (ranked.size() < headCount) {
+        ranked.add(firstNames.dequeueInt());
+      }
+    }
+    tier = ranked.toIntArray();
+    head = Arrays.copyOf(tier, Math.min(headCount, tier.length));
+    headSizes = Arrays.stream(head).map(sizes::sizeOf).toArray();
+    beyondHead = tier.length > head.length ? sizes.sizeOf(tier[head.length]) : beyondTier;
+  }
+
+  /// The largest segments, largest first.
+  public int[] head() {
+    return head;
+  }
+
+  public int[] headSizes() {
+    return headSizes;
+  }
+
+  int[] tier() {
+    return tier;
+  }
+
+  /// The size of the largest segment outside the head; 0 if the head is the whole pool.
+  int beyondHead() {
+    return beyondHead;
+  }
+
+  /// The size of the largest segment outside the tier; 0 if the tier is the whole pool.
+  int beyondTier() {
+    return beyondTier;
+  }
+}

@@ -1,0 +1,48 @@
+package reach.plan;
+
+import java.util.Arrays;
+import org.roaringbitmap.RoaringBitmap;
+import reach.api.ReachAnswer;
+import reach.api.ReachRequest;
+import reach.names.Names;
+import reach.question.Audience;
+import reach.question.Segments;
+
+/// The reach of given segments.
+public final class ReachQuery implements Query<ReachAnswer> {
+  private final boolean exact;
+  private final Named segments;
+  private final NamedTarget target;
+
+  public ReachQuery(ReachRequest request, Names names) {
+    exact = request.exact();
+    segments = new Named(request.segments(), names);
+    target = new NamedTarget(request.target(), names);
+  }
+
+  @Override
+  public RoaringBitmap segments() {
+    RoaringBitmap all = target.segments();
+    all.add(segments.numbers());
+    return all;
+  }
+
+  @Override
+  public Job<ReachAnswer> survey(SizeTable sizes) {
+    Named.requireKnown(sizes, segments, target.allOf(), target.anyOf(), target.noneOf());
+    int[] numbers = segments.numbers();
+    Audience audience = target.audience(sizes);
+    double guess =
+        Math.min(
+            target.maxHouseholds(sizes),
+            ReachCounter.guess(Arrays.stream(numbers).map(sizes::sizeOf).toArray()));
+    return setting -> {
+      var counter =
+          new ReachCounter(setting.shards(), new Samples(setting.spec().seed()), audience);
+      Segments ranked = new Segments.Ranked(numbers);
+      Counts counts = exact ? counter.exactly(ranked) : counter.count(ranked, guess);
+      return new ReachAnswer(
+          setting.snapshot(), counts.reach(), counts.low(), counts.high(), counts.exact());
+    };
+  }
+}

@@ -1,0 +1,47 @@
+package reach.plan;
+
+import reach.sketch.Arc;
+
+/// Splits the circle into three groups of households: a quarter to pick on, a quarter to validate
+/// on and a half to report from. A sample that outgrows its part is replaced by an exact count.
+final class Samples {
+  private static final double PICKING_RATE = 0.25;
+
+  /// Covered households to validate on, whatever the spec: enough to measure reach to 0.5%.
+  private static final double VALIDATING = 40_000;
+
+  private final Arc whole;
+
+  Samples(long seed) {
+    whole = Arc.whole(seed);
+  }
+
+  Arc whole() {
+    return whole;
+  }
+
+  /// Picking may spill over the other groups, up to the whole circle.
+  Arc picking(double rate) {
+    return whole.atRate(rate > 0.7 ? 1 : rate);
+  }
+
+  Arc validating(Arc picking, double reach) {
+    double rate = VALIDATING / reach;
+    return spills(picking) || rate > 0.15 ? whole : whole.turned(Arc.CIRCLE / 4).atRate(rate);
+  }
+
+  /// Households on which to look for better segments: next after those that were picked on.
+  Arc probing(Arc picking, double rate) {
+    return whole.turned(spills(picking) ? picking.length() : Arc.CIRCLE / 4).atRate(rate);
+  }
+
+  /// A sample in which about `reach` households should give a [Counts#reliable] count.
+  Arc reporting(double reach) {
+    double rate = 1.2 * Counts.RELIABLE / reach;
+    return rate > 0.5 ? whole : whole.turned(Arc.CIRCLE / 2).atRate(rate);
+  }
+
+  private static boolean spills(Arc picking) {
+    return picking.rate() > PICKING_RATE;
+  }
+}

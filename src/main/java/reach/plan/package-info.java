@@ -1,0 +1,9 @@
+/// Turns a request into rounds of questions for the shards, and their replies into an answer.
+///
+/// Free of I/O and clocks. Every choice here follows from the snapshot's pairs, the spec and the
+/// request, never from sharding, batching or segment numbers. An instance serves one request on one
+/// thread.
+@NullMarked
+package reach.plan;
+
+import org.jspecify.annotations.NullMarked;

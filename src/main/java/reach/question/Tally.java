@@ -1,0 +1,55 @@
+package reach.question;
+
+import reach.base.WireReader;
+import reach.base.WireWriter;
+
+/// Counts by ascending label, held as varint pairs of a label's gap and its count. Groups hold
+/// different households, so their tallies add up.
+public final class Tally {
+  private final byte[] entries;
+
+  private Tally(byte[] entries) {
+    this.entries = entries;
+  }
+
+  /// Receives a tally's entries.
+  @FunctionalInterface
+  public interface Visitor {
+    void visit(int label, int count);
+  }
+
+  /// Builds a tally from ascending labels. Zero counts are left out.
+  public static final class Builder {
+    private final WireWriter out = new WireWriter();
+    private int previous;
+
+    public void add(int label, int count) {
+      if (count != 0) {
+        out.writeVarint(label - previous);
+        out.writeVarint(count);
+        previous = label;
+      }
+    }
+
+    public Tally build() {
+      return new Tally(out.toBytes());
+    }
+  }
+
+  public void forEach(Visitor visitor) {
+    WireReader in = new WireReader(entries);
+    int label = 0;
+    while (in.hasMore()) {
+      label += (int) in.readVarint();
+      visitor.visit(label, (int) in.readVarint());
+    }
+  }
+
+  public void write(WireWriter out) {
+    out.writeBytes(entries);
+  }
+
+  public static Tally read(WireReader in) {
+    return new Tally(in.readBytes());
+  }
+}

@@ -1,0 +1,98 @@
+package reach.sketch;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/// Samples, unites and caps pairs that arrive in any order. Not thread-safe.
+public final class SketchBuilder {
+  private final Sketch.Terms terms;
+  private final LongArrayList hashes = new LongArrayList();
+  private final IntArrayList placements = new IntArrayList();
+  private final IntArrayList starts = IntArrayList.of(0);
+  private final IntArrayList labels = new IntArrayList();
+
+  public SketchBuilder(Sketch.Terms terms) {
+    this.terms = terms;
+  }
+
+  /// Adds some of a household's segments, if the household is sampled. May reorder `row`.
+  public void add(long position, int placement, int[] row, int count) {
+    long hash = terms.arc().hashOf(position);
+    if (hash < terms.arc().length() && count > 0) {
+      append(hash, placement, row, 0, count <= terms.cap() ? count : lowest(row, 0, count));
+    }
+  }
+
+  /// Adds the rows of a sketch that starts where this one does, and is no longer.
+  void addAll(Sketch part) {
+    int base = labels.size();
+    hashes.addElements(hashes.size(), part.hashes, 0, part.households());
+    placements.addElements(placements.size(), part.placements, 0, part.households());
+    labels.addElements(base, part.labels, 0, part.pairs());
+    for (int row = 1; row <= part.households(); row++) {
+      starts.add(base + part.starts[row]);
+    }
+  }
+
+  void addRow(Sketch part, int row) {
+    append(part.hashes[row], part.placements[row], part.labels, part.starts[row], part.degree(row));
+  }
+
+  /// Builds from rows that came from sketches, each household once and in order.
+  Sketch buildInOrder() {
+    return new Sketch(
+        terms,
+        hashes.size(),
+        hashes.elements(),
+        placements.elements(),
+        starts.elements(),
+        labels.elements());
+  }
+
+  public Sketch build() {
+    long[] hash = hashes.elements();
+    int[] placement = placements.elements();
+    int[] start = starts.elements();
+    int[] order = HouseholdOrder.of(hash, placement, hashes.size());
+    long[] rowHashes = new long[order.length];
+    int[] rowPlacements = new int[order.length];
+    int[] rowStarts = new int[order.length + 1];
+    int[] rowLabels = new int[labels.size()];
+    int rows = 0;
+    for (int next = 0; next < order.length; rows++) {
+      rowHashes[rows] = hash[order[next]];
+      rowPlacements[rows] = placement[order[next]];
+      int end = rowStarts[rows];
+      do {
+        int piece = order[next++];
+        int count = start[piece + 1] - start[piece];
+        System.arraycopy(labels.elements(), start[piece], rowLabels, end, count);
+        end += count;
+      } while (next < order.length
+          && hash[order[next]] == rowHashes[rows]
+          && placement[order[next]] == rowPlacements[rows]);
+      rowStarts[rows + 1] = rowStarts[rows] + lowest(rowLabels, rowStarts[rows], end);
+    }
+    return new Sketch(terms, rows, rowHashes, rowPlacements, rowStarts, rowLabels);
+  }
+
+  private void append(long hash, int placement, int[] row, int from, int count) {
+    hashes.add(hash);
+    placements.add(placement);
+    labels.addElements(labels.size(), row, from, count);
+    starts.add(labels.size());
+  }
+
+  /// Moves the lowest distinct labels, up to the cap, to the front of the range, and counts them.
+  private int lowest(int[] row, int from, int to) {
+    Arrays.sort(row, from, to);
+    int kept = 1;
+    for (int i = from + 1; i < to && kept < terms.cap(); i++) {
+      if (row[i] != row[from + kept - 1]) {
+        row[from + kept++] = row[i];
+      }
+    }
+    return kept;
+  }
+}

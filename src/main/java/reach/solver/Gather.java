@@ -1,0 +1,105 @@
+package reach.solver;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.Sharding;
+import reach.plan.Shards;
+import reach.question.Question;
+import reach.question.Reply;
+import reach.question.Request;
+import reach.rpc.Refusals;
+
+/// One query's rounds to every group at one snapshot. A round ends only with each group's reply to
+/// exactly its request; a group is never left out. For one thread.
+public final class Gather implements Shards {
+  /// Reaches any replica of a group, and keeps trying until the deadline.
+  @FunctionalInterface
+  public interface Caller {
+    CompletableFuture<byte[]> call(int group, byte[] message, Deadline deadline);
+  }
+
+  private final Sharding sharding;
+  private final Caller caller;
+  private final long snapshot;
+  private final Deadline deadline;
+  private int rounds;
+  private long scannedPairs;
+  private long replyBytes;
+
+  public Gather(Sharding sharding, Caller caller, long snapshot, Deadline deadline) {
+    this.sharding = sharding;
+    this.caller = caller;
+    this.snapshot = snapshot;
+    this.deadline = deadline;
+  }
+
+  @Override
+  public int groups() {
+    return sharding.groups();
+  }
+
+  @Override
+  public List<Reply> ask(List<Question> questions) {
+    List<Reply> replies = new ArrayList<>();
+    ask(questions, groups(), (_, reply) -> replies.add(reply));
+    return replies;
+  }
+
+  /// One round with at most `window` calls under way, which bounds the memory that replies take.
+  public void ask(List<Question> questions, int window, BiConsumer<Integer, Reply> receiver) {
+    rounds++;
+    byte[] request = new Request(snapshot, questions).toBytes();
+    long digest = Request.digestOf(request);
+    List<CompletableFuture<byte[]>> calls = new ArrayList<>();
+    try {
+      for (int group = 0; group < groups(); group++) {
+        for (int next = group + calls.size(); next < groups() && calls.size() < window; next++) {
+          ByteBuffer message =
+              ByteBuffer.allocate(4 + request.length).order(ByteOrder.LITTLE_ENDIAN);
+          calls.add(caller.call(next, message.putInt(next).put(request).array(), deadline));
+        }
+        receiver.accept(group, receive(group, calls.removeFirst(), digest));
+      }
+    } finally {
+      calls.forEach(call -> call.cancel(false));
+    }
+  }
+
+  private Reply receive(int group, CompletableFuture<byte[]> call, long digest) {
+    try {
+      byte[] bytes = Refusals.await(call);
+      Reply reply = Reply.read(bytes);
+      if (!reply.store().endsWith("/" + group)
+          || reply.snapshot() != snapshot
+          || reply.digest() != digest) {
+        throw new Refusal(
+            Reason.MISMATCH,
+            "store %s answered at snapshot %d under another seed, threshold, cap or query than was asked at %d"
+                .formatted(reply.store(), reply.snapshot(), snapshot));
+      }
+      scannedPairs += reply.scannedPairs();
+      replyBytes += bytes.length;
+      return reply;
+    } catch (Refusal refusal) {
+      if (refusal.reason() == Reason.SNAPSHOT_EXPIRED) {
+        throw refusal;
+      }
+      // Whatever else went wrong between nodes, it is not the client's request that is at fault.
+      Reason reason = refusal.reason().retryable() ? refusal.reason() : Reason.UNAVAILABLE;
+      throw new Refusal(
+          reason, "no answer from " + sharding.describe(group) + ": " + refusal.detail());
+    }
+  }
+
+  @Override
+  public Usage usage() {
+    return new Usage(rounds, scannedPairs, replyBytes);
+  }
+}

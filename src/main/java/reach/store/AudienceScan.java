@@ -1,0 +1,131 @@
+package reach.store;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import reach.question.Audience;
+import reach.sketch.Arc;
+
+/// Walks along an arc a piece at a time, and finds an audience's households in each piece. A piece
+/// bounds the memory that a question takes, whatever the size of the store. For one thread.
+final class AudienceScan {
+  private static final int MAX_GROWTH = 128;
+
+  /// A household must be in at least `needed` of the segments.
+  private record Condition(Selector segments, int needed) {}
+
+  private final List<Condition> conditions = new ArrayList<>();
+  private final Selector excluded;
+  private final int households;
+  private final Arc arc;
+  private long done;
+
+  final List<RunScan> runs;
+
+  /// The audience's households in the current piece.
+  final Members members;
+
+  AudienceScan(RunSet.View view, long snapshot, Audience audience, Arc arc) {
+    this.arc = arc;
+    households = view.households;
+    runs =
+        view.runs.stream()
+            .filter(run -> run.span.tagAt(snapshot) >= 0 && run.pairs > 0)
+            .map(run -> new RunScan(run, snapshot))
+            .toList();
+    int[] allOf = audience.allOf();
+    if (allOf.length > 0) {
+      conditions.add(new Condition(new Selector(Arrays.copyOf(allOf, 1)), 1));
+    }
+    if (allOf.length > 1) {
+      Selector rest = new Selector(Arrays.copyOfRange(allOf, 1, allOf.length));
+      conditions.add(new Condition(rest, allOf.length - 1));
+    }
+    if (audience.anyOf().length > 0) {
+      conditions.add(new Condition(new Selector(audience.anyOf()), 1));
+    }
+    excluded = new Selector(audience.noneOf());
+    members =
+        audience.isEveryone() ? Members.EVERYONE : Members.of(households, conditions.isEmpty());
+  }
+
+  /// How much of the arc the pieces so far cover.
+  long done() {
+    return done;
+  }
+
+  boolean finished() {
+    return done == arc.length();
+  }
+
+  long scannedPairs() {
+    return runs.stream().mapToLong(run -> run.scannedPairs).sum();
+  }
+
+  /// Moves to the next piece: the share `firstRate` of the circle if it is the first, and otherwise
+  /// `growth` times all the pieces before it.
+  void advance(double firstRate, double growth) {
+    double wanted = done == 0 ? firstRate * Arc.CIRCLE : done * Math.min(MAX_GROWTH, growth);
+    long start = arc.turned(done).start();
+    long left = arc.length() - done;
+    // A sliver left over would cost as many look-ups as a whole piece.
+    long length = wanted * 1.25 >= (double) left ? left : Math.max(1, (long) wanted);
+    length = Math.min(length, Arc.CIRCLE - start);
+    for (RunScan run : runs) {
+      run.range(start, start + length);
+    }
+    done += length;
+    if (members != Members.EVERYONE) {
+      members.startRange((double) length / Arc.CIRCLE * households, conditions.isEmpty());
+      findMembers();
+    }
+  }
+
+  void scan(Selector selector, RunScan.Sink sink) {
+    runs.forEach(run -> run.scan(members, selector, sink));
+  }
+
+  private void findMembers() {
+    if (!conditions.isEmpty()) {
+      IntArrayList found = new IntArrayList();
+      HouseholdSink add =
+          (household, _) -> {
+            if (members.set(household, true)) {
+              found.add(household);
+            }
+          };
+      runs.forEach(run -> run.scan(Members.EVERYONE, conditions.getFirst().segments, add));
+      conditions.subList(1, conditions.size()).forEach(condition -> narrow(found, condition));
+    }
+    scan(excluded, (HouseholdSink) (household, _) -> members.set(household, false));
+  }
+
+  private void narrow(IntArrayList found, Condition condition) {
+    Int2IntOpenHashMap hits = new Int2IntOpenHashMap(found.size() / 2);
+    scan(condition.segments, (HouseholdSink) hits::addTo);
+    for (int household : found) {
+      if (hits.get(household) < condition.needed) {
+        members.set(household, false);
+      }
+    }
+  }
+
+  /// Receives how many selected segments a household is in, in parts that add up.
+  private interface HouseholdSink extends RunScan.Sink {
+    void accept(int household, int segments);
+
+    @Override
+    default void row(RunScan scan, int ordinal, int[] labels, int count) {
+      accept(scan.household(ordinal), count);
+    }
+
+    @Override
+    default void postings(RunScan scan, int label, int[] ordinals, int count) {
+      for (int i = 0; i < count; i++) {
+        accept(scan.household(ordinals[i]), 1);
+      }
+    }
+  }
+}

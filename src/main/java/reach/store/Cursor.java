@@ -1,0 +1,106 @@
+package reach.store;
+
+import java.util.zip.CRC32C;
+
+/// One thread's window on [Pages]. It reads further ahead the longer it moves straight on.
+final class Cursor {
+  /// Decoders read eight bytes at a time, so they may look this far past what they use.
+  static final int SLACK_BYTES = 16;
+
+  private static final int MAX_AHEAD_PAGES = 16;
+
+  private final Pages pages;
+  private final CRC32C crc = new CRC32C();
+  private long first;
+  private long end;
+  private int aheadPages;
+
+  /// The window. [#at] may replace it.
+  byte[] bytes;
+
+  /// Where the next sequential read starts.
+  long offset;
+
+  Cursor(Pages pages) {
+    this.pages = pages;
+    if (pages instanceof Pages.InMemory(byte[] content)) {
+      bytes = content;
+      end = Long.MAX_VALUE;
+    } else {
+      bytes = new byte[0];
+    }
+  }
+
+  /// Brings a range into [#bytes], and returns its index there.
+  int at(long from, int length) {
+    if (from < first || from + length > end) {
+      load(from, length);
+    }
+    return (int) (from - first);
+  }
+
+  int intAt(long from) {
+    int index = at(from, 4);
+    return (int) Pages.INTS.get(bytes, index);
+  }
+
+  long longAt(long from) {
+    int index = at(from, 8);
+    return (long) Pages.LONGS.get(bytes, index);
+  }
+
+  int readVarint() {
+    int start = at(offset, 5);
+    int index = start;
+    int value = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = bytes[index++];
+      value |= (next & 0x7F) << shift;
+      if (next >= 0) {
+        offset += index - start;
+        return value;
+      }
+    }
+  }
+
+  long readLong() {
+    offset += 8;
+    return longAt(offset - 8);
+  }
+
+  int[] readInts() {
+    int[] values = new int[readVarint()];
+    for (int i = 0; i < values.length; i++, offset += 4) {
+      values[i] = intAt(offset);
+    }
+    return values;
+  }
+
+  long[] readLongs() {
+    long[] values = new long[readVarint()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = readLong();
+    }
+    return values;
+  }
+
+  private void load(long from, int length) {
+    Pages.InFile file = (Pages.InFile) pages;
+    boolean straightOn = from >= first && from <= end + 64;
+    aheadPages = straightOn ? Math.min(MAX_AHEAD_PAGES, 2 * aheadPages + 1) : 0;
+    long firstPage = from / Pages.CONTENT_BYTES;
+    long endPage = (from + length - 1) / Pages.CONTENT_BYTES + 1;
+    if (from < 0 || endPage > file.pages()) {
+      throw file.damaged("ends early");
+    }
+    int count = (int) (Math.min(file.pages(), endPage + aheadPages / 2) - firstPage);
+    int needed = count * Pages.CONTENT_BYTES + SLACK_BYTES;
+    if (bytes.length < needed) {
+      bytes = new byte[Math.max(needed, 2 * bytes.length)];
+    }
+    end = 0;
+    file.read(firstPage, count, bytes, crc);
+    first = firstPage * Pages.CONTENT_BYTES;
+    end = first + (long) count * Pages.CONTENT_BYTES;
+  }
+}

@@ -1,0 +1,142 @@
+package reach.store;
+
+/// Ascending lists of distinct non-negative ints, as bit-packed gaps.
+///
+///     varint   count
+///     8 bytes  for each chunk, only if there are several: its last value, and where it ends
+///     chunks   of up to 128 values: a byte with the width, then `value - previous - 1` for each
+///
+/// An instance reads one list at a time, for one thread.
+final class ListFormat {
+  static final int CHUNK = 128;
+
+  private final Cursor data;
+  private final Cursor skips;
+  private long table;
+  private long body;
+  private int chunks;
+
+  /// The length of the open list.
+  int count;
+
+  ListFormat(Pages pages, Cursor data) {
+    this.data = data;
+    skips = new Cursor(pages);
+  }
+
+  static void write(PageWriter out, int[] values, int count) {
+    out.writeVarint(count);
+    int chunks = Math.ceilDiv(count, CHUNK);
+    int tableBytes = chunks > 1 ? 8 * chunks : 0;
+    out.reserve(tableBytes + chunks + 4 * count);
+    int table = out.size;
+    out.size += tableBytes;
+    for (int chunk = 0, from = 0; chunk < chunks; chunk++, from += CHUNK) {
+      int to = Math.min(count, from + CHUNK);
+      writeChunk(out, values, from, to);
+      if (chunks > 1) {
+        Pages.INTS.set(out.bytes, table + 8 * chunk, values[to - 1]);
+        Pages.INTS.set(out.bytes, table + 8 * chunk + 4, out.size - table - tableBytes);
+      }
+    }
+  }
+
+  private static void writeChunk(PageWriter out, int[] values, int from, int to) {
+    int previous = from == 0 ? -1 : values[from - 1];
+    int anyGap = values[from] - previous - 1;
+    for (int i = from + 1; i < to; i++) {
+      anyGap |= values[i] - values[i - 1] - 1;
+    }
+    int width = 32 - Integer.numberOfLeadingZeros(anyGap);
+    byte[] bytes = out.bytes;
+    int at = out.size;
+    bytes[at++] = (byte) width;
+    long pending = 0;
+    int pendingBits = 0;
+    for (int i = from; i < to; i++) {
+      pending |= (long) (values[i] - previous - 1) << pendingBits;
+      previous = values[i];
+      pendingBits += width;
+      Pages.LONGS.set(bytes, at, pending);
+      at += pendingBits >>> 3;
+      pending >>>= pendingBits & ~7;
+      pendingBits &= 7;
+    }
+    out.size = pendingBits > 0 ? at + 1 : at;
+  }
+
+  /// Opens the list at the cursor's offset.
+  void open() {
+    count = data.readVarint();
+    chunks = (count + CHUNK - 1) / CHUNK;
+    table = data.offset;
+    body = chunks > 1 ? table + 8L * chunks : table;
+  }
+
+  /// Moves the cursor past the open list.
+  void skip() {
+    if (chunks > 1) {
+      data.offset = body + data.intAt(body - 4);
+    } else if (chunks == 1) {
+      int at = data.at(body, 1);
+      data.offset = body + 1 + ((count * data.bytes[at] + 7) >>> 3);
+    }
+  }
+
+  int chunks() {
+    return chunks;
+  }
+
+  /// The first chunk from `from` on that may hold `value` or more; the last if none does.
+  int chunkOf(int value, int from) {
+    int low = from;
+    int high = chunks - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (skips.intAt(table + 8L * middle) < value) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /// Positions the cursor at a chunk, and returns the value before it.
+  int seek(int chunk) {
+    if (chunk == 0) {
+      data.offset = body;
+      return -1;
+    }
+    long entry = skips.longAt(table + 8L * (chunk - 1));
+    data.offset = body + (entry >>> 32);
+    return (int) entry;
+  }
+
+  /// Decodes the chunk at the cursor, moves past it, and returns its length.
+  int next(int chunk, int previous, int[] into, int start) {
+    int length = Math.min(CHUNK, count - chunk * CHUNK);
+    int head = data.at(data.offset, 1);
+    int width = data.bytes[head];
+    int packedBytes = (length * width + 7) >>> 3;
+    int at = data.at(data.offset, 1 + packedBytes) + 1;
+    data.offset += 1 + packedBytes;
+    byte[] bytes = data.bytes;
+    long mask = (1L << width) - 1;
+    int value = previous;
+    for (int i = 0, bit = 0; i < length; i++, bit += width) {
+      value += (int) (((long) Pages.LONGS.get(bytes, at + (bit >>> 3)) >>> (bit & 7)) & mask) + 1;
+      into[start + i] = value;
+    }
+    return length;
+  }
+
+  /// Decodes the whole open list into an array with room for it, and moves past it.
+  void readAll(int[] into, int start) {
+    int previous = seek(0);
+    for (int chunk = 0, at = start; chunk < chunks; chunk++) {
+      at += next(chunk, previous, into, at);
+      previous = into[at - 1];
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package reach.store;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import reach.base.Reason;
+import reach.base.Refusal;
+
+/// The bytes of a run, in memory or in a file.
+///
+/// A file is a row of 512-byte pages: 508 bytes of content, then their CRC32C mixed with the page's
+/// number and the file's salt, which exposes a misplaced page or file. Every read checks the pages
+/// that it touches, so damage is never seen as data, whenever it happens.
+sealed interface Pages {
+  int PAGE_BYTES = 512;
+  int CONTENT_BYTES = PAGE_BYTES - 4;
+  VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  static int checksum(CRC32C crc, byte[] content, int at, long page, long salt) {
+    crc.reset();
+    crc.update(content, at, CONTENT_BYTES);
+    return (int) (crc.getValue() ^ salt ^ page);
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  record InMemory(byte[] content) implements Pages {}
+
+  record InFile(Path path, long salt, Arena arena, MemorySegment mapped) implements Pages {
+    @SuppressWarnings("MustBeClosedChecker") // The run set closes it after its last reader.
+    static InFile map(Path path, long salt) throws IOException {
+      try (FileChannel file = FileChannel.open(path)) {
+        Arena arena = Arena.ofShared();
+        return new InFile(
+            path, salt, arena, file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena));
+      }
+    }
+
+    long pages() {
+      return mapped.byteSize() / PAGE_BYTES;
+    }
+
+    /// Copies and checks pages' content. `into` needs four bytes to spare.
+    void read(long firstPage, int count, byte[] into, CRC32C crc) {
+      for (int i = 0; i < count; i++) {
+        long page = firstPage + i;
+        int at = i * CONTENT_BYTES;
+        MemorySegment.copy(mapped, ValueLayout.JAVA_BYTE, page * PAGE_BYTES, into, at, PAGE_BYTES);
+        if ((int) INTS.get(into, at + CONTENT_BYTES) != checksum(crc, into, at, page, salt)) {
+          throw damaged("fails its checksum at page " + page);
+        }
+      }
+    }
+
+    Refusal damaged(String how) {
+      return new Refusal(Reason.DAMAGED, path.getFileName() + " " + how);
+    }
+  }
+}

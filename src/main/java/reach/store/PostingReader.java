@@ -1,0 +1,80 @@
+package reach.store;
+
+/// Reads a run by segment, in ascending order, for one thread.
+final class PostingReader {
+  /// The segment after the last.
+  static final int END = Integer.MAX_VALUE;
+
+  private final Run run;
+  private final Cursor cursor;
+  private int entry = -1;
+  private long listOffset;
+
+  /// The current segment, and its open list of ordinals.
+  int segment = -1;
+
+  final ListFormat list;
+
+  PostingReader(Run run) {
+    this.run = run;
+    cursor = new Cursor(run.pages);
+    list = new ListFormat(run.pages, cursor);
+  }
+
+  /// Moves to the next segment, or to [#END].
+  void next() {
+    if (entry >= 0) {
+      list.skip();
+    }
+    nextAfterReading();
+  }
+
+  /// As [#next], when the cursor is already past the current list.
+  void nextAfterReading() {
+    if (entry < 0 || cursor.offset == run.index.postingOffsets()[entry + 1]) {
+      enter(entry + 1);
+    } else {
+      openList();
+    }
+  }
+
+  /// Moves forward to a segment, and says whether the run has it.
+  boolean advanceTo(int wanted) {
+    int[] firsts = run.index.postingSegments();
+    if (entry + 1 < firsts.length && firsts[entry + 1] <= wanted) {
+      enter(run.postingEntryOf(wanted));
+    }
+    while (segment < wanted) {
+      next();
+    }
+    return segment == wanted;
+  }
+
+  /// Where the current list is, for [#reopen].
+  long listOffset() {
+    return listOffset;
+  }
+
+  /// Opens a list that was found before. The reader cannot move on from there.
+  void reopen(long offset) {
+    cursor.offset = offset;
+    list.open();
+  }
+
+  private void enter(int newEntry) {
+    entry = newEntry;
+    if (entry == run.index.postingSegments().length) {
+      segment = END;
+    } else {
+      segment = run.index.postingSegments()[entry];
+      cursor.offset = run.index.postingOffsets()[entry];
+      openList();
+    }
+  }
+
+  private void openList() {
+    segment += cursor.readVarint();
+    listOffset = cursor.offset;
+    list.open();
+  }
+}

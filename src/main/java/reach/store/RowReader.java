@@ -1,0 +1,190 @@
+package reach.store;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+
+/// Reads a run by household, for one thread. Ascending ordinals are cheapest. A row is
+///
+///     varint  its lowest tag
+///     varint  its highest tag less the lowest; the rest follows the segments only if this is not 0
+///     list    its segments
+///     list    the places of the segments with a later tag
+///     varint  for each of those, its tag less the lowest
+final class RowReader {
+  private final Run run;
+  private final Cursor table;
+  private final Cursor rows;
+  private final ListFormat list;
+  private int ordinal;
+  private long entry;
+  private long pairsOffset;
+  private int lastBlock;
+  private int[] places = IntArrays.EMPTY_ARRAY;
+
+  /// The segments that were last read.
+  int[] segments = new int[ListFormat.CHUNK];
+
+  /// Their tags, after [#readTagged].
+  int[] tags = IntArrays.EMPTY_ARRAY;
+
+  /// The range of the open row's tags.
+  int minTag;
+
+  int maxTag;
+
+  RowReader(Run run) {
+    this.run = run;
+    table = new Cursor(run.pages);
+    rows = new Cursor(run.pages);
+    list = new ListFormat(run.pages, rows);
+  }
+
+  void moveTo(int newOrdinal) {
+    ordinal = newOrdinal;
+    entry =
+        run.index.blockOffsets()[ordinal / Run.BLOCK]
+            + (long) (ordinal % Run.BLOCK) * Run.ENTRY_BYTES;
+  }
+
+  long position() {
+    return table.longAt(entry);
+  }
+
+  int placement() {
+    return table.intAt(entry + 8);
+  }
+
+  int household() {
+    return run.index.households()[ordinal];
+  }
+
+  /// The first ordinal at this position or after it.
+  int ordinalAt(long position) {
+    long[] firsts = run.index.blockPositions();
+    if (firsts.length == 0 || position <= firsts[0]) {
+      return 0;
+    }
+    // Gallop to the last block that starts before the position.
+    int block = firsts[lastBlock] < position ? lastBlock : 0;
+    int step = 1;
+    while (block + step < firsts.length && firsts[block + step] < position) {
+      block += step;
+      step *= 2;
+    }
+    for (step /= 2; step > 0; step /= 2) {
+      if (block + step < firsts.length && firsts[block + step] < position) {
+        block += step;
+      }
+    }
+    lastBlock = block;
+    int entries = Math.min(Run.BLOCK, run.households() - block * Run.BLOCK);
+    int at = table.at(run.index.blockOffsets()[block], entries * Run.ENTRY_BYTES);
+    int before = 0;
+    for (int i = 0; i < entries; i++) {
+      before += (long) Pages.LONGS.get(table.bytes, at + i * Run.ENTRY_BYTES) < position ? 1 : 0;
+    }
+    return block * Run.BLOCK + before;
+  }
+
+  /// Moves to a household, and says whether the run has it.
+  boolean find(long position, int placement) {
+    for (int next = ordinalAt(position); next < run.households(); next++) {
+      moveTo(next);
+      if (position() != position) {
+        return false;
+      }
+      if (placement() == placement) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// Opens the current household's row.
+  void open() {
+    rows.offset = run.index.blockOffsets()[ordinal / Run.BLOCK] - table.intAt(entry + 12);
+    minTag = rows.readVarint();
+    maxTag = minTag + rows.readVarint();
+    pairsOffset = rows.offset;
+    list.open();
+  }
+
+  int degree() {
+    return list.count;
+  }
+
+  /// Reads the open row's segments with a tag above `after` and up to `through`, and counts them.
+  int read(int after, int through) {
+    if (minTag > through || maxTag <= after) {
+      return 0;
+    }
+    if (minTag > after && maxTag <= through) {
+      return readSegments();
+    }
+    int count = readTagged();
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      segments[kept] = segments[i];
+      kept += tags[i] > after && tags[i] <= through ? 1 : 0;
+    }
+    return kept;
+  }
+
+  /// Reads all of the open row's segments and tags, and counts them.
+  int readTagged() {
+    int count = readSegments();
+    tags = IntArrays.grow(tags, count, 0);
+    Arrays.fill(tags, 0, count, minTag);
+    if (maxTag > minTag) {
+      list.open();
+      places = IntArrays.grow(places, list.count, 0);
+      list.readAll(places, 0);
+      for (int i = 0; i < list.count; i++) {
+        tags[places[i]] += rows.readVarint();
+      }
+    }
+    return count;
+  }
+
+  private int readSegments() {
+    segments = IntArrays.grow(segments, list.count, 0);
+    list.readAll(segments, 0);
+    return list.count;
+  }
+
+  /// Drops the ascending packed pairs whose segment the open row has, and counts the rest. Reads
+  /// only the chunks that could hold them.
+  int removeKnown(long[] packed, int count) {
+    int kept = 0;
+    int chunk = -1;
+    int length = 0;
+    int at = 0;
+    for (int i = 0; i < count; i++) {
+      int segment = (int) (packed[i] >>> 32);
+      if (chunk < 0 || (segment > segments[length - 1] && chunk < list.chunks() - 1)) {
+        chunk = list.chunkOf(segment, chunk + 1);
+        length = list.next(chunk, list.seek(chunk), segments, 0);
+        at = 0;
+      }
+      while (at < length && segments[at] < segment) {
+        at++;
+      }
+      if (at == length || segments[at] != segment) {
+        packed[kept++] = packed[i];
+      }
+    }
+    return kept;
+  }
+
+  /// Copies what follows the open row's tag range, undecoded.
+  void copyPairs(PageWriter out) {
+    long block = run.index.blockOffsets()[ordinal / Run.BLOCK];
+    boolean last = (ordinal + 1) % Run.BLOCK == 0 || ordinal + 1 == run.households();
+    long end = last ? block : block - table.intAt(entry + Run.ENTRY_BYTES + 12);
+    int length = (int) (end - pairsOffset);
+    int at = rows.at(pairsOffset, length);
+    out.reserve(length);
+    System.arraycopy(rows.bytes, at, out.bytes, out.size, length);
+    out.size += length;
+  }
+}

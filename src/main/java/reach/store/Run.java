@@ -1,0 +1,107 @@
+package reach.store;
+
+import java.io.IOException;
+import java.util.Arrays;
+import reach.base.Reason;
+import reach.base.Refusal;
+
+/// The pairs that a range of snapshots added, indexed both ways. Immutable, and no pair is in two
+/// runs of a store, so their counts add up.
+///
+/// Its content, in [Pages]:
+///
+///     header    magic "PAIR" and the format version, 4 bytes each
+///     rows      for each 32 households in position order, their rows ([RowReader]), then for each
+///               its position (8 bytes), placement (4) and the distance back to its row (4)
+///     postings  for each segment, a varint gap from the one before (0 where the index points),
+///               and a list ([ListFormat]) of its households' ordinals
+///     footer    the [Span], the pair count, and the five arrays of the [Index]
+///     trailer   the footer's offset
+///
+/// Positions are in hash order, so a sample at any seed and threshold is a range of ordinals.
+final class Run {
+  static final int MAGIC = 0x52494150;
+  static final int VERSION = 1;
+  static final int BLOCK = 32;
+  static final int ENTRY_BYTES = 16;
+
+  /// The snapshots after `from`, through `to`. A pair's tag is its first snapshot less `base`; tag
+  /// 0 also stands for anything earlier, so snapshots between `from` and `base` cannot be read.
+  record Span(long from, long base, long to) {
+    /// The highest tag that a snapshot sees: -1 for none.
+    int tagAt(long snapshot) {
+      if (snapshot > from && snapshot < base) {
+        throw new Refusal(Reason.SNAPSHOT_EXPIRED, "snapshot " + snapshot + " is no longer kept");
+      }
+      return snapshot <= from ? -1 : snapshot >= to ? Integer.MAX_VALUE : (int) (snapshot - base);
+    }
+  }
+
+  /// What a run keeps on the heap: four bytes a household, and about a million index entries at
+  /// most.
+  ///
+  /// @param households each ordinal's household number, the same in every run of the store
+  /// @param postingOffsets one more than `postingSegments`: the end of the postings
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  record Index(
+      int[] households,
+      long[] blockPositions,
+      long[] blockOffsets,
+      int[] postingSegments,
+      long[] postingOffsets) {}
+
+  final Pages pages;
+  final Span span;
+  final long pairs;
+  final Index index;
+
+  Run(Pages pages, Span span, long pairs, Index index) {
+    this.pages = pages;
+    this.span = span;
+    this.pairs = pairs;
+    this.index = index;
+  }
+
+  static Run open(Pages.InFile file) {
+    Cursor in = new Cursor(file);
+    if (in.intAt(0) != MAGIC || in.intAt(4) != VERSION) {
+      throw new Refusal(
+          Reason.MISMATCH,
+          "%s has format version %d; this build reads %d"
+              .formatted(file.path().getFileName(), in.intAt(4), VERSION));
+    }
+    in.offset = in.longAt(file.pages() * Pages.CONTENT_BYTES - 8);
+    return new Run(
+        file,
+        new Span(in.readLong(), in.readLong(), in.readLong()),
+        in.readLong(),
+        new Index(in.readInts(), in.readLongs(), in.readLongs(), in.readInts(), in.readLongs()));
+  }
+
+  static Run finish(PageWriter out, Span span, long pairs, Index index) throws IOException {
+    long footer = out.offset();
+    for (long value : new long[] {span.from, span.base, span.to, pairs}) {
+      out.writeLong(value);
+    }
+    out.writeInts(index.households);
+    out.writeLongs(index.blockPositions);
+    out.writeLongs(index.blockOffsets);
+    out.writeInts(index.postingSegments);
+    out.writeLongs(index.postingOffsets);
+    return new Run(out.finish(footer), span, pairs, index);
+  }
+
+  int households() {
+    return index.households.length;
+  }
+
+  boolean inMemory() {
+    return pages instanceof Pages.InMemory;
+  }
+
+  /// The index entry whose postings would hold a segment, or -1.
+  int postingEntryOf(int segment) {
+    int found = Arrays.binarySearch(index.postingSegments, segment);
+    return found >= 0 ? found : -found - 2;
+  }
+}

@@ -1,0 +1,150 @@
+package reach.store;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/// Finds one run's pairs for a range of positions, a set of households and a [Selector]. It reads
+/// the households' rows or the segments' posting lists, whichever it reckons cheaper; the pairs are
+/// the same. For one thread.
+final class RunScan {
+  // Rough costs in nanoseconds.
+  private static final double FIND_LIST = 150;
+  private static final double OPEN_LIST = 120;
+  private static final double POSTING = 2.5;
+  private static final double NEAR_ROW = 40;
+  private static final double FAR_ROW = 300;
+  private static final double ROW_PAIR = 1.7;
+
+  /// Receives pairs, a row or part of a posting list at a time. It may reorder the arrays.
+  interface Sink {
+    void row(RunScan scan, int ordinal, int[] labels, int count);
+
+    void postings(RunScan scan, int label, int[] ordinals, int count);
+  }
+
+  final Run run;
+  final RowReader rows;
+  private final PostingReader postings;
+  private final int maxTag;
+  private final int[] chunk = new int[ListFormat.CHUNK];
+  private @Nullable IntArrayList selected;
+  private int to;
+
+  /// The first ordinal of the range.
+  int from;
+
+  long scannedPairs;
+
+  RunScan(Run run, long snapshot) {
+    this.run = run;
+    rows = new RowReader(run);
+    postings = new PostingReader(run);
+    maxTag = run.span.tagAt(snapshot);
+  }
+
+  /// Limits later scans to the positions from `start` up to `end`.
+  void range(long start, long end) {
+    from = rows.ordinalAt(start);
+    to = rows.ordinalAt(end);
+    selected = null;
+  }
+
+  int household(int ordinal) {
+    return run.index.households()[ordinal];
+  }
+
+  /// Passes on the selected pairs. Within one range, `members` may only shrink between calls.
+  void scan(Members members, Selector selector, Sink sink) {
+    if (from == to || selector.size() == 0 || members.share() == 0) {
+      return;
+    }
+    if (prefersPostings(members.share(), selector)) {
+      scanPostings(members, selector.listsIn(run), sink);
+    } else {
+      scanRows(members, selector, sink);
+    }
+  }
+
+  /// Passes on each member that has a pair here, as a row with the single label 0.
+  void scanHouseholds(Members members, Sink sink) {
+    for (int ordinal : select(members)) {
+      if (maxTag != Integer.MAX_VALUE) {
+        rows.moveTo(ordinal);
+        rows.open();
+      }
+      if (maxTag == Integer.MAX_VALUE || rows.minTag <= maxTag) {
+        chunk[0] = 0;
+        sink.row(this, ordinal, chunk, 1);
+      }
+    }
+  }
+
+  private boolean prefersPostings(double share, Selector selector) {
+    // Only rows carry tags, so only they can show the run as it was part of the way through.
+    if (maxTag != Integer.MAX_VALUE) {
+      return false;
+    }
+    double degree = (double) run.pairs / run.households();
+    double perRow = (share > 0.3 ? NEAR_ROW : FAR_ROW) + ROW_PAIR * degree;
+    double byRows = (to - from) * (share * perRow + (selected == null ? 1 : 0));
+    if (!selector.hasLists(run) && selector.size() * (FIND_LIST + OPEN_LIST) > byRows) {
+      return false;
+    }
+    Selector.Lists lists = selector.listsIn(run);
+    double inRange = (double) lists.pairs() * (to - from) / run.households();
+    return lists.labels().size() * OPEN_LIST + inRange * POSTING < byRows;
+  }
+
+  private void scanRows(Members members, Selector selector, Sink sink) {
+    IntArrayList ordinals = select(members);
+    for (int i = 0; i < ordinals.size(); i++) {
+      int ordinal = ordinals.getInt(i);
+      rows.moveTo(ordinal);
+      rows.open();
+      int count = rows.read(-1, maxTag);
+      scannedPairs += count;
+      count = selector.label(rows.segments, count);
+      if (count > 0) {
+        sink.row(this, ordinal, rows.segments, count);
+      }
+    }
+  }
+
+  private IntArrayList select(Members members) {
+    if (selected == null) {
+      selected = members.ordinalsIn(run.index.households(), from, to);
+    } else {
+      selected.size(members.retain(run.index.households(), selected.elements(), selected.size()));
+    }
+    return selected;
+  }
+
+  private void scanPostings(Members members, Selector.Lists lists, Sink sink) {
+    ListFormat list = postings.list;
+    for (int i = 0; i < lists.labels().size(); i++) {
+      postings.reopen(lists.offsets().getLong(i));
+      int next = from == 0 ? 0 : list.chunkOf(from, 0);
+      for (int previous = list.seek(next); next < list.chunks() && previous < to - 1; next++) {
+        int count = list.next(next, previous, chunk, 0);
+        previous = chunk[count - 1];
+        scannedPairs += count;
+        if (chunk[0] < from || previous >= to) {
+          count = keepInRange(count);
+        }
+        count = members.retain(run.index.households(), chunk, count);
+        if (count > 0) {
+          sink.postings(this, lists.labels().getInt(i), chunk, count);
+        }
+      }
+    }
+  }
+
+  private int keepInRange(int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      chunk[kept] = chunk[i];
+      kept += chunk[i] >= from && chunk[i] < to ? 1 : 0;
+    }
+    return kept;
+  }
+}

@@ -1,0 +1,166 @@
+package reach.store;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import reach.base.Reason;
+import reach.base.Refusal;
+
+/// A store's current runs, oldest first: who reads them, and which are being merged. Files come
+/// before runs in memory. A replaced file stays mapped until its last reader is done.
+final class RunSet {
+  /// This many runs of a similar size are merged into one.
+  private static final int FAN_IN = 4;
+
+  private static final int MAX_FAN_IN = 16;
+  private static final long RECENT_PAIRS = 2_000_000;
+  private static final int RECENT_RUNS = 512;
+
+  private List<Run> runs;
+  private final Deque<Run> recent = new ArrayDeque<>();
+  private long recentPairs;
+  private final Set<Run> merging = new HashSet<>();
+  private final Map<Run, Integer> holders = new HashMap<>();
+  private int households;
+  private boolean closed;
+
+  RunSet(List<Run> runs) {
+    this.runs = List.copyOf(runs);
+    runs.forEach(this::hold);
+    for (Run run : runs) {
+      for (int household : run.index.households()) {
+        households = Math.max(households, household + 1);
+      }
+    }
+  }
+
+  /// The runs at one moment, readable until this is closed.
+  final class View implements AutoCloseable {
+    final List<Run> runs = RunSet.this.runs;
+    final int households = RunSet.this.households;
+
+    /// The newest runs as they were first made, before any merge, so that recent growth is cheap to
+    /// read. They reach as far as [#runs].
+    final List<Run> recent = List.copyOf(RunSet.this.recent);
+
+    @Override
+    public void close() {
+      synchronized (RunSet.this) {
+        runs.forEach(RunSet.this::release);
+      }
+    }
+  }
+
+  synchronized View view() {
+    if (closed) {
+      throw new Refusal(Reason.UNAVAILABLE, "the store is closed");
+    }
+    runs.forEach(this::hold);
+    return new View();
+  }
+
+  /// The runs, for their sizes and spans only.
+  synchronized List<Run> current() {
+    return runs;
+  }
+
+  synchronized void add(Run run, int newHouseholds) {
+    households = newHouseholds;
+    replace(List.of(), run);
+    recent.add(run);
+    recentPairs += run.pairs;
+    while (recentPairs > RECENT_PAIRS || recent.size() > RECENT_RUNS) {
+      recentPairs -= recent.remove().pairs;
+    }
+  }
+
+  /// Claims the runs in memory for a flush, once none of them is being merged.
+  synchronized List<Run> claimMemory() throws InterruptedException {
+    while (merging.stream().anyMatch(Run::inMemory)) {
+      wait();
+    }
+    return claim(runs.stream().filter(Run::inMemory).toList());
+  }
+
+  /// Claims the newest stretch of eligible runs that is due for a merge: at least [#FAN_IN], the
+  /// oldest no larger than half of the rest together. Empty if none is due.
+  synchronized List<Run> claimDue(Predicate<Run> eligible, long maxPairs) {
+    for (int end = runs.size(); end >= FAN_IN; end--) {
+      int best = end;
+      long newer = 0;
+      for (int start = end - 1; start >= Math.max(0, end - MAX_FAN_IN); start--) {
+        Run run = runs.get(start);
+        if (merging.contains(run) || !eligible.test(run) || newer + run.pairs > maxPairs) {
+          break;
+        }
+        if (end - start >= FAN_IN && run.pairs <= newer / 2 + 1024) {
+          best = start;
+        }
+        newer += run.pairs;
+      }
+      if (best < end) {
+        return claim(runs.subList(best, end));
+      }
+    }
+    return List.of();
+  }
+
+  private List<Run> claim(List<Run> claimed) {
+    if (closed) {
+      return List.of();
+    }
+    merging.addAll(claimed);
+    claimed.forEach(this::hold);
+    return List.copyOf(claimed);
+  }
+
+  synchronized void unclaim(List<Run> claimed) {
+    claimed.forEach(merging::remove);
+    claimed.forEach(this::release);
+    notifyAll();
+  }
+
+  /// The current runs with `merged` in place of `inputs`, or at the end if there are none.
+  synchronized List<Run> with(List<Run> inputs, Run merged) {
+    List<Run> changed = new ArrayList<>(runs);
+    changed.add(inputs.isEmpty() ? runs.size() : runs.indexOf(inputs.getFirst()), merged);
+    changed.removeAll(inputs);
+    return List.copyOf(changed);
+  }
+
+  synchronized void replace(List<Run> inputs, Run merged) {
+    runs = with(inputs, merged);
+    hold(merged);
+    inputs.forEach(this::release);
+  }
+
+  /// Waits for merges to end, and unmaps each file once nobody reads it.
+  synchronized void close() throws InterruptedException {
+    if (!closed) {
+      closed = true;
+      while (!merging.isEmpty()) {
+        wait();
+      }
+      runs.forEach(this::release);
+    }
+  }
+
+  private void hold(Run run) {
+    holders.merge(run, 1, Integer::sum);
+  }
+
+  private void release(Run run) {
+    if (holders.merge(run, -1, Integer::sum) == 0) {
+      holders.remove(run);
+      if (run.pages instanceof Pages.InFile file) {
+        file.arena().close();
+      }
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package reach.store;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import reach.question.Question;
+import reach.sketch.Sketch;
+import reach.sketch.SketchBuilder;
+
+/// Builds a group's sketch, a piece of the arc at a time, until the arc or its share is used up.
+final class Sampler implements RunScan.Sink {
+  /// The first piece holds this many stored pairs. It shows how dense the sketch is.
+  private static final double FIRST_PIECE_PAIRS = 50_000;
+
+  /// Bounds the pairs that a piece holds before the cap.
+  private static final double PIECE_PAIRS = 2_000_000;
+
+  private final LongArrayList postings = new LongArrayList();
+  private SketchBuilder piece;
+  private int[] labels = new int[64];
+  private long uncappedPairs;
+
+  private Sampler(Sketch.Terms terms) {
+    piece = new SketchBuilder(terms);
+  }
+
+  static Sketch sample(AudienceScan audience, Question.Sample question, long snapshot) {
+    Sketch.Terms terms = new Sketch.Terms(question.arc(), question.cap(), snapshot);
+    Sampler sampler = new Sampler(terms);
+    Selector selector = new Selector(question.segments());
+    long stored = audience.runs.stream().mapToLong(scan -> scan.run.pairs).sum();
+    List<Sketch> pieces = new ArrayList<>();
+    long cost = 0;
+    while (!audience.finished() && cost <= question.share()) {
+      audience.advance(
+          FIRST_PIECE_PAIRS / (stored + 1),
+          Math.min(
+              PIECE_PAIRS / (sampler.uncappedPairs + 1),
+              Math.max(0.1, 1.1 * question.share() / (cost + 1) - 1)));
+      for (RunScan run : audience.runs) {
+        run.scan(audience.members, selector, sampler);
+        sampler.addPostings(run);
+      }
+      pieces.add(sampler.piece.build());
+      sampler.piece = new SketchBuilder(terms);
+      cost += pieces.getLast().cost(question.budget());
+    }
+    return Sketch.concatenate(terms.withLength(audience.done()), pieces)
+        .justOver(question.share(), question.budget());
+  }
+
+  @Override
+  public void row(RunScan scan, int ordinal, int[] row, int count) {
+    uncappedPairs += count;
+    scan.rows.moveTo(ordinal);
+    piece.add(scan.rows.position(), scan.rows.placement(), row, count);
+  }
+
+  @Override
+  public void postings(RunScan scan, int label, int[] ordinals, int count) {
+    for (int i = 0; i < count; i++) {
+      postings.add(RunWriter.pack(ordinals[i] - scan.from, label));
+    }
+  }
+
+  /// Regroups the postings of one run into rows.
+  private void addPostings(RunScan scan) {
+    int count = postings.size();
+    if (count == 0) {
+      return;
+    }
+    long[] sorted = Radix.sortByHighHalf(postings.elements(), count);
+    for (int next = 0; next < count; ) {
+      int offset = (int) (sorted[next] >>> 32);
+      int length = 0;
+      for (; next < count && (int) (sorted[next] >>> 32) == offset; next++) {
+        labels = IntArrays.grow(labels, length + 1, length);
+        labels[length++] = (int) sorted[next];
+      }
+      row(scan, scan.from + offset, labels, length);
+    }
+    postings.clear();
+  }
+}

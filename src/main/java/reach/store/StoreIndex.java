@@ -1,0 +1,82 @@
+package reach.store;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.base.WireReader;
+import reach.base.WireWriter;
+
+/// The file that names a store's runs, oldest first. Replacing it is the only commit point, so the
+/// data and the snapshot that it reaches persist together.
+///
+/// It holds a format version, the store's identity, and each run's name, salt and length, followed
+/// by a CRC32C of all that.
+record StoreIndex(String identity, List<Entry> runs) {
+  static final String FILE = "index";
+  private static final int VERSION = 1;
+
+  record Entry(String name, long salt, long bytes) {
+    static Entry of(Pages.InFile file) {
+      return new Entry(file.path().getFileName().toString(), file.salt(), file.mapped().byteSize());
+    }
+  }
+
+  static StoreIndex read(Path dir, String identity) throws IOException {
+    byte[] bytes = Files.readAllBytes(dir.resolve(FILE));
+    int end = bytes.length - 4;
+    if (end < 0 || (int) Pages.INTS.get(bytes, end) != checksum(bytes, end)) {
+      throw new Refusal(Reason.DAMAGED, "the index of " + identity + " fails its checksum");
+    }
+    WireReader in = new WireReader(Arrays.copyOf(bytes, end));
+    in.expectVersion("the index of " + identity, VERSION);
+    String found = in.readText();
+    if (!found.equals(identity)) {
+      throw new Refusal(Reason.DAMAGED, "expected the index of " + identity + ", found " + found);
+    }
+    List<Entry> runs = new ArrayList<>();
+    while (in.hasMore()) {
+      runs.add(new Entry(in.readText(), in.readLong(), in.readLong()));
+    }
+    return new StoreIndex(identity, runs);
+  }
+
+  void write(Path dir) throws IOException {
+    WireWriter out = new WireWriter();
+    out.writeVarint(VERSION);
+    out.writeText(identity);
+    for (Entry run : runs) {
+      out.writeText(run.name);
+      out.writeLong(run.salt);
+      out.writeLong(run.bytes);
+    }
+    out.writeInt(checksum(out.toBytes(), out.size()));
+    Path draft = dir.resolve(FILE + ".tmp");
+    Files.write(draft, out.toBytes());
+    force(draft);
+    // The runs' names must be durable before an index that needs them.
+    force(dir);
+    Files.move(draft, dir.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+    force(dir);
+  }
+
+  static void force(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static int checksum(byte[] bytes, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, length);
+    return (int) crc.getValue();
+  }
+}
