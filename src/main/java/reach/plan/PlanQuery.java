@@ -117,7 +117,7 @@ public final class PlanQuery implements Query<PlanAnswer> {
 
   private static PlanAnswer.Comparison compare(Problem problem, ReachCounter counter, long reach) {
     // Two estimates can cross, but a plan cannot reach more than its target.
-    long target = Math.max(reach, counter.count(new Segments.All(), reach).reach());
+    long target = Math.max(reach, counter.count(new Segments.All(), (double) reach).reach());
     return new PlanAnswer.Comparison(
         target, counter.count(new Segments.Ranked(problem.largest()), reach * 0.7).reach());
   }
