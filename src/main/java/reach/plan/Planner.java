@@ -2,7 +2,7 @@ package reach.plan;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import reach.question.Segments;
 import reach.sketch.SketchSpec;
 
@@ -47,8 +47,8 @@ final class Planner {
     Draft draft = picker.first();
     for (int reviews = 1; !draft.isExact(); reviews++) {
       Review review = new Review(problem, draft, samples, shards, picker.probeBudget(), exact);
-      Draft next = reviews < MAX_REVIEWS ? improve(picker, draft, review) : draft;
-      if (next == draft) {
+      Draft next = reviews < MAX_REVIEWS ? improve(picker, draft, review) : null;
+      if (next == null) {
         Counts counts = counter.deepened(new Segments.Ranked(draft.picks()), review.reported);
         return new Plan(draft.picks(), counts, review.sizes, draft.households(), draft.pairs());
       }
@@ -63,8 +63,8 @@ final class Planner {
         draft.pairs());
   }
 
-  /// A better draft, or the same one if it passes its review.
-  private Draft improve(Picker picker, Draft draft, Review review) {
+  /// A better draft, or null if this one passes its review.
+  private @Nullable Draft improve(Picker picker, Draft draft, Review review) {
     List<Probe> objections = review.objections();
     boolean lucky = review.luck() > MAX_LUCK && picker.canDeepen(draft);
     if (lucky) {
@@ -77,11 +77,10 @@ final class Planner {
       return picker.pick();
     }
     int[] filling = review.filling();
-    return filling.length == 0 ? draft : draft.filledWith(filling, problem.k());
+    return filling.length == 0 ? null : draft.filledWith(filling, problem.k());
   }
 
   private long[] sizesOf(int[] segments) {
-    Supplier<long[]> sizes = Review.sizes(new Round(shards), problem, segments);
-    return sizes.get();
+    return Review.sizes(new Round(shards), problem, segments).get();
   }
 }

@@ -26,7 +26,7 @@ record ReachCounter(Shards shards, Samples samples, Audience audience) {
   Counts deepened(Segments segments, Counts first) {
     Counts counts = first;
     while (!counts.reliable()) {
-      double reach = Math.max(counts.low(), 3 / counts.arc().rate());
+      double reach = Math.max((double) counts.low(), 3 / counts.arc().rate());
       counts = countOn(segments, samples.reporting(reach));
     }
     return counts;
