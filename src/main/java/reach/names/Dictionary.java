@@ -4,15 +4,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.ReentrantLock;
 import org.roaringbitmap.RoaringBitmap;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.Catalog;
+import reach.host.SharedRead;
+import reach.host.SystemScheduler;
 
 /// A gateway's copy of the cluster's segment names. It follows the name log in the background, so
 /// it may lag until [#sync] is called.
@@ -21,7 +21,8 @@ public final class Dictionary implements Names, AutoCloseable {
   /// cluster must agree on this.
   public static final int MAX_NAMES = 100_000_000;
 
-  private final Catalog catalog;
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+
   private final Arena arena = Arena.ofShared();
   private final ScratchFile text;
   private final ScratchFile locators;
@@ -29,19 +30,21 @@ public final class Dictionary implements Names, AutoCloseable {
   private final Follower follower;
   private final Interner interner;
 
-  private final AtomicLong readsStarted = new AtomicLong();
-  private final ReentrantLock readLock = new ReentrantLock(true);
-  private long lastRead;
-  private long lastLength;
+  private final SharedRead<Long> logLength;
 
   Dictionary(Path dir, Catalog catalog, int capacity) throws IOException {
-    this.catalog = catalog;
+
     long textBytes = (long) capacity * NameList.MAX_NAME_BYTES + NameText.SLACK_BYTES;
     text = new ScratchFile(dir, textBytes, arena);
     locators = new ScratchFile(dir, (long) capacity * Integer.BYTES, arena);
     table = new NameTable(text, locators, capacity, arena);
     follower = new Follower(catalog, table);
     interner = new Interner(catalog, table, follower);
+    logLength =
+        new SharedRead<>(
+            new SystemScheduler(),
+            "the name log",
+            () -> catalog.nameLogLength(Deadline.after(READ_TIMEOUT)));
     follower.start();
   }
 
@@ -55,7 +58,7 @@ public final class Dictionary implements Names, AutoCloseable {
   /// Catches up with every name that was committed before this call.
   public void sync(Deadline deadline) {
     try {
-      follower.await(logLength(deadline), deadline);
+      follower.await(logLength.get(deadline), deadline);
     } catch (InterruptedException e) {
       throw interrupted();
     }
@@ -116,24 +119,6 @@ public final class Dictionary implements Names, AutoCloseable {
       Thread.currentThread().interrupt();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  /// Callers share a read that began after each of them arrived.
-  private long logLength(Deadline deadline) throws InterruptedException {
-    long startedBefore = readsStarted.get();
-    while (!readLock.tryLock(deadline.remaining().toNanos(), TimeUnit.NANOSECONDS)) {
-      deadline.check("the length of the name log");
-    }
-    try {
-      if (lastRead <= startedBefore) {
-        long read = readsStarted.incrementAndGet();
-        lastLength = catalog.nameLogLength(deadline);
-        lastRead = read;
-      }
-      return lastLength;
-    } finally {
-      readLock.unlock();
     }
   }
 

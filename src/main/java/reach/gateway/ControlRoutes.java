@@ -1,0 +1,137 @@
+package reach.gateway;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.gateway.JsonBody.Fields;
+import reach.gateway.JsonBody.Shape;
+import reach.gateway.JsonBody.Text;
+import reach.gateway.JsonBody.Whole;
+import reach.manifest.Ledger;
+import reach.manifest.ManifestClient;
+import reach.manifest.Token;
+import reach.sketch.SketchSpec;
+
+/// Serves the endpoints that the catalog answers: snapshots, specs, tokens and nodes.
+final class ControlRoutes {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Shape SETTING = new Whole(0, Integer.MAX_VALUE);
+
+  static final Fields SPEC =
+      new Fields(
+          Map.of(
+              "seed", new Whole(Long.MIN_VALUE, Long.MAX_VALUE),
+              "covered_households", SETTING,
+              "degree_cap", SETTING,
+              "sketch_pairs", SETTING));
+  static final Fields TOKEN = new Fields(Map.of("name", new Text(), "role", new Text()));
+
+  private final ManifestClient manifest;
+
+  record CurrentSpec(
+      int spec,
+      long sinceSnapshot,
+      long seed,
+      int coveredHouseholds,
+      int degreeCap,
+      int sketchPairs,
+      int solver) {}
+
+  record ListedToken(String name, String role) {}
+
+  record IssuedToken(String name, String role, String token) {}
+
+  ControlRoutes(ManifestClient manifest) {
+    this.manifest = manifest;
+  }
+
+  Reply snapshot() {
+    return Reply.ok(Map.of("snapshot", manifest.head(deadline()).snapshot()));
+  }
+
+  Reply currentSpec() {
+    Ledger.ActiveSpec active = activeSpec();
+    SketchSpec spec = active.spec();
+    return Reply.ok(
+        new CurrentSpec(
+            active.number(),
+            active.sinceSnapshot(),
+            spec.seed(),
+            spec.coveredHouseholds(),
+            spec.degreeCap(),
+            spec.sketchPairs(),
+            spec.solver()));
+  }
+
+  /// Settings that the request leaves out keep their current values.
+  Reply changeSpec(Exchange exchange) throws IOException {
+    JsonBody body = read(exchange, SPEC);
+    SketchSpec current = activeSpec().spec();
+    var next =
+        new SketchSpec(
+            body.whole("seed", current.seed()),
+            (int) body.whole("covered_households", current.coveredHouseholds()),
+            (int) body.whole("degree_cap", current.degreeCap()),
+            (int) body.whole("sketch_pairs", current.sketchPairs()),
+            SketchSpec.SOLVER_VERSION);
+    return Reply.json(202, Map.of("spec", manifest.activate(next, deadline()).number()));
+  }
+
+  Reply tokens() {
+    List<ListedToken> tokens =
+        manifest.tokens(deadline()).stream()
+            .map(token -> new ListedToken(token.name(), Access.nameOf(token.role())))
+            .sorted(Comparator.comparing(ListedToken::name))
+            .toList();
+    return Reply.ok(Map.of("tokens", tokens));
+  }
+
+  Reply issueToken(Exchange exchange) throws IOException {
+    JsonBody body = read(exchange, TOKEN);
+    String name = body.text("name");
+    String role = body.text("role");
+    Token.Role known =
+        Arrays.stream(Token.Role.values())
+            .filter(candidate -> Access.nameOf(candidate).equals(role))
+            .findAny()
+            .orElseThrow(
+                () -> new Refusal(Reason.MALFORMED, "role must be planner, producer or operator"));
+    String secret = manifest.createToken(name, known, deadline());
+    return Reply.json(201, new IssuedToken(name, role, secret));
+  }
+
+  Reply revokeToken(Exchange exchange) {
+    String name = exchange.context().pathParam("name");
+    manifest.revokeToken(name, deadline());
+    return Reply.ok(Map.of("revoked", name));
+  }
+
+  Reply drain(Exchange exchange) {
+    String name = exchange.context().pathParam("name");
+    manifest.drain(name, deadline());
+    return Reply.json(202, Map.of("draining", name));
+  }
+
+  Reply status() {
+    return Reply.ok(manifest.status(deadline()));
+  }
+
+  private Ledger.ActiveSpec activeSpec() {
+    Ledger.Head head = manifest.head(deadline());
+    return head.specAt(head.snapshot());
+  }
+
+  private static JsonBody read(Exchange exchange, Fields shape) throws IOException {
+    return exchange.read(Limits.CONTROL_BYTES, json -> JsonBody.read(json, shape, _ -> {}));
+  }
+
+  private static Deadline deadline() {
+    return Deadline.after(TIMEOUT);
+  }
+}

@@ -1,0 +1,136 @@
+package reach.gateway;
+
+import static io.javalin.http.HandlerType.DELETE;
+import static io.javalin.http.HandlerType.GET;
+import static io.javalin.http.HandlerType.POST;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static reach.base.Checks.require;
+import static reach.gateway.Access.Right.OPERATE;
+import static reach.gateway.Access.Right.PLAN;
+import static reach.gateway.Access.Right.PRODUCE;
+import static reach.gateway.Access.Right.READ;
+
+import io.javalin.Javalin;
+import io.javalin.util.JavalinBindException;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.NodeConfig;
+import reach.names.Dictionary;
+
+/// A running HTTP server, and the table of its routes.
+public final class Gateway implements AutoCloseable {
+  private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+
+  private final NodeConfig config;
+  private final Backend backend;
+  private final PrometheusMeterRegistry meters;
+  private final Lanes lanes;
+  private final Access access;
+  private final Javalin server;
+
+  Gateway(NodeConfig config, Backend backend, PrometheusMeterRegistry meters, Lanes lanes)
+      throws IOException {
+    this.config = config;
+    this.backend = backend;
+    this.meters = meters;
+    this.lanes = lanes;
+    access = new Access(foundingToken(config.secrets()), backend.manifest());
+    SslContextFactory.Server tls = config.https() ? Tls.from(config.secrets()) : null;
+    Reply description = description();
+    lanes.report(meters);
+    Gauge.builder("reach.names", backend.dictionary(), Dictionary::size).register(meters);
+    Gauge.builder("reach.names.bytes", backend.dictionary(), Dictionary::bytesUsed)
+        .register(meters);
+    server =
+        Javalin.create(
+            javalin -> {
+              HttpServer.configure(javalin, config, tls, lanes.maxThreads());
+              addRoutes(new Router(javalin.routes, access, lanes, meters), description);
+            });
+    try {
+      server.start();
+    } catch (JavalinBindException e) {
+      throw new IOException(
+          "cannot listen on %s port %d: it is in use or not allowed"
+              .formatted(config.bind(), config.self().port()),
+          e);
+    }
+  }
+
+  /// Listens at once, without waiting for any other node.
+  public static Gateway start(NodeConfig config, Backend backend, PrometheusMeterRegistry meters)
+      throws IOException {
+    return new Gateway(config, backend, meters, Lanes.forHeap(Runtime.getRuntime().maxMemory()));
+  }
+
+  public int port() {
+    return server.port();
+  }
+
+  @Override
+  public void close() {
+    server.stop();
+  }
+
+  Javalin server() {
+    return server;
+  }
+
+  private void addRoutes(Router router, Reply description) {
+    router.open("/healthz", () -> Reply.ok(Map.of("status", "alive")));
+    router.open("/readyz", this::readiness);
+    router.open("/openapi.json", () -> description);
+
+    router.add(
+        POST, "/v1/batches", PRODUCE, lanes.batches(), new Ingest(config, backend, meters)::accept);
+
+    var queries = new QueryRoutes(backend.queries());
+    router.add(POST, "/v1/plans", PLAN, lanes.queries(), queries::plan);
+    router.add(POST, "/v1/reach", PLAN, lanes.queries(), queries::reach);
+    router.add(GET, "/v1/segments", PLAN, lanes.queries(), queries::search);
+
+    var control = new ControlRoutes(backend.manifest());
+    Lane lane = lanes.control();
+    router.add(GET, "/v1/snapshot", READ, lane, _ -> control.snapshot());
+    router.add(GET, "/v1/sketch-specs/current", READ, lane, _ -> control.currentSpec());
+    router.add(POST, "/v1/sketch-specs", OPERATE, lane, control::changeSpec);
+    router.add(GET, "/v1/status", READ, lane, _ -> control.status());
+    router.add(GET, "/v1/tokens", OPERATE, lane, _ -> control.tokens());
+    router.add(POST, "/v1/tokens", OPERATE, lane, control::issueToken);
+    router.add(DELETE, "/v1/tokens/{name}", OPERATE, lane, control::revokeToken);
+    router.add(POST, "/v1/nodes/{name}/drain", OPERATE, lane, control::drain);
+    router.add(GET, "/metrics", READ, lane, _ -> metrics());
+  }
+
+  private Reply readiness() {
+    return backend.ready().getAsBoolean()
+        ? Reply.ok(Map.of("status", "ready"))
+        : Problem.of(new Refusal(Reason.UNAVAILABLE, "this node is still catching up")).toReply();
+  }
+
+  private Reply metrics() {
+    return Reply.of(200, PROMETHEUS_TEXT, meters.scrape().getBytes(UTF_8));
+  }
+
+  private static String foundingToken(Path secrets) throws IOException {
+    Path file = secrets.resolve("token");
+    String token = Files.readString(file).strip();
+    require(!token.isEmpty(), file + " is empty");
+    return token;
+  }
+
+  private static Reply description() throws IOException {
+    try (InputStream in = Gateway.class.getResourceAsStream("/openapi.json")) {
+      return Reply.of(200, Reply.JSON, Objects.requireNonNull(in).readAllBytes());
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package reach.gateway;
+
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.JavalinConfig;
+import io.javalin.http.staticfiles.Location;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.jspecify.annotations.Nullable;
+import reach.cluster.NodeConfig;
+
+/// The settings of Javalin and Jetty: the listener, threads, the page and its security headers.
+final class HttpServer {
+  private static final int SPARE_THREADS = 128;
+  private static final int MAX_CONNECTIONS = 10_000;
+  private static final int ACCEPT_QUEUE = 4096;
+  private static final int INPUT_BUFFER_BYTES = 64 << 10;
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Map<String, String> SECURITY_HEADERS =
+      Map.of(
+          "Content-Security-Policy",
+          "default-src 'self'; img-src 'self' data:; object-src 'none'; base-uri 'none';"
+              + " form-action 'none'; frame-ancestors 'none'",
+          "X-Content-Type-Options",
+          "nosniff",
+          "Referrer-Policy",
+          "no-referrer",
+          "Cross-Origin-Opener-Policy",
+          "same-origin");
+
+  private HttpServer() {}
+
+  /// @param laneThreads the most threads that the lanes can hold
+  static void configure(
+      JavalinConfig javalin,
+      NodeConfig config,
+      SslContextFactory.@Nullable Server tls,
+      int laneThreads) {
+    javalin.startup.showJavalinBanner = false;
+    javalin.startup.showOldJavalinVersionWarning = false;
+    javalin.startup.startupWatcherEnabled = false;
+    javalin.http.prefer405over404 = true;
+    javalin.http.compressionStrategy = CompressionStrategy.NONE;
+
+    var threads = new QueuedThreadPool(laneThreads + SPARE_THREADS);
+    threads.setName("http");
+    threads.setMaxEvictCount(SPARE_THREADS);
+    threads.setStopTimeout(1000);
+    javalin.jetty.threadPool = threads;
+    javalin.jetty.addConnector((server, http) -> connector(server, http, config, tls));
+    javalin.jetty.modifyServer(
+        server -> {
+          server.setErrorHandler(HttpServer::sendProblem);
+          server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server));
+        });
+    javalin.jetty.modifyServletContextHandler(
+        handler -> handler.setErrorHandler(HttpServer::sendProblem));
+
+    javalin.routes.before(context -> SECURITY_HEADERS.forEach(context::header));
+    javalin.staticFiles.add("/web", Location.CLASSPATH);
+    javalin.staticFiles.enableWebjars();
+  }
+
+  private static ServerConnector connector(
+      Server server,
+      HttpConfiguration http,
+      NodeConfig config,
+      SslContextFactory.@Nullable Server tls) {
+    http.setInputBufferSize(INPUT_BUFFER_BYTES);
+    // Otherwise a token that differs only in case from the connection's last is taken for it.
+    http.setHeaderCacheCaseSensitive(true);
+    // Clients check the certificate's names; a proxy in front may use another.
+    http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+    var connector = new ServerConnector(server, tls, new HttpConnectionFactory(http));
+    connector.setHost(config.bind());
+    connector.setPort(config.self().http().port());
+    connector.setAcceptQueueSize(ACCEPT_QUEUE);
+    connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+    return connector;
+  }
+
+  /// Answers what Jetty refuses before it reaches a route, such as a garbled request line.
+  private static boolean sendProblem(Request request, Response response, Callback done) {
+    int status = response.getStatus();
+    Object message = request.getAttribute(ErrorHandler.ERROR_MESSAGE);
+    String detail = Objects.toString(status < 500 ? message : null, HttpStatus.getMessage(status));
+    Reply reply = Problem.of(status, detail).toReply();
+    reply.headers().forEach(response.getHeaders()::put);
+    SECURITY_HEADERS.forEach(response.getHeaders()::put);
+    response.write(true, ByteBuffer.wrap(reply.body()), done);
+    return true;
+  }
+}

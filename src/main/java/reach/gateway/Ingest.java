@@ -1,0 +1,113 @@
+package reach.gateway;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.Semaphore;
+import java.util.regex.Pattern;
+import reach.base.Deadline;
+import reach.cluster.NodeConfig;
+import reach.cluster.Sharding;
+import reach.store.PairBatch;
+
+/// Serves `POST /v1/batches`.
+final class Ingest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Pattern CSV =
+      Pattern.compile(
+          "text/csv\\s*(;\\s*(charset=\"?(utf-8|us-ascii)\"?|header=present)\\s*){0,2};?",
+          Pattern.CASE_INSENSITIVE);
+
+  /// A guess that only decides when a batch starts; it is charged for the rows that it really has.
+  private static final int TYPICAL_ROW_BYTES = 24;
+
+  /// A block is joined from slices and framed for sending, so several copies exist at once.
+  private static final int COPIES_IN_FLIGHT = 4;
+
+  private final Backend backend;
+  private final Sharding sharding;
+  private final Path scratch;
+  private final Counter acknowledged;
+
+  /// Parsing takes at most three quarters of the cores, which leaves some for plans.
+  private final Semaphore parsers =
+      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4), true);
+
+  record Receipt(long snapshot, int pairs) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // Handed over once and never compared.
+  private record Sliced(int rows, byte[][] slices) {}
+
+  Ingest(NodeConfig config, Backend backend, MeterRegistry meters) {
+    this.backend = backend;
+    sharding = config.sharding();
+    scratch = config.data().resolve("names");
+    acknowledged = meters.counter("reach.ingest.pairs");
+  }
+
+  static long expectedBytes(long contentLength) {
+    long rows = Math.clamp(contentLength / TYPICAL_ROW_BYTES, 0, Limits.BATCH_ROWS);
+    return Batch.FIXED_BYTES + rows * Batch.BYTES_PER_ROW;
+  }
+
+  Reply accept(Exchange exchange) throws IOException {
+    String type = exchange.context().header("Content-Type");
+    if (type != null && !CSV.matcher(type).matches()) {
+      throw Problem.unsupported(
+          "Content-Type must be text/csv in UTF-8, got " + Limits.quoted(type));
+    }
+    Sliced sliced = read(exchange);
+    long bytes = Arrays.stream(sliced.slices).mapToLong(slice -> slice.length).sum();
+    exchange.ticket().keep(COPIES_IN_FLIGHT * bytes);
+    Deadline deadline = Deadline.after(TIMEOUT);
+    long snapshot =
+        sliced.rows == 0
+            ? backend.manifest().head(deadline).snapshot()
+            : backend.blocks().append(sliced.slices, deadline);
+    acknowledged.increment(sliced.rows);
+    return Reply.ok(new Receipt(snapshot, sliced.rows));
+  }
+
+  private Sliced read(Exchange exchange) throws IOException {
+    var turn = new Turn();
+    try (var batch = new Batch(backend.dictionary(), scratch, exchange.ticket()::need)) {
+      int rows;
+      try {
+        rows = exchange.read(Limits.BATCH_BYTES, turn::over, csv -> BatchCsv.read(csv, batch));
+      } finally {
+        turn.give();
+      }
+      PairBatch pairs = batch.finish(Deadline.after(TIMEOUT));
+      return new Sliced(rows, pairs.slices(sharding));
+    }
+  }
+
+  /// One upload's use of the parsers' cores. It holds one between reads, and never during a read.
+  private final class Turn {
+    private boolean held;
+
+    InputStream over(InputStream wire) {
+      return new BulkInput() {
+        @Override
+        public int read(byte[] into, int offset, int length) throws IOException {
+          give();
+          int count = wire.readNBytes(into, offset, length);
+          parsers.acquireUninterruptibly();
+          held = true;
+          return count == 0 && length > 0 ? -1 : count;
+        }
+      };
+    }
+
+    void give() {
+      if (held) {
+        held = false;
+        parsers.release();
+      }
+    }
+  }
+}

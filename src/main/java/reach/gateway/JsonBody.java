@@ -1,0 +1,237 @@
+package reach.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static reach.gateway.Limits.grouped;
+import static reach.gateway.Limits.quoted;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import reach.base.Reason;
+import reach.base.Refusal;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
+
+/// A request's JSON object, read strictly against the fields that it may have. Nothing is coerced,
+/// and every refusal names its field. A field whose value is null counts as absent.
+final class JsonBody {
+  private static final int MAX_TEXT_CHARS = 4096;
+  private static final int BYTES_PER_ID = 96;
+  private static final int IDS_PER_CHARGE = 256;
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxStringLength(MAX_TEXT_CHARS).build())
+          .build();
+
+  /// What a field may hold.
+  sealed interface Shape {}
+
+  record Whole(long min, long max) implements Shape {}
+
+  record Flag() implements Shape {}
+
+  record Text() implements Shape {}
+
+  record Ids(int minBytes) implements Shape {}
+
+  record Fields(Map<String, Shape> byName) implements Shape {}
+
+  /// Values by their path, such as `target.all_of`.
+  private final Map<String, Object> values = new HashMap<>();
+
+  private final Map<String, List<String>> lists = new HashMap<>();
+  private final JsonParser parser;
+  private final LongConsumer charge;
+  private String reading = "the body";
+  private long memoryBytes;
+
+  private JsonBody(JsonParser parser, LongConsumer charge) {
+    this.parser = parser;
+    this.charge = charge;
+  }
+
+  /// @param charge told, as it grows, about how much memory the values take
+  static JsonBody read(InputStream in, Fields shape, LongConsumer charge) throws IOException {
+    var text = new InputStreamReader(in, UTF_8.newDecoder());
+    try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), text)) {
+      var body = new JsonBody(parser, charge);
+      body.readAll(shape);
+      return body;
+    }
+  }
+
+  boolean has(String path) {
+    return values.containsKey(path);
+  }
+
+  @Nullable Long whole(String path) {
+    return (Long) values.get(path);
+  }
+
+  long whole(String path, long absent) {
+    return (Long) values.getOrDefault(path, absent);
+  }
+
+  boolean flag(String path) {
+    return (Boolean) values.getOrDefault(path, false);
+  }
+
+  String text(String path) {
+    return (String) values.getOrDefault(path, "");
+  }
+
+  List<String> ids(String path) {
+    return lists.getOrDefault(path, List.of());
+  }
+
+  void require(String path) {
+    if (!has(path)) {
+      throw malformed(path + " is required");
+    }
+  }
+
+  private void readAll(Fields shape) throws IOException {
+    try {
+      expect(parser.nextToken() == JsonToken.START_OBJECT, "must be a JSON object");
+      readFields("", shape);
+      reading = "the body";
+      expect(parser.nextToken() == null, "has more after its JSON object");
+    } catch (JacksonIOException e) {
+      if (e.getCause() instanceof CharacterCodingException) {
+        throw malformed("the body is not valid UTF-8");
+      }
+      throw e.getCause();
+    } catch (StreamConstraintsException e) {
+      throw malformed(reading + " holds a value or a name that is too long");
+    } catch (JacksonException e) {
+      throw malformed("bad JSON in %s: %s".formatted(reading, e.getOriginalMessage()));
+    }
+  }
+
+  private void readFields(String prefix, Fields fields) {
+    Set<String> seen = new HashSet<>();
+    for (String name; (name = parser.nextName()) != null; ) {
+      Shape shape = fields.byName().get(name);
+      if (shape == null) {
+        List<String> known = fields.byName().keySet().stream().sorted().toList();
+        throw malformed(
+            "unknown field %s; the fields are %s"
+                .formatted(quoted(prefix + name), String.join(", ", known)));
+      }
+      String path = prefix + name;
+      reading = path;
+      expect(seen.add(name), "is given twice");
+      if (parser.nextToken() != JsonToken.VALUE_NULL) {
+        values.put(path, readValue(path, shape));
+      }
+    }
+  }
+
+  private Object readValue(String path, Shape shape) {
+    JsonToken token = parser.currentToken();
+    return switch (shape) {
+      case Whole(long min, long max) -> {
+        if (token != JsonToken.VALUE_NUMBER_INT
+            || parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+            || parser.getLongValue() < min
+            || parser.getLongValue() > max) {
+          throw malformed(
+              "%s must be a whole number from %s to %s"
+                  .formatted(path, grouped(min), grouped(max)));
+        }
+        yield parser.getLongValue();
+      }
+      case Flag() -> {
+        expect(token.isBoolean(), "must be true or false");
+        yield parser.getBooleanValue();
+      }
+      case Text() -> {
+        expect(token == JsonToken.VALUE_STRING, "must be a string");
+        yield parser.getString();
+      }
+      case Ids(int minBytes) -> {
+        expect(token == JsonToken.START_ARRAY, "must be a list of strings");
+        List<String> ids = readIds(minBytes);
+        lists.put(path, ids);
+        yield ids;
+      }
+      case Fields fields -> {
+        expect(token == JsonToken.START_OBJECT, "must be an object");
+        readFields(path + ".", fields);
+        yield fields;
+      }
+    };
+  }
+
+  private List<String> readIds(int minBytes) {
+    List<String> ids = new ArrayList<>();
+    for (JsonToken token; (token = parser.nextToken()) != JsonToken.END_ARRAY; ) {
+      if (ids.size() == Limits.LIST_IDS) {
+        throw new Refusal(
+            Reason.TOO_LARGE, reading + " holds more than " + grouped(Limits.LIST_IDS) + " IDs");
+      }
+      if (token != JsonToken.VALUE_STRING) {
+        throw badItem(ids.size(), "must be a string");
+      }
+      String id = parser.getString();
+      int bytes = utf8Length(id);
+      if (bytes < 0) {
+        throw badItem(ids.size(), "holds half of a surrogate pair");
+      }
+      if (bytes < minBytes || bytes > Limits.ID_BYTES) {
+        throw badItem(
+            ids.size(), "must be " + minBytes + " to " + Limits.ID_BYTES + " bytes, got " + bytes);
+      }
+      ids.add(id);
+      memoryBytes += BYTES_PER_ID + 2L * bytes;
+      if (ids.size() % IDS_PER_CHARGE == 0) {
+        charge.accept(memoryBytes);
+      }
+    }
+    return List.copyOf(ids);
+  }
+
+  /// The length of text in UTF-8, or -1 if it has no encoding.
+  private static int utf8Length(String text) {
+    int bytes = 0;
+    for (int at = 0, point; at < text.length(); at += Character.charCount(point)) {
+      point = text.codePointAt(at);
+      if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
+        return -1;
+      }
+      bytes += point < 0x80 ? 1 : point < 0x800 ? 2 : point < 0x10000 ? 3 : 4;
+    }
+    return bytes;
+  }
+
+  private void expect(boolean condition, String complaint) {
+    if (!condition) {
+      throw malformed(reading + " " + complaint);
+    }
+  }
+
+  private Refusal badItem(int index, String complaint) {
+    return malformed(reading + "[" + index + "] " + complaint);
+  }
+
+  private static Refusal malformed(String detail) {
+    return new Refusal(Reason.MALFORMED, detail);
+  }
+}

@@ -1,0 +1,197 @@
+package reach.gateway;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongUnaryOperator;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+
+/// Admits one kind of request, up to a count and a share of the heap. Each kind has its own lane,
+/// so none can starve another.
+///
+/// - A request that does not fit waits briefly, in order of arrival, and is then refused.
+/// - The oldest request may overdraw the budget. So one always finishes, however large it is, and
+///   the lane holds at most its budget plus one request.
+/// - While anyone waits, clients that keep their own requests waiting are disconnected.
+final class Lane {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration RECHECK = Duration.ofMillis(100);
+  private static final long SLOWEST_BYTES_PER_SECOND = 256 << 10;
+  private static final long TOLERATED_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final String name;
+  private final int maxRequests;
+  private final int maxWaiting;
+  private final long budgetBytes;
+  private final LongUnaryOperator expectedBytes;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final SequencedSet<Ticket> admitted = new LinkedHashSet<>();
+  private final SequencedSet<Ticket> waiting = new LinkedHashSet<>();
+  private volatile long heldBytes;
+  private volatile int requests;
+
+  /// @param expectedBytes guesses a request's memory from its body's length, which is -1 if unknown
+  Lane(
+      String name,
+      int maxRequests,
+      int maxWaiting,
+      long budgetBytes,
+      LongUnaryOperator expectedBytes) {
+    this.expectedBytes = expectedBytes;
+    this.name = name;
+    this.maxRequests = maxRequests;
+    this.maxWaiting = maxWaiting;
+    this.budgetBytes = budgetBytes;
+  }
+
+  /// @param disconnect closes the client's connection, without blocking
+  Ticket enter(long contentLength, Runnable disconnect) {
+    var ticket = new Ticket(disconnect);
+    lock.lock();
+    try {
+      take(ticket, expectedBytes.applyAsLong(contentLength));
+      admitted.add(ticket);
+      requests = admitted.size();
+      return ticket;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  String name() {
+    return name;
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  int requests() {
+    return requests;
+  }
+
+  /// The most threads that can be in the lane or waiting for it.
+  int maxThreads() {
+    return maxRequests + maxWaiting;
+  }
+
+  private void take(Ticket ticket, long bytes) {
+    boolean newcomer = !admitted.contains(ticket);
+    if (newcomer) {
+      waiting.add(ticket);
+    }
+    try {
+      Deadline deadline = Deadline.after(PATIENCE);
+      while (!(newcomer ? mayEnter(ticket, bytes) : mayGrow(ticket, bytes))) {
+        if (!newcomer || waiting.getFirst().equals(ticket)) {
+          admitted.forEach(Ticket::disconnectIfSlow);
+        }
+        if (deadline.passed() || (newcomer && waiting.size() > maxWaiting)) {
+          throw new Refusal(Reason.OVERLOADED, "this gateway has no room for more " + name);
+        }
+        ticket.turn.awaitNanos(RECHECK.toNanos());
+      }
+      hold(ticket, bytes);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Refusal(Reason.UNAVAILABLE, "the gateway is stopping");
+    } finally {
+      waiting.remove(ticket);
+      wakeNext();
+    }
+  }
+
+  private boolean mayEnter(Ticket ticket, long bytes) {
+    return waiting.getFirst().equals(ticket)
+        && admitted.size() < maxRequests
+        && (admitted.isEmpty() || heldBytes + bytes <= budgetBytes);
+  }
+
+  private boolean mayGrow(Ticket ticket, long bytes) {
+    return admitted.getFirst().equals(ticket) || heldBytes - ticket.bytes + bytes <= budgetBytes;
+  }
+
+  private void hold(Ticket ticket, long bytes) {
+    heldBytes = heldBytes - ticket.bytes + bytes;
+    ticket.bytes = bytes;
+  }
+
+  private void wakeNext() {
+    if (!waiting.isEmpty()) {
+      waiting.getFirst().turn.signal();
+    }
+  }
+
+  /// One request's place in the lane. Used by that request's thread.
+  final class Ticket implements AutoCloseable {
+    private final Condition turn = lock.newCondition();
+    private final Runnable disconnect;
+    private long bytes;
+    private volatile boolean onClient;
+    private volatile long onClientSince;
+    private volatile long lagNanos;
+
+    private Ticket(Runnable disconnect) {
+      this.disconnect = disconnect;
+    }
+
+    /// Holds at least this much memory from now on, or refuses as `OVERLOADED`.
+    void need(long total) {
+      if (total > bytes) {
+        lock.lock();
+        try {
+          take(this, total);
+        } finally {
+          lock.unlock();
+        }
+      }
+    }
+
+    /// Gives back what is held beyond this much.
+    void keep(long total) {
+      lock.lock();
+      try {
+        hold(this, Math.min(total, bytes));
+        wakeNext();
+      } finally {
+        lock.unlock();
+      }
+    }
+
+    /// Marks the start of a read from the client, or a write to it.
+    void startTransfer() {
+      onClientSince = System.nanoTime();
+      onClient = true;
+    }
+
+    /// Bytes pay off the time spent waiting for them, but earn no credit for later.
+    void endTransfer(int moved) {
+      onClient = false;
+      long paid = TimeUnit.SECONDS.toNanos(moved) / SLOWEST_BYTES_PER_SECOND;
+      lagNanos = Math.max(0, lagNanos + System.nanoTime() - onClientSince - paid);
+    }
+
+    private void disconnectIfSlow() {
+      if (onClient && lagNanos + System.nanoTime() - onClientSince > TOLERATED_LAG_NANOS) {
+        disconnect.run();
+      }
+    }
+
+    @Override
+    public void close() {
+      lock.lock();
+      try {
+        admitted.remove(this);
+        requests = admitted.size();
+        keep(0);
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package reach.gateway;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+
+/// A gateway's lanes.
+///
+/// @param control for small requests that only the catalog answers
+/// @param refused for reading off the bodies of refused requests, which takes no memory
+record Lanes(Lane queries, Lane batches, Lane control, Lane refused) {
+  /// Shares out three eighths of the heap. The rest is for the solver and the node's other roles.
+  static Lanes forHeap(long heapBytes) {
+    return new Lanes(
+        new Lane("queries", 1024, 256, heapBytes / 8, QueryRoutes::expectedBytes),
+        new Lane("batches", 256, 256, heapBytes / 4, Ingest::expectedBytes),
+        new Lane("control requests", 256, 256, 0, _ -> 0),
+        new Lane("refused uploads", 256, 0, 0, _ -> 0));
+  }
+
+  int maxThreads() {
+    return all().stream().mapToInt(Lane::maxThreads).sum();
+  }
+
+  void report(MeterRegistry meters) {
+    for (Lane lane : all()) {
+      Gauge.builder("reach.http.requests", lane, Lane::requests)
+          .tag("lane", lane.name())
+          .register(meters);
+      Gauge.builder("reach.http.held.bytes", lane, Lane::heldBytes)
+          .tag("lane", lane.name())
+          .register(meters);
+    }
+  }
+
+  private List<Lane> all() {
+    return List.of(queries, batches, control, refused);
+  }
+}

@@ -1,0 +1,135 @@
+package reach.gateway;
+
+import static reach.base.Checks.require;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import reach.api.PlanRequest;
+import reach.api.ReachRequest;
+import reach.api.Selection;
+import reach.api.Target;
+import reach.api.When;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.gateway.JsonBody.Fields;
+import reach.gateway.JsonBody.Flag;
+import reach.gateway.JsonBody.Ids;
+import reach.gateway.JsonBody.Shape;
+import reach.gateway.JsonBody.Whole;
+
+/// Reads the bodies of `/v1/plans` and `/v1/reach`, and refuses those that contradict themselves.
+final class Questions {
+  private static final Shape IDS = new Ids(1);
+  private static final Shape SELECTION =
+      new Fields(Map.of("prefixes", new Ids(0), "segments", IDS));
+  private static final Shape SNAPSHOT = new Whole(0, Long.MAX_VALUE);
+
+  static final Fields PLAN =
+      withCommonFields(
+          Map.of(
+              "k", new Whole(1, Limits.K),
+              "candidates", SELECTION,
+              "exclude", SELECTION,
+              "include", IDS,
+              "compare", new Flag()));
+  static final Fields REACH = withCommonFields(Map.of("segments", IDS));
+
+  private Questions() {}
+
+  static PlanRequest plan(InputStream json, LongConsumer charge) throws IOException {
+    JsonBody body = JsonBody.read(json, PLAN, charge);
+    body.require("k");
+    Selection candidates = body.has("candidates") ? selection(body, "candidates") : null;
+    require(
+        !Selection.NONE.equals(candidates),
+        "candidates is empty; list prefixes or segments, or leave it out to allow all");
+    var request =
+        new PlanRequest(
+            (int) body.whole("k", 0),
+            candidates,
+            selection(body, "exclude"),
+            body.ids("include"),
+            target(body),
+            body.flag("exact"),
+            body.flag("compare"),
+            when(body));
+    checkInclude(request);
+    return request;
+  }
+
+  static ReachRequest reach(InputStream json, LongConsumer charge) throws IOException {
+    JsonBody body = JsonBody.read(json, REACH, charge);
+    body.require("segments");
+    return new ReachRequest(body.ids("segments"), target(body), body.flag("exact"), when(body));
+  }
+
+  private static void checkInclude(PlanRequest request) {
+    List<String> include = request.include();
+    require(
+        include.size() <= request.k(),
+        "include has " + include.size() + " segments, but k is " + request.k());
+    Set<String> included = new HashSet<>();
+    Set<String> prefixes =
+        include.isEmpty() ? Set.of() : new HashSet<>(request.exclude().prefixes());
+    for (String id : include) {
+      if (!included.add(id)) {
+        throw badInclude(id, "more than once");
+      }
+      for (int length = 0; length <= id.length() && !prefixes.isEmpty(); length++) {
+        String prefix = id.substring(0, length);
+        if (prefixes.contains(prefix)) {
+          throw badInclude(id, "but exclude.prefixes has " + Limits.quoted(prefix));
+        }
+      }
+    }
+    checkApart(included, request.exclude().segments(), "exclude.segments");
+    checkApart(included, request.target().allOf(), "target.all_of");
+    checkApart(included, request.target().anyOf(), "target.any_of");
+    checkApart(included, request.target().noneOf(), "target.none_of");
+  }
+
+  private static void checkApart(Set<String> included, List<String> ids, String field) {
+    for (String id : ids) {
+      if (included.contains(id)) {
+        throw badInclude(id, "and so does " + field);
+      }
+    }
+  }
+
+  private static Refusal badInclude(String id, String complaint) {
+    return new Refusal(Reason.MALFORMED, "include has " + Limits.quoted(id) + " " + complaint);
+  }
+
+  private static Selection selection(JsonBody body, String field) {
+    return new Selection(body.ids(field + ".prefixes"), body.ids(field + ".segments"));
+  }
+
+  private static Target target(JsonBody body) {
+    return new Target(
+        body.ids("target.all_of"), body.ids("target.any_of"), body.ids("target.none_of"));
+  }
+
+  private static When when(JsonBody body) {
+    require(
+        !(body.has("snapshot") && body.has("min_snapshot")),
+        "snapshot and min_snapshot cannot be given together");
+    int timeoutMs = (int) body.whole("timeout_ms", When.NOW.timeoutMs());
+    return new When(body.whole("snapshot"), body.whole("min_snapshot"), timeoutMs);
+  }
+
+  private static Fields withCommonFields(Map<String, Shape> own) {
+    Map<String, Shape> all = new HashMap<>(own);
+    all.put("target", new Fields(Map.of("all_of", IDS, "any_of", IDS, "none_of", IDS)));
+    all.put("snapshot", SNAPSHOT);
+    all.put("min_snapshot", SNAPSHOT);
+    all.put("exact", new Flag());
+    all.put("timeout_ms", new Whole(1, Limits.TIMEOUT_MS));
+    return new Fields(Map.copyOf(all));
+  }
+}

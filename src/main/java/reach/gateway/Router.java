@@ -1,0 +1,110 @@
+package reach.gateway;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.javalin.http.HttpResponseException;
+import io.javalin.http.MethodNotAllowedResponse;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reach.base.Refusal;
+
+/// The steps that every route shares: check the token, enter a lane, answer, and turn a failure
+/// into a problem document.
+final class Router {
+  private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+  private static final Duration[] WAIT_BUCKETS =
+      LongStream.of(5, 10, 25, 50, 100, 250, 500, 1000, 2000, 3000, 10_000, 30_000)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+
+  private final RoutesConfig routes;
+  private final Access access;
+  private final Lanes lanes;
+  private final MeterRegistry meters;
+
+  @FunctionalInterface
+  interface Action {
+    Reply answer(Exchange exchange) throws IOException;
+  }
+
+  Router(RoutesConfig routes, Access access, Lanes lanes, MeterRegistry meters) {
+    this.routes = routes;
+    this.access = access;
+    this.lanes = lanes;
+    this.meters = meters;
+    routes.exception(HttpResponseException.class, this::refuse);
+    routes.exception(Exception.class, this::refuse);
+  }
+
+  /// Adds a route that needs no token. Its reply must be quick and short.
+  void open(String path, Supplier<Reply> reply) {
+    routes.get(path, context -> reply.get().sendShort(context));
+  }
+
+  void add(HandlerType method, String path, Access.Right right, Lane lane, Action action) {
+    Timer wait =
+        Timer.builder("reach.http.wait")
+            .tag("route", method + " " + path)
+            .serviceLevelObjectives(WAIT_BUCKETS)
+            .register(meters);
+    routes.addHttpHandler(
+        method,
+        path,
+        context -> {
+          Timer.Sample sample = Timer.start(meters);
+          access.check(context.header("Authorization"), right, lane);
+          serve(context, lane, action);
+          sample.stop(wait);
+        });
+  }
+
+  private void serve(Context context, Lane lane, Action action) throws IOException {
+    try (var exchange = new Exchange(context, lane)) {
+      Reply reply;
+      try {
+        reply = action.answer(exchange);
+      } catch (Refusal refusal) {
+        if (refusal.segments().isEmpty()) {
+          throw refusal;
+        }
+        // A list of segments can be as long as the request, so it is sent from within the lane.
+        reply = counted(refusal);
+      }
+      exchange.send(reply);
+    }
+  }
+
+  private void refuse(Exception failure, Context context) {
+    if (context.res().isCommitted()) {
+      LOG.debug("a client left during its answer", failure);
+      return;
+    }
+    Reply reply = counted(failure);
+    try {
+      if (Exchange.hasUnreadBody(context)) {
+        try (var exchange = new Exchange(context, lanes.refused())) {
+          exchange.discardBody();
+        }
+      }
+    } catch (IOException | Refusal e) {
+      LOG.debug("a refused body was left unread, so its connection will close", e);
+    }
+    if (failure instanceof MethodNotAllowedResponse wrongMethod) {
+      context.header("Allow", String.join(", ", wrongMethod.getDetails().values()));
+    }
+    reply.sendShort(context);
+  }
+
+  private Reply counted(Exception failure) {
+    Problem problem = Problem.of(failure);
+    meters.counter("reach.http.refusals", "status", String.valueOf(problem.status())).increment();
+    return problem.toReply();
+  }
+}
