@@ -2,71 +2,210 @@ package reach.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.io.UncheckedIOException;
-import java.nio.charset.CharacterCodingException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.util.Arrays;
 import reach.base.Reason;
 import reach.base.Refusal;
 
-/// Streams the rows of a batch.
+/// Streams the rows of a batch as bytes, without making strings: strict RFC 4180, except that a
+/// line may also end in a bare LF.
+///
+/// A valid row has a bounded length, and the buffer is topped up between rows, so scanning a row
+/// never meets a refill. A line feed after the last byte stops every scan.
 final class BatchCsv {
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final int LOOKAHEAD_BYTES = 2 * Limits.ROW_BYTES;
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
+  private static final String HEADER_RULE = "the header must be segment,household";
+  private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   /// Takes each row's IDs, which are valid only during the call.
   @FunctionalInterface
   interface Sink {
     void row(byte[] bytes, int segment, int segmentLength, int household, int householdLength);
   }
 
-  private BatchCsv() {}
+  private final InputStream in;
+  private final byte[] buffer = new byte[BUFFER_BYTES + Long.BYTES];
+  private final CharsetDecoder utf8 = UTF_8.newDecoder();
+  private final CharBuffer decoded = CharBuffer.allocate(Limits.ID_BYTES);
+  private int position;
+  private int limit;
+  private boolean ended;
+  private int line = 1;
+  private int rowLine = 1;
+  private boolean pastHeader;
 
-  /// Returns the number of rows.
+  private BatchCsv(InputStream in) {
+    this.in = in;
+  }
+
+  /// Reads to the end of the stream, and returns the number of rows. A refusal names the line on
+  /// which the bad row starts.
   static int read(InputStream in, Sink sink) throws IOException {
-    byte[] both = new byte[2 * Limits.ID_BYTES];
-    int rows = -1;
-    try (CsvReader<CsvRecord> reader =
-        CsvReader.builder()
-            .skipEmptyLines(false)
-            .maxBufferSize(1 << 16)
-            .ofCsvRecord(new InputStreamReader(in, UTF_8.newDecoder()))) {
-      for (CsvRecord record : reader) {
-        if (++rows == 0) {
-          if (!String.join(",", record.getFields()).matches("\uFEFF?segment,household")) {
-            throw new Refusal(Reason.MALFORMED, "line 1: the header must be segment,household");
-          }
-          continue;
-        }
-        if (rows > Limits.BATCH_ROWS) {
-          throw new Refusal(Reason.TOO_LARGE, "a batch holds at most 1,000,000 rows");
-        }
-        int segmentLength = copy(record, 0, both, 0);
-        sink.row(both, 0, segmentLength, segmentLength, copy(record, 1, both, segmentLength));
-      }
-    } catch (CsvParseException e) {
-      throw new Refusal(Reason.MALFORMED, String.valueOf(e.getMessage()));
-    } catch (UncheckedIOException e) {
-      if (e.getCause() instanceof CharacterCodingException) {
-        throw new Refusal(Reason.MALFORMED, "the body is not valid UTF-8");
-      }
-      throw e;
-    }
-    if (rows < 0) {
-      throw new Refusal(Reason.MALFORMED, "line 1: the header must be segment,household");
+    var csv = new BatchCsv(in);
+    csv.readHeader();
+    int rows = 0;
+    for (; csv.hasMore(); rows++) {
+      csv.readRow(sink, rows);
     }
     return rows;
   }
 
-  private static int copy(CsvRecord record, int field, byte[] into, int offset) {
-    byte[] id = record.getField(field).getBytes(UTF_8);
-    if (id.length == 0 || id.length > Limits.ID_BYTES) {
-      throw new Refusal(
-          Reason.MALFORMED,
-          "line " + record.getStartingLineNumber() + ": an ID must be 1 to 256 bytes");
+  private void readHeader() throws IOException {
+    if (!hasMore()) {
+      throw bad("the body is empty");
     }
-    System.arraycopy(id, 0, into, offset, id.length);
-    return id.length;
+    int mark = BYTE_ORDER_MARK.length;
+    if (Arrays.equals(buffer, 0, mark, BYTE_ORDER_MARK, 0, mark)) {
+      position = mark;
+    }
+    readRow(
+        (bytes, first, firstLength, second, secondLength) -> {
+          String left = new String(bytes, first, firstLength, UTF_8);
+          String right = new String(bytes, second, secondLength, UTF_8);
+          if (!left.equals("segment") || !right.equals("household")) {
+            throw bad("found " + Limits.quoted(left + "," + right));
+          }
+        },
+        0);
+    pastHeader = true;
+  }
+
+  private boolean hasMore() throws IOException {
+    if (limit - position < LOOKAHEAD_BYTES && !ended) {
+      System.arraycopy(buffer, position, buffer, 0, limit - position);
+      limit -= position;
+      position = 0;
+      limit += in.readNBytes(buffer, limit, BUFFER_BYTES - limit);
+      ended = limit < BUFFER_BYTES;
+      buffer[limit] = '\n';
+    }
+    return position < limit;
+  }
+
+  private void readRow(Sink sink, int rowsBefore) {
+    rowLine = line;
+    int segment = position;
+    int segmentLength = readField("segment");
+    if (buffer[position] != ',') {
+      throw bad(
+          segmentLength == 0 ? "the line is empty" : "the row has one field, and must have two");
+    }
+    int household = ++position;
+    int householdLength = readField("household");
+    readLineEnd();
+    if (segmentLength == 0 || householdLength == 0) {
+      throw bad(segmentLength == 0 ? "the segment is empty" : "the household is empty");
+    }
+    if (rowsBefore == Limits.BATCH_ROWS) {
+      throw new Refusal(
+          Reason.TOO_LARGE,
+          "line %d: a batch holds at most %s rows"
+              .formatted(rowLine, Limits.grouped(Limits.BATCH_ROWS)));
+    }
+    sink.row(buffer, segment, segmentLength, household, householdLength);
+  }
+
+  private void readLineEnd() {
+    if (buffer[position] == ',') {
+      throw bad("the row has more than two fields");
+    }
+    if (buffer[position] == '\r' && (++position == limit || buffer[position] != '\n')) {
+      throw bad("a carriage return outside quotes must be followed by a line feed");
+    }
+    position++;
+    line++;
+  }
+
+  /// Leaves the value where the field began and the position on its delimiter. Returns its length.
+  private int readField(String column) {
+    return buffer[position] == '"' ? readQuoted(column) : readPlain(column);
+  }
+
+  private int readPlain(String column) {
+    int start = position;
+    int at = skipOrdinary(start);
+    int signs = 0;
+    for (; !endsField(buffer[at]); at = skipOrdinary(at + 1)) {
+      byte next = buffer[at];
+      if (next == '"') {
+        throw bad("the " + column + " has a quote in it, so it must be in quotes itself");
+      }
+      signs |= next;
+    }
+    position = at;
+    return checked(column, start, at - start, signs < 0);
+  }
+
+  /// Finds the next byte that is not ASCII, or is at most a comma, as every delimiter is.
+  private int skipOrdinary(int from) {
+    for (int at = from; ; at += Long.BYTES) {
+      long word = (long) WORD.get(buffer, at);
+      long found = ((word - (',' + 1) * EACH_BYTE) | word) & (EACH_BYTE << 7);
+      if (found != 0) {
+        return at + (Long.numberOfTrailingZeros(found) >>> 3);
+      }
+    }
+  }
+
+  private int readQuoted(String column) {
+    int start = position;
+    int at = start + 1;
+    int length = 0;
+    int signs = 0;
+    for (; length <= Limits.ID_BYTES; length++) {
+      if (at >= limit) {
+        throw bad("the " + column + " has no closing quote");
+      }
+      byte next = buffer[at++];
+      if (next == '"') {
+        if (buffer[at] != '"') {
+          break;
+        }
+        at++;
+      } else if (next == '\n') {
+        line++;
+      }
+      signs |= next;
+      buffer[start + length] = next;
+    }
+    position = at;
+    checked(column, start, length, signs < 0);
+    if (!endsField(buffer[at])) {
+      throw bad("the " + column + " goes on after its closing quote");
+    }
+    return length;
+  }
+
+  private int checked(String column, int start, int length, boolean beyondAscii) {
+    if (length > Limits.ID_BYTES) {
+      throw bad("the " + column + " is longer than " + Limits.ID_BYTES + " bytes");
+    }
+    if (beyondAscii
+        && utf8.reset()
+            .decode(ByteBuffer.wrap(buffer, start, length), decoded.clear(), true)
+            .isError()) {
+      throw bad("the " + column + " is not valid UTF-8");
+    }
+    return length;
+  }
+
+  private static boolean endsField(byte next) {
+    return next == ',' || next == '\n' || next == '\r';
+  }
+
+  private Refusal bad(String cause) {
+    String detail = pastHeader ? cause : HEADER_RULE + " (" + cause + ")";
+    return new Refusal(Reason.MALFORMED, "line " + rowLine + ": " + detail);
   }
 }

@@ -1,0 +1,98 @@
+package reach.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static reach.gateway.TestGateway.json;
+import static reach.gateway.TestGateway.problem;
+
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+
+class AccessTest extends WithGateway {
+  private static final List<String> OPERATORS_ONLY =
+      List.of(
+          "POST /v1/sketch-specs",
+          "GET /v1/tokens",
+          "POST /v1/tokens",
+          "DELETE /v1/tokens/{name}",
+          "POST /v1/nodes/{name}/drain");
+
+  @Test
+  void everyRouteButTheProbesRefusesAWrongToken() {
+    assertThat(OpenApiTest.routes(server).filter(route -> call(route, "wrong").statusCode() != 401))
+        .containsExactlyInAnyOrder("GET /healthz", "GET /readyz", "GET /openapi.json");
+
+    HttpResponse<String> missing = server.send(server.anonymous("/v1/snapshot"));
+    assertThat(problem(missing, 401)).contains("Bearer");
+    assertThat(missing.headers().firstValue("WWW-Authenticate")).hasValue("Bearer");
+  }
+
+  @Test
+  void aTokenMustMatchExactlyEvenOnAConnectionThatUsedTheRightOne() {
+    String token = TestGateway.TOKEN;
+    for (String near : List.of(token.toUpperCase(Locale.ROOT), token + "x", token.substring(1))) {
+      json(call("GET /v1/snapshot", token), 200);
+      assertThat(problem(call("GET /v1/snapshot", near), 401)).doesNotContain(near);
+    }
+  }
+
+  @Test
+  void rolesMayDoOnlyTheirOwnJobs() {
+    assertThat(forbiddenTo("operator")).isEmpty();
+    assertThat(forbiddenTo("planner"))
+        .hasSize(6)
+        .containsAll(OPERATORS_ONLY)
+        .contains("POST /v1/batches");
+    assertThat(forbiddenTo("producer"))
+        .hasSize(8)
+        .containsAll(OPERATORS_ONLY)
+        .contains("POST /v1/plans", "POST /v1/reach", "GET /v1/segments");
+  }
+
+  @Test
+  void aTokenIsShownOnceAndWorksUntilRevoked() {
+    String secret = issue("planner");
+    json(call("GET /v1/snapshot", secret), 200);
+    assertThat(server.get("/v1/tokens").body())
+        .isEqualTo("{\"tokens\":[{\"name\":\"planner\",\"role\":\"planner\"}]}");
+    problem(server.post("/v1/tokens", "{\"name\": \"planner\", \"role\": \"operator\"}"), 409);
+
+    json(call("DELETE /v1/tokens/planner", TestGateway.TOKEN), 200);
+    await().until(() -> call("GET /v1/snapshot", secret).statusCode() == 401);
+    problem(call("DELETE /v1/tokens/planner", TestGateway.TOKEN), 404);
+  }
+
+  @Test
+  void aTokenNeedsAPlainNameAndAKnownRole() {
+    assertThat(problem(server.post("/v1/tokens", "{\"name\": \"a\", \"role\": \"root\"}"), 400))
+        .contains("role");
+    assertThat(
+            problem(server.post("/v1/tokens", "{\"name\": \"a/b\", \"role\": \"planner\"}"), 400))
+        .contains("name");
+  }
+
+  private List<String> forbiddenTo(String role) {
+    String secret = issue(role);
+    return OpenApiTest.routes(server)
+        // No leader answers for the status here, so that call would wait for its deadline.
+        .filter(route -> !route.endsWith("/status") && call(route, secret).statusCode() == 403)
+        .toList();
+  }
+
+  private String issue(String role) {
+    String request = "{\"name\": \"%s\", \"role\": \"%s\"}".formatted(role, role);
+    return json(server.post("/v1/tokens", request), 201).get("token").asString();
+  }
+
+  private HttpResponse<String> call(String route, String token) {
+    String[] parts = route.replace("{name}", "nobody").split(" ", -1);
+    return server.send(
+        server
+            .anonymous(parts[1])
+            .header("Authorization", "Bearer " + token)
+            .method(parts[0], BodyPublishers.noBody()));
+  }
+}

@@ -1,0 +1,176 @@
+package reach.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static reach.gateway.TestGateway.json;
+import static reach.gateway.TestGateway.problem;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.gateway.TestGateway.Pair;
+
+class BatchesTest extends WithGateway {
+  private static final String HEADER = "segment,household\n";
+
+  @Test
+  void savesEveryRowAndCountsRepeats() {
+    HttpResponse<String> answer = server.upload(HEADER + "a,1\na,1\n\"b,\"\"\", 1\r\né,007");
+
+    assertThat(answer.body()).isEqualTo("{\"snapshot\":1,\"pairs\":4}");
+    assertThat(server.saved())
+        .containsOnly(Pair.of("a", "1"), Pair.of("b,\"", " 1"), Pair.of("é", "007"));
+  }
+
+  @Test
+  void knownAndNewNamesMixWithinABatch() {
+    server.upload(
+        HEADER
+            + IntStream.range(0, 900).mapToObj(n -> 3 * n + ",x\n").collect(Collectors.joining()));
+    server.blocks.clear();
+    var csv = new StringBuilder(HEADER);
+    IntStream.range(0, 9000).forEach(row -> csv.append(row / 3 + "," + row + "\n"));
+    json(server.upload(csv.toString()), 200);
+
+    assertThat(Set.copyOf(server.saved()))
+        .isEqualTo(
+            IntStream.range(0, 9000)
+                .mapToObj(row -> Pair.of("" + row / 3, "" + row))
+                .collect(Collectors.toSet()));
+    assertThat(server.catalog.namesLogged()).isEqualTo(3000);
+  }
+
+  @Test
+  void householdsThatLookLikeNumbersStayDistinct() {
+    List<String> ids =
+        List.of("1", "4294967297", "9007199254740992", "9007199254740993", "9".repeat(38));
+    server.upload(HEADER + "a," + String.join("\na,", ids));
+
+    assertThat(Set.copyOf(server.saved())).hasSize(5);
+  }
+
+  @Test
+  void anEmptyHouseholdNamesItsLineAndSavesNothingNotEvenNames() {
+    String good =
+        IntStream.range(0, 200_000).mapToObj(n -> "s" + n + ",h\n").collect(Collectors.joining());
+
+    assertThat(problem(server.upload(HEADER + good + "a,\nb,2\n"), 400))
+        .isEqualTo("line 200002: the household is empty");
+    server.assertNothingSaved();
+  }
+
+  @Test
+  void aClientThatIsStillSendingGetsItsRefusal() {
+    String large = HEADER + ",1\n" + ("a," + "h".repeat(61) + "\n").repeat(500_000);
+
+    assertThat(problem(server.upload(large), 400)).startsWith("line 2:");
+    problem(server.send(server.anonymous("/v1/batches").POST(BodyPublishers.ofString(large))), 401);
+  }
+
+  @Test
+  void aMillionRowsIsTheLimit() {
+    String full = HEADER + "a,1\n".repeat(1_000_000);
+
+    assertThat(problem(server.upload(full + "a,1"), 413)).contains("1,000,000 rows");
+    server.assertNothingSaved();
+    assertThat(json(server.upload(full), 200).get("pairs").asInt()).isEqualTo(1_000_000);
+  }
+
+  @Test
+  void newNamesThatOverflowToDiskKeepTheirHouseholds() {
+    int rows = 100_000;
+    var csv = new StringBuilder(HEADER);
+    IntStream.range(0, rows).forEach(row -> csv.append(longId(row) + "," + longId(row) + "\n"));
+    json(server.upload(csv.toString()), 200);
+
+    assertThat(server.saved())
+        .hasSize(rows)
+        .allMatch(pair -> pair.equals(Pair.of(pair.segment(), pair.segment())));
+    assertThat(server.dictionary.size()).isEqualTo(rows);
+    assertThat(dir.resolve("names")).isEmptyDirectory();
+  }
+
+  @Test
+  void aHeaderAloneMakesNoSnapshot() {
+    assertThat(server.upload(HEADER).body()).isEqualTo("{\"snapshot\":0,\"pairs\":0}");
+    server.assertNothingSaved();
+  }
+
+  @Test
+  void anUploadCutOffBetweenRowsSavesNothing() throws IOException {
+    String chunked =
+        "POST /v1/batches HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n"
+                .formatted(TestGateway.TOKEN)
+            + "Transfer-Encoding: chunked\r\n\r\n16\r\n"
+            + HEADER
+            + "a,1\n\r\n";
+    for (Socket socket :
+        List.of(server.unfinished("/v1/batches", 1000, HEADER + "a,1\n"), server.raw(chunked))) {
+      try (socket) {
+        socket.shutdownOutput();
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+            .startsWith("HTTP/1.1 400");
+      }
+    }
+    server.assertNothingSaved();
+  }
+
+  @Test
+  void gzipIsReadOnlyIfItIsWhole() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var gzip = new GZIPOutputStream(bytes)) {
+      gzip.write((HEADER + "a,1\n").getBytes(UTF_8));
+    }
+    byte[] whole = bytes.toByteArray();
+    for (int length = 0; length < whole.length; length++) {
+      assertThat(problem(encoded("gzip", Arrays.copyOf(whole, length)), 400)).contains("gzip");
+    }
+    server.assertNothingSaved();
+
+    json(encoded("gzip", whole), 200);
+    assertThat(server.saved()).containsExactly(Pair.of("a", "1"));
+  }
+
+  @Test
+  void otherTypesAndEncodingsAreRefused() {
+    assertThat(problem(encoded("br", new byte[1]), 415)).contains("Content-Encoding");
+    assertThat(problem(typed("application/json"), 415)).contains("text/csv");
+    problem(typed("text/csv; charset=iso-8859-1"), 415);
+    server.assertNothingSaved();
+    json(typed("Text/CSV;charset=UTF-8; header=present"), 200);
+  }
+
+  @Test
+  void aLogThatRefusesIsNeverAcknowledged() {
+    server.beforeAppend =
+        () -> {
+          throw new Refusal(Reason.UNAVAILABLE, "no log node has room");
+        };
+    assertThat(problem(server.upload(HEADER + "a,1"), 503)).isEqualTo("no log node has room");
+  }
+
+  private static String longId(int number) {
+    return "x".repeat(249) + (1_000_000 + number);
+  }
+
+  private HttpResponse<String> encoded(String encoding, byte[] body) {
+    return server.send(
+        server.batch(BodyPublishers.ofByteArray(body)).header("Content-Encoding", encoding));
+  }
+
+  private HttpResponse<String> typed(String type) {
+    return server.send(
+        server.batch(BodyPublishers.ofString(HEADER + "a,1")).setHeader("Content-Type", type));
+  }
+}

@@ -1,0 +1,66 @@
+package reach.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import reach.gateway.JsonBody.Fields;
+import reach.gateway.JsonBody.Shape;
+import tools.jackson.databind.JsonNode;
+
+/// Holds the description's routes and requests to the server. [Api] does the same for the answers
+/// that every other test gets.
+class OpenApiTest extends WithGateway {
+  static Stream<String> routes(TestGateway server) {
+    return server.gateway.server().unsafe.internalRouter.allHttpHandlers().stream()
+        .map(handler -> handler.endpoint)
+        .filter(endpoint -> endpoint.method.isHttpMethod())
+        .map(endpoint -> endpoint.method + " " + endpoint.path);
+  }
+
+  @Test
+  void describesExactlyTheServersRoutes() {
+    List<String> described = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> path : Api.DOCUMENT.get("paths").properties()) {
+      for (String method : path.getValue().propertyNames()) {
+        described.add(method.toUpperCase(Locale.ROOT) + " " + path.getKey());
+      }
+    }
+    assertThat(routes(server)).containsExactlyInAnyOrderElementsOf(described);
+  }
+
+  @Test
+  void describesExactlyTheFieldsThatRequestsMayHave() {
+    assertDescribes(schema("PlanRequest"), Questions.PLAN);
+    assertDescribes(schema("ReachRequest"), Questions.REACH);
+    assertDescribes(schema("SpecChange"), ControlRoutes.SPEC);
+    assertDescribes(schema("TokenRequest"), ControlRoutes.TOKEN);
+    Api.validate(schema("PlanRequest"), QuestionsTest.EVERY_FIELD);
+  }
+
+  private static JsonNode schema(String name) {
+    return Api.DOCUMENT.at("/components/schemas/" + name);
+  }
+
+  private static void assertDescribes(JsonNode reference, Shape shape) {
+    JsonNode schema = Api.resolve(reference);
+    String type =
+        switch (shape) {
+          case JsonBody.Whole _ -> "integer";
+          case JsonBody.Flag _ -> "boolean";
+          case JsonBody.Text _ -> "string";
+          case JsonBody.Ids _ -> "array";
+          case Fields(Map<String, Shape> fields) -> {
+            JsonNode properties = schema.get("properties");
+            assertThat(properties.propertyNames()).hasSameElementsAs(fields.keySet());
+            fields.forEach((name, field) -> assertDescribes(properties.get(name), field));
+            yield "object";
+          }
+        };
+    assertThat(schema.path("type").asString()).isEqualTo(type);
+  }
+}

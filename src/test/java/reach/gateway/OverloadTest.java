@@ -1,0 +1,103 @@
+package reach.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static reach.gateway.TestGateway.json;
+import static reach.gateway.TestGateway.problem;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class OverloadTest extends WithGateway {
+  private static final int HEAP_BYTES = 256 << 20;
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final String SMALL_BATCH = "segment,household\na,1\n";
+
+  private final CompletableFuture<Void> released = new CompletableFuture<>();
+
+  @Override
+  TestGateway open() throws IOException {
+    return new TestGateway(dir, Lanes.forHeap(HEAP_BYTES), false);
+  }
+
+  @AfterEach
+  void release() {
+    released.complete(null);
+  }
+
+  @Test
+  void hundredsOfPlannersWaitWithoutHoldingUpIngest() {
+    server.beforeAnswer = released::join;
+    List<CompletableFuture<HttpResponse<String>>> plans = inBackground(300, this::plan);
+    await().atMost(PATIENCE).until(() -> server.asked.size() == 300);
+
+    json(server.upload(SMALL_BATCH), 200);
+    release();
+    plans.forEach(plan -> json(plan.join(), 200));
+  }
+
+  @Test
+  void aStalledLogGives429WithinTheBudgetAndThenRecovers() {
+    server.beforeAppend = released::join;
+    var csv = new StringBuilder("segment,household\n");
+    for (int row = 0; row < 200_000; row++) {
+      csv.append("a,").append(row).append('\n');
+    }
+    String batch = csv.toString();
+    List<CompletableFuture<HttpResponse<String>>> uploads =
+        inBackground(12, () -> server.upload(batch));
+
+    await().atMost(PATIENCE).until(() -> uploads.stream().anyMatch(CompletableFuture::isDone));
+    assertThat(server.lanes.batches().heldBytes())
+        .isLessThanOrEqualTo(HEAP_BYTES / 4 + Batch.FIXED_BYTES + 200_000 * Batch.BYTES_PER_ROW);
+    json(plan(), 200);
+    release();
+    List<HttpResponse<String>> refused =
+        uploads.stream().map(CompletableFuture::join).filter(a -> a.statusCode() != 200).toList();
+    assertThat(refused).isNotEmpty().allSatisfy(answer -> problem(answer, 429));
+    assertThat(server.blocks).hasSize(uploads.size() - refused.size());
+
+    json(server.upload(batch), 200);
+    await().until(() -> server.lanes.batches().heldBytes() == 0);
+  }
+
+  @Test
+  void clientsThatStopSendingLoseTheirPlaces() throws IOException {
+    List<Socket> stalled = new ArrayList<>();
+    try {
+      stalled.add(server.unfinished("/v1/batches", 100_000_000, SMALL_BATCH));
+      stalled.add(server.unfinished("/v1/plans", 60_000_000, "{"));
+      await()
+          .until(() -> server.lanes.batches().requests() + server.lanes.queries().requests() == 2);
+
+      json(server.upload("segment,household\nb,2\n"), 200);
+      json(plan(), 200);
+      assertThat(server.saved()).containsExactly(TestGateway.Pair.of("b", "2"));
+    } finally {
+      for (Socket socket : stalled) {
+        socket.close();
+      }
+    }
+  }
+
+  private HttpResponse<String> plan() {
+    return server.post("/v1/plans", "{\"k\": 1}");
+  }
+
+  private static <T> List<CompletableFuture<T>> inBackground(int count, Supplier<T> call) {
+    var threads = Executors.newVirtualThreadPerTaskExecutor();
+    return Stream.generate(() -> CompletableFuture.supplyAsync(call, threads))
+        .limit(count)
+        .toList();
+  }
+}

@@ -1,0 +1,167 @@
+package reach.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import reach.api.PlanRequest;
+import reach.api.Selection;
+import reach.api.Target;
+import reach.api.When;
+import reach.base.Json;
+import reach.base.Reason;
+import reach.base.Refusal;
+import tools.jackson.databind.JsonNode;
+
+class QuestionsTest {
+  static final String EVERY_FIELD =
+      """
+      {"k": 300, "candidates": {"prefixes": ["p/"], "segments": ["c"]},
+       "exclude": {"prefixes": ["p/x"], "segments": ["e"]}, "include": ["j", "\\ud83d\\ude00"],
+       "target": {"all_of": ["t"], "any_of": ["u"], "none_of": ["v"]},
+       "min_snapshot": 812, "exact": true, "compare": true, "timeout_ms": 5}
+      """;
+
+  @Test
+  void readsEveryField() throws IOException {
+    assertThat(plan(EVERY_FIELD))
+        .isEqualTo(
+            new PlanRequest(
+                300,
+                new Selection(List.of("p/"), List.of("c")),
+                new Selection(List.of("p/x"), List.of("e")),
+                List.of("j", "😀"),
+                new Target(List.of("t"), List.of("u"), List.of("v")),
+                true,
+                true,
+                new When(null, 812L, 5)));
+  }
+
+  @Test
+  void absentAndNullFieldsTakeTheirDefaults() throws IOException {
+    assertThat(plan("{\"k\": 1, \"candidates\": null, \"snapshot\": null}"))
+        .isEqualTo(
+            new PlanRequest(
+                1, null, Selection.NONE, List.of(), Target.EVERYONE, false, false, When.NOW));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ''                                             | the body must be a JSON object
+          [1]                                            | the body must be a JSON object
+          {}                                             | k is required
+          {"k": null}                                    | k is required
+          {"k": 0}                                       | k must be a whole number from 1 to 10,000
+          {"k": 10001}                                   | k must be a whole number
+          {"k": 1.0}                                     | k must be a whole number
+          {"k": 1e2}                                     | k must be a whole number
+          {"k": "1"}                                     | k must be a whole number
+          {"k": 18446744073709551617}                    | k must be a whole number
+          {"k": 1, "k": 1}                               | k is given twice
+          {"k": 1} {}                                    | the body has more
+          {"k": 1} x                                     | bad JSON in the body
+          {"k": 1,}                                      | bad JSON
+          {"k": 1, "include": ["a"                       | bad JSON in include
+          {"k": 1, "K": 1}                               | unknown field "K"
+          {"k": 1, "target.all_of": []}                  | unknown field
+          {"k": 1, "target": {"allOf": []}}              | unknown field "target.allOf"
+          {"k": 1, "target": []}                         | target must be an object
+          {"k": 1, "exact": 1}                           | exact must be true or false
+          {"k": 1, "snapshot": -1}                       | snapshot must be a whole number
+          {"k": 1, "timeout_ms": 0}                      | timeout_ms must be a whole number
+          {"k": 1, "include": "a"}                       | include must be a list
+          {"k": 2, "include": ["a", null]}               | include[1] must be a string
+          {"k": 1, "include": [7]}                       | include[0] must be a string
+          {"k": 1, "include": [""]}                      | include[0] must be 1 to 256 bytes
+          {"k": 1, "include": ["\\ud800"]}               | include[0] holds half of a surrogate
+          {"k": 1, "candidates": {}}                     | candidates is empty
+          {"k": 1, "candidates": {"segments": []}}       | candidates is empty
+          {"k": 1, "snapshot": 1, "min_snapshot": 1}     | snapshot and min_snapshot
+          {"k": 1, "include": ["a", "b"]}                | include has 2 segments, but k is 1
+          {"k": 2, "include": ["a", "a"]}                | include has "a" more than once
+          {"k": 1, "include": ["a"], "exclude": {"segments": ["a"]}}  | so does exclude.segments
+          {"k": 1, "include": ["ab"], "exclude": {"prefixes": ["a"]}} | exclude.prefixes has "a"
+          {"k": 1, "include": ["a"], "exclude": {"prefixes": ["a"]}}  | exclude.prefixes has "a"
+          {"k": 1, "include": ["a"], "target": {"all_of": ["a"]}}     | so does target.all_of
+          {"k": 1, "include": ["a"], "target": {"any_of": ["a"]}}     | so does target.any_of
+          {"k": 1, "include": ["a"], "target": {"none_of": ["a"]}}    | so does target.none_of
+          """)
+  void refusalsNameTheField(String json, String detail) {
+    assertRefused(json.getBytes(UTF_8), Reason.MALFORMED, detail);
+  }
+
+  @Test
+  void idsAreMeasuredInBytes() throws IOException {
+    assertThat(plan(excluding(List.of("é".repeat(128)))).exclude().segments()).hasSize(1);
+    assertRefused(excluding(List.of("é".repeat(128) + "x")), Reason.MALFORMED, "got 257");
+    assertRefused(excluding(List.of("x".repeat(1 << 20))), Reason.MALFORMED, "exclude.segments");
+  }
+
+  @Test
+  void aListHoldsAHundredThousandIds() throws IOException {
+    assertThat(plan(excluding(Collections.nCopies(100_000, "a"))).exclude().segments().size())
+        .isEqualTo(100_000);
+    assertRefused(
+        excluding(Collections.nCopies(100_001, "a")), Reason.TOO_LARGE, "exclude.segments");
+  }
+
+  @Test
+  void bytesThatAreNotUtf8AreRefused() {
+    for (String id : List.of("\351", "\300\200", "\355\240\200")) {
+      String json = "{\"k\": 1, \"include\": [\"" + id + "\"]}";
+      assertRefused(json.getBytes(ISO_8859_1), Reason.MALFORMED, "UTF-8");
+    }
+  }
+
+  static Stream<byte[]> seeds() {
+    return Stream.of(EVERY_FIELD.getBytes(UTF_8), excluding(List.of("é")));
+  }
+
+  @FuzzTest(maxDuration = "1m")
+  @MethodSource("seeds")
+  void anyBodyIsReadAsJacksonReadsItOrRefused(byte[] json) throws IOException {
+    try {
+      PlanRequest request = plan(json);
+      JsonNode tree = Json.MAPPER.readTree(json);
+      assertThat(request.k()).isEqualTo(tree.get("k").intValue());
+      assertThat(request.include())
+          .isEqualTo(tree.path("include").valueStream().map(JsonNode::stringValue).toList());
+    } catch (Refusal refusal) {
+      assertThat(Problem.of(refusal).toReply().status()).isEqualTo(400);
+    }
+  }
+
+  private static byte[] excluding(List<String> ids) {
+    return ("{\"k\": 1, \"exclude\": {\"segments\": [\"" + String.join("\",\"", ids) + "\"]}}")
+        .getBytes(UTF_8);
+  }
+
+  private static void assertRefused(byte[] json, Reason reason, String detail) {
+    assertThatThrownBy(() -> plan(json))
+        .hasMessageContaining(detail)
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.reason()).isEqualTo(reason));
+  }
+
+  private static PlanRequest plan(String json) throws IOException {
+    return plan(json.getBytes(UTF_8));
+  }
+
+  private static PlanRequest plan(byte[] json) throws IOException {
+    return Questions.plan(new ByteArrayInputStream(json), _ -> {});
+  }
+}

@@ -1,0 +1,172 @@
+package reach.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static reach.gateway.TestGateway.json;
+import static reach.gateway.TestGateway.problem;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+import reach.api.ReachRequest;
+import reach.api.Target;
+import reach.api.When;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.Role;
+import reach.host.Versioned;
+import reach.manifest.ClusterStatus;
+import reach.sketch.SketchSpec;
+import tools.jackson.databind.JsonNode;
+
+class RoutesTest extends WithGateway {
+  @Test
+  void questionsReachTheSolver() {
+    assertThat(json(server.post("/v1/plans", "{\"k\": 1}"), 200).has("comparison")).isFalse();
+    assertThat(json(server.post("/v1/plans", QuestionsTest.EVERY_FIELD), 200).has("comparison"))
+        .isTrue();
+    json(server.post("/v1/reach", "{\"segments\": [\"a\"], \"snapshot\": 3}"), 200);
+    json(server.get("/v1/segments?prefix=%C3%A9%2F%2B&limit=5"), 200);
+    json(server.get("/v1/segments"), 200);
+
+    assertThat(server.asked)
+        .endsWith(
+            new ReachRequest(List.of("a"), Target.EVERYONE, false, new When(3L, null, 30_000)),
+            List.of("é/+", 5),
+            List.of("", 20));
+  }
+
+  @Test
+  void badQuestionsDoNot() {
+    assertThat(problem(server.post("/v1/reach", "{}"), 400)).isEqualTo("segments is required");
+    for (String query :
+        List.of(
+            "limit=0",
+            "limit=1001",
+            "limit=x",
+            "limit=1&limit=2",
+            "k=1",
+            "prefix=" + "x".repeat(257))) {
+      assertThat(problem(server.get("/v1/segments?" + query), 400))
+          .contains(query.substring(0, query.indexOf('=')));
+    }
+    assertThat(server.asked).isEmpty();
+  }
+
+  @Test
+  void theSolversRefusalsBecomeProblems() {
+    assertThat(refusedWith(Reason.UNKNOWN_SEGMENTS, List.of("x", "y")).get("unknown_segments"))
+        .hasToString("[\"x\",\"y\"]");
+    for (Reason reason :
+        List.of(
+            Reason.FUTURE_SNAPSHOT, Reason.SNAPSHOT_EXPIRED, Reason.OVERLOADED, Reason.MISMATCH)) {
+      assertThat(refusedWith(reason, List.of()).get("type").asString())
+          .isEqualTo(
+              "urn:reach:problem:" + reason.name().toLowerCase(Locale.ROOT).replace('_', '-'));
+    }
+  }
+
+  @Test
+  void wrongPathsAndMethodsAreProblems() {
+    problem(server.get("/v1/nothing"), 404);
+    problem(server.post("/nothing", "{}"), 404);
+    HttpResponse<String> wrongMethod = server.get("/v1/plans");
+    problem(wrongMethod, 405);
+    assertThat(wrongMethod.headers().firstValue("Allow")).hasValue("POST");
+    problem(server.send(server.request("/").header("Large", "x".repeat(20_000))), 431);
+  }
+
+  @Test
+  void aGarbledRequestIsAProblem() throws IOException {
+    for (String line : List.of("GET /%zz HTTP/1.1", "GET /healthz HTTP/1.1\r\nContent-Length: x")) {
+      try (Socket socket = server.raw(line + "\r\nHost: x\r\nConnection: close\r\n\r\n")) {
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+            .startsWith("HTTP/1.1 400")
+            .contains("application/problem+json", "\"detail\"");
+      }
+    }
+  }
+
+  @Test
+  void anOversizedBodyIsRefusedBeforeItArrives() throws IOException {
+    try (Socket socket = server.unfinished("/v1/plans", Limits.QUERY_BYTES + 1, "")) {
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 413")
+          .contains("67,108,864 bytes");
+    }
+  }
+
+  @Test
+  void aRolloutChangesOnlyTheSettingsGiven() {
+    assertThat(json(server.post("/v1/sketch-specs", "{\"seed\": 7}"), 202))
+        .hasToString("{\"spec\":2}");
+    json(server.post("/v1/sketch-specs", "{\"degree_cap\": 3}"), 202);
+    assertThat(problem(server.post("/v1/sketch-specs", "{\"degree_cap\": 0}"), 400))
+        .contains("degree_cap");
+
+    JsonNode current = json(server.get("/v1/sketch-specs/current"), 200);
+    assertThat(current.get("spec").asInt()).isEqualTo(3);
+    assertThat(current.get("seed").asInt()).isEqualTo(7);
+    assertThat(current.get("degree_cap").asInt()).isEqualTo(3);
+    assertThat(current.get("sketch_pairs").asInt()).isEqualTo(SketchSpec.DEFAULT.sketchPairs());
+    assertThat(json(server.get("/v1/snapshot"), 200).get("snapshot"))
+        .isEqualTo(current.get("since_snapshot"));
+  }
+
+  @Test
+  void operatorsSeeAndDrainNodes() {
+    var node =
+        new ClusterStatus.Node("n0", List.of(Role.LOG), "a", true, 1, true, 0, false, false, 2, 9);
+    var status = new ClusterStatus(true, "n0", 5, 4, 3, 0, 0, 0, List.of(), List.of(node));
+    server.transport.serve(ClusterStatus.METHOD, (_, _) -> Versioned.write(status));
+
+    assertThat(json(server.get("/v1/status"), 200).at("/nodes/0/groups").asInt()).isEqualTo(2);
+    json(server.post("/v1/nodes/n4/drain", ""), 202);
+    assertThat(problem(server.post("/v1/nodes/n9/drain", ""), 404)).contains("n9");
+  }
+
+  @Test
+  void probesAndThePageNeedNoToken() {
+    for (String path :
+        List.of(
+            "/healthz",
+            "/readyz",
+            "/openapi.json",
+            "/",
+            "/webjars/uplot/1.6.30/dist/uPlot.min.css")) {
+      HttpResponse<String> answer = server.send(server.anonymous(path));
+      assertThat(answer.statusCode()).as(path).isEqualTo(200);
+      assertThat(answer.headers().firstValue("X-Content-Type-Options")).hasValue("nosniff");
+      assertThat(answer.headers().firstValue("Content-Security-Policy").orElseThrow())
+          .startsWith("default-src 'self'");
+    }
+    server.ready.set(false);
+    problem(server.send(server.anonymous("/readyz")), 503);
+  }
+
+  @Test
+  void metricsCountWaitsPairsAndRefusals() {
+    server.upload("segment,household\na,1\nb,2");
+    server.post("/v1/plans", "{}");
+
+    assertThat(server.get("/metrics").body())
+        .contains(
+            "reach_ingest_pairs_total 2.0",
+            "reach_names 2.0",
+            "reach_http_refusals_total{status=\"400\"} 1.0",
+            "reach_http_wait_seconds_bucket{route=\"POST /v1/batches\"");
+  }
+
+  private JsonNode refusedWith(Reason reason, List<String> segments) {
+    server.beforeAnswer =
+        () -> {
+          throw new Refusal(reason, "because", segments);
+        };
+    HttpResponse<String> answer = server.post("/v1/plans", "{\"k\": 1}");
+    assertThat(problem(answer, reason.status())).isEqualTo("because");
+    return json(answer, reason.status());
+  }
+}
