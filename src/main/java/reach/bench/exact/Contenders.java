@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
@@ -59,14 +59,16 @@ public final class Contenders {
   /// Picks until there are `k` picks or nothing is left to gain. The queue is spent afterwards.
   ///
   /// @param gain a segment's gain now
-  /// @param onPick told of each pick before the next is chosen
-  public void pick(int k, IntArrayList picks, IntUnaryOperator gain, IntConsumer onPick) {
+  /// @param onPick told of each pick before the next is chosen; false ends the picking
+  public void pick(int k, IntArrayList picks, IntUnaryOperator gain, IntPredicate onPick) {
     while (picks.size() < k && peek() < NO_ONE) {
       int segment = (int) take();
       long fresh = key(gain.applyAsInt(segment), segment);
       if (fresh < peek()) {
         picks.add(segment);
-        onPick.accept(segment);
+        if (!onPick.test(segment)) {
+          return;
+        }
       } else if (fresh < NO_ONE) {
         heap.enqueue(fresh);
       }

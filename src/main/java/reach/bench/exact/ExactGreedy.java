@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import reach.api.PlanRequest;
 import reach.api.Target;
@@ -55,14 +55,22 @@ public final class ExactGreedy {
     Audience audience = audience(request.target());
     IntArrayList picks = included(request);
     long[] reach = {audience.coverAll(picks.toIntArray())};
-    fill(request, picks, audience::gain, pick -> reach[0] += audience.coverAll(new int[] {pick}));
+    long most = reach[0] + audience.openHouseholds().cardinality();
+    fill(
+        request,
+        picks,
+        audience::gain,
+        pick -> {
+          reach[0] += audience.coverAll(new int[] {pick});
+          return reach[0] < most;
+        });
     return new Plan(picks, reach[0]);
   }
 
   /// The shortcut that plans must beat: the largest candidates, by their size in all households.
   public Plan largest(PlanRequest request) {
     IntArrayList picks = included(request);
-    fill(request, picks, audience(Target.EVERYONE)::gain, _ -> {});
+    fill(request, picks, audience(Target.EVERYONE)::gain, _ -> true);
     return new Plan(picks, reach(picks.toIntArray(), request.target()));
   }
 
@@ -71,7 +79,7 @@ public final class ExactGreedy {
   }
 
   private void fill(
-      PlanRequest request, IntArrayList picks, IntUnaryOperator gain, IntConsumer onPick) {
+      PlanRequest request, IntArrayList picks, IntUnaryOperator gain, IntPredicate onPick) {
     new Contenders(bySize, Pool.of(loaded.source(), request), this::sizeBound)
         .pick(request.k(), picks, gain, onPick);
   }

@@ -1,0 +1,125 @@
+package reach.bench.check;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import reach.api.PlanRequest;
+import reach.bench.exact.ExactGreedy;
+import reach.bench.exact.LivePairs;
+import reach.bench.exact.PairIndex;
+import reach.bench.history.Exchange;
+import reach.bench.history.Exchange.Answer;
+import reach.bench.history.History;
+import reach.bench.history.Run;
+import reach.bench.workload.Workload;
+import reach.generate.Generator;
+import reach.generate.LiveFeed;
+
+/// Compares recorded answers with exact greedy on the pairs of their snapshots.
+///
+/// An answer is judged on the batches that its snapshot must hold. Only if it fails there are the
+/// batches in doubt let in, so doubt can excuse a failure but does not flatter the usual figures.
+public final class Judge {
+  public static final double LEAST_QUALITY = 0.95;
+
+  private static final double MOST_ERROR = 0.02;
+
+  /// A plan may stop short of `k` only if filling it would add less than this.
+  private static final double MOST_LEFT_UNFILLED = 0.005;
+
+  /// @param filled the reach of the picks once greedy has added to them up to `k`
+  private record Truth(long reach, long greedy, long filled) {}
+
+  private final History history;
+  private final Generator data;
+  private final Workload workload;
+  private final ExactGreedy exact;
+
+  /// Makes every pair again, and indexes it.
+  public Judge(History history) {
+    this.history = history;
+    Run first = history.runs().getFirst();
+    data = first.recipe().generator();
+    workload = new Workload(data);
+    PairIndex loaded = new PairIndex(data);
+    LiveFeed feed = new LiveFeed(data, first.batchRows());
+    exact = new ExactGreedy(loaded, new LivePairs(loaded, feed, history.nextBatch()));
+  }
+
+  /// @param exchange one whose answer has its picks
+  public Verdict judge(Exchange exchange) {
+    Answer answer = requireNonNull(exchange.answer());
+    PlanRequest request = workload.question(exchange.question()).request();
+    List<String> picks =
+        requireNonNull(answer.picks()).stream().filter(s -> s >= 0).map(data::name).toList();
+    BitSet certain = history.certainlyIn(answer.snapshot());
+    BitSet possible = history.possiblyIn(answer.snapshot());
+    Truth truth = truth(exact.at(certain), request, picks);
+    double largest = Verdict.quality(exact.at(certain).largest(request).reach(), truth.greedy());
+    Verdict verdict = verdict(exchange, truth, truth, largest, true);
+    if (verdict.broken().isEmpty() || certain.equals(possible)) {
+      return verdict;
+    }
+    // With none_of, a batch can lower reach, so the two extremes need not enclose the truth.
+    boolean enclosed = request.target().noneOf().isEmpty();
+    return verdict(exchange, truth, truth(exact.at(possible), request, picks), largest, enclosed);
+  }
+
+  private static Truth truth(ExactGreedy snapshot, PlanRequest request, List<String> picks) {
+    long reach = snapshot.reach(picks, request.target());
+    PlanRequest rest =
+        new PlanRequest(
+            request.k(),
+            request.candidates(),
+            request.exclude(),
+            picks,
+            request.target(),
+            false,
+            false,
+            request.when());
+    long filled = picks.size() < request.k() ? snapshot.plan(rest).reach() : reach;
+    return new Truth(reach, snapshot.plan(request).reach(), filled);
+  }
+
+  /// Judges by whatever is kindest from one truth to the other.
+  private static Verdict verdict(
+      Exchange exchange, Truth one, Truth other, double largest, boolean enclosed) {
+    Answer answer = requireNonNull(exchange.answer());
+    long low = Math.min(one.reach(), other.reach());
+    long reach = Math.clamp(answer.reach(), low, Math.max(one.reach(), other.reach()));
+    double error = Verdict.error(answer.reach(), reach);
+    double quality =
+        Math.max(
+            Verdict.quality(one.reach(), one.greedy()),
+            Verdict.quality(other.reach(), other.greedy()));
+    double unfilled =
+        Math.min(
+            Verdict.error(one.filled(), one.reach()), Verdict.error(other.filled(), other.reach()));
+    List<String> broken = new ArrayList<>();
+    if (error > MOST_ERROR || (answer.exact() && enclosed && error > 0)) {
+      String claim = answer.exact() ? "exact reach" : "reach";
+      broken.add("%s is %d and the truth %d".formatted(claim, answer.reach(), reach));
+    }
+    if (quality < LEAST_QUALITY) {
+      broken.add("the picks reach %d and greedy %d".formatted(one.reach(), one.greedy()));
+    }
+    if (unfilled >= MOST_LEFT_UNFILLED) {
+      broken.add("filling the plan would raise %d to %d".formatted(one.reach(), one.filled()));
+    }
+    if (requireNonNull(answer.picks()).contains(-1)) {
+      broken.add("a pick is not a segment");
+    }
+    String where =
+        "question %d (%s) at snapshot %d: "
+            .formatted(exchange.question(), exchange.kind().label(), answer.snapshot());
+    return new Verdict(
+        exchange.kind(),
+        quality,
+        error,
+        largest,
+        answer.reachLow() <= reach && reach <= answer.reachHigh(),
+        broken.stream().map(where::concat).toList());
+  }
+}

@@ -1,0 +1,62 @@
+package reach.bench.drive;
+
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
+import reach.api.PlanAnswer;
+import reach.base.Refusal;
+import reach.bench.check.Rules;
+import reach.bench.history.Exchange;
+import reach.bench.workload.Question;
+import reach.bench.workload.Workload;
+import reach.client.ReachClient;
+import reach.generate.Generator;
+
+/// Planners who each ask a new question as soon as their last is answered.
+final class Planners {
+  private final ReachClient client;
+  private final Generator data;
+  private final Workload workload;
+  private final Recorder recorder;
+  private final AtomicLong turns = new AtomicLong();
+
+  Planners(ReachClient client, Generator data, Recorder recorder) {
+    this.client = client;
+    this.data = data;
+    this.recorder = recorder;
+    workload = new Workload(data);
+  }
+
+  /// @param numbering gives the question number for each turn
+  Crew start(int planners, LongUnaryOperator numbering, long untilMicros) {
+    return new Crew(
+        "planner",
+        planners,
+        _ -> {
+          while (recorder.micros() < untilMicros) {
+            ask(workload.question(numbering.applyAsLong(turns.getAndIncrement())));
+          }
+        });
+  }
+
+  private void ask(Question question) {
+    String where = "question %d (%s): ".formatted(question.number(), question.kind().label());
+    long seen = recorder.seen();
+    long start = recorder.micros();
+    Optional<PlanAnswer> plan;
+    try {
+      plan = Patience.persist(() -> client.plan(question.request()));
+    } catch (Refusal refusal) {
+      recorder.broke(where + "a valid question was refused: " + refusal.detail());
+      plan = Optional.empty();
+    }
+    long wait = recorder.micros() - start;
+    Exchange.Answer answer = null;
+    if (plan.isPresent()) {
+      recorder.saw(plan.get().snapshot());
+      Rules.broken(question.request(), plan.get(), seen).forEach(b -> recorder.broke(where + b));
+      answer = Exchange.Answer.of(plan.get(), data);
+    }
+    recorder.add(new Exchange(question.number(), question.kind(), start, wait, answer));
+  }
+}

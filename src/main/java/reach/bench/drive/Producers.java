@@ -1,0 +1,82 @@
+package reach.bench.drive;
+
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
+import reach.bench.history.Batch;
+import reach.client.ReachClient;
+import reach.client.ReachClient.Receipt;
+import reach.generate.CsvBuffer;
+import reach.generate.LiveFeed;
+
+/// Sends live batches on a fixed schedule, which a slow cluster does not slow down. Each wait is
+/// counted from when its batch was due.
+final class Producers {
+  private static final int SENDERS = 64;
+  private static final long TICK_MICROS = 100_000;
+
+  private final ReachClient client;
+  private final LiveFeed feed;
+  private final Recorder recorder;
+  private final LongUnaryOperator numbering;
+  private final double microsApart;
+  private final long startMicros;
+  private final AtomicLong turns = new AtomicLong();
+  private final Crew crew;
+  private volatile boolean stopped;
+
+  /// Starts sending, unless the rate is zero.
+  ///
+  /// @param numbering gives the batch number for each turn
+  Producers(
+      ReachClient client,
+      LiveFeed feed,
+      long pairsPerSecond,
+      LongUnaryOperator numbering,
+      Recorder recorder) {
+    this.client = client;
+    this.feed = feed;
+    this.recorder = recorder;
+    this.numbering = numbering;
+    microsApart = 1e6 * feed.rows() / pairsPerSecond;
+    startMicros = recorder.micros();
+    crew = new Crew("producer", pairsPerSecond == 0 ? 0 : SENDERS, _ -> work());
+  }
+
+  private void work() {
+    CsvBuffer csv = new CsvBuffer(feed.data());
+    while (!stopped) {
+      long turn = turns.getAndIncrement();
+      int number = Math.toIntExact(numbering.applyAsLong(turn));
+      long due = startMicros + (long) (turn * microsApart);
+      csv.reset(true);
+      feed.batch(number, csv);
+      byte[] body = csv.toBytes();
+      while (!stopped && recorder.micros() < due) {
+        recorder.sleepUntil(Math.min(due, recorder.micros() + TICK_MICROS));
+      }
+      if (!stopped) {
+        send(number, body, due);
+      }
+    }
+  }
+
+  private void send(int number, byte[] body, long due) {
+    long seen = recorder.seen();
+    Optional<Receipt> receipt = Patience.persist(() -> client.ingest(body));
+    long snapshot = receipt.map(Receipt::snapshot).orElse(Batch.NEVER);
+    recorder.add(new Batch(number, seen, snapshot, due, recorder.micros() - due));
+    if (receipt.isPresent()) {
+      recorder.saw(snapshot);
+      if (receipt.get().pairs() != feed.rows()) {
+        recorder.broke("batch %d of %d rows got %s".formatted(number, feed.rows(), receipt.get()));
+      }
+    }
+  }
+
+  /// Sends no more, and waits for the batches in flight.
+  void stop() {
+    stopped = true;
+    crew.join();
+  }
+}

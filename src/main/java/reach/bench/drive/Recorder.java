@@ -1,0 +1,88 @@
+package reach.bench.drive;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import reach.bench.history.Batch;
+import reach.bench.history.Exchange;
+import reach.bench.history.Run;
+import reach.generate.Recipe;
+
+/// What planners and producers share while they run: the clock, the highest snapshot seen, and the
+/// record so far.
+final class Recorder {
+  /// A uniform sample of this many answers keep their picks, which are most of a history's size.
+  private static final int KEPT_PLANS = 10_000;
+
+  private static final int KEPT_BROKEN = 1_000;
+
+  private final long zeroNanos;
+  private final AtomicLong seen;
+  private final List<Batch> batches = new ArrayList<>();
+  private final List<Exchange> exchanges = new ArrayList<>();
+  private final List<String> broken = new ArrayList<>();
+  private final int[] withPicks = new int[KEPT_PLANS];
+  private final Random random = new Random(KEPT_PLANS);
+
+  /// The clock reads zero when the warm-up ends.
+  Recorder(Duration warmUp, long snapshot) {
+    zeroNanos = System.nanoTime() + warmUp.toNanos();
+    seen = new AtomicLong(snapshot);
+  }
+
+  long micros() {
+    return (System.nanoTime() - zeroNanos) / 1_000;
+  }
+
+  void sleepUntil(long micros) {
+    while (micros() < micros) {
+      LockSupport.parkNanos((micros - micros()) * 1_000);
+    }
+  }
+
+  long seen() {
+    return seen.get();
+  }
+
+  void saw(long snapshot) {
+    seen.accumulateAndGet(snapshot, Math::max);
+  }
+
+  synchronized void add(Batch batch) {
+    batches.add(batch);
+  }
+
+  synchronized void add(Exchange exchange) {
+    int index = exchanges.size();
+    int slot = index < KEPT_PLANS ? index : random.nextInt(index + 1);
+    exchanges.add(slot < KEPT_PLANS ? exchange : exchange.withoutPicks());
+    if (slot < KEPT_PLANS) {
+      if (index >= KEPT_PLANS) {
+        exchanges.set(withPicks[slot], exchanges.get(withPicks[slot]).withoutPicks());
+      }
+      withPicks[slot] = index;
+    }
+  }
+
+  synchronized void broke(String promise) {
+    if (broken.size() < KEPT_BROKEN) {
+      broken.add(promise);
+    }
+  }
+
+  synchronized Run finish(Recipe recipe, int batchRows, long windowMicros) {
+    return new Run(
+        recipe,
+        batchRows,
+        true,
+        0,
+        seen(),
+        windowMicros,
+        List.copyOf(batches),
+        List.copyOf(exchanges),
+        List.copyOf(broken));
+  }
+}

@@ -1,0 +1,71 @@
+package reach.bench.drive;
+
+import java.time.Duration;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import reach.bench.history.History;
+import reach.bench.history.Run;
+import reach.client.ReachClient;
+import reach.generate.LiveFeed;
+import reach.generate.Part;
+import reach.generate.Recipe;
+
+/// The main job: planners during paced ingest.
+///
+///     | warm-up | window | last answers | ingest alone |
+///
+/// Ingest runs throughout, so the last answers come under the same load as the rest.
+///
+/// @param ingestAlone how long to measure the CPU that ingest takes with no planners
+public record Traffic(
+    int planners,
+    long pairsPerSecond,
+    int batchRows,
+    Duration warmUp,
+    Duration window,
+    Duration ingestAlone,
+    Part part) {
+
+  /// @param busyCores the cores that the nodes used during the window
+  /// @param ingestCores those that they used for ingest alone; NaN if not measured
+  public record Result(Run run, double busyCores, double ingestCores) {}
+
+  /// @param earlier runs whose questions and batches this one must not repeat
+  /// @param cpuSeconds what the nodes have used so far
+  public Result run(
+      Supplier<ReachClient> connect, Recipe recipe, History earlier, DoubleSupplier cpuSeconds) {
+    LiveFeed feed = new LiveFeed(recipe.generator(), batchRows);
+    long firstBatch = earlier.nextBatch();
+    long firstQuestion = earlier.nextQuestion();
+    long windowMicros = window.toNanos() / 1_000;
+    try (ReachClient asking = connect.get();
+        ReachClient sending = connect.get()) {
+      Recorder recorder = new Recorder(warmUp, asking.snapshot());
+      Producers producers =
+          new Producers(
+              sending, feed, pairsPerSecond, turn -> part.item(firstBatch, turn), recorder);
+      double busyCores;
+      double ingestCores;
+      try {
+        Crew crew =
+            new Planners(asking, feed.data(), recorder)
+                .start(planners, turn -> part.item(firstQuestion, turn), windowMicros);
+        recorder.sleepUntil(0);
+        busyCores = cores(recorder, window, cpuSeconds);
+        crew.join();
+        ingestCores = ingestAlone.isZero() ? Double.NaN : cores(recorder, ingestAlone, cpuSeconds);
+      } finally {
+        producers.stop();
+      }
+      Run run = recorder.finish(recipe, batchRows, windowMicros);
+      return new Result(run, busyCores, ingestCores);
+    }
+  }
+
+  private static double cores(Recorder recorder, Duration period, DoubleSupplier cpuSeconds) {
+    double before = cpuSeconds.getAsDouble();
+    long start = recorder.micros();
+    recorder.sleepUntil(start + period.toNanos() / 1_000);
+    return (cpuSeconds.getAsDouble() - before) * 1e6 / (recorder.micros() - start);
+  }
+}

@@ -1,0 +1,53 @@
+package reach.bench.history;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reach.api.PlanAnswer;
+import reach.bench.workload.QueryClass;
+import reach.generate.PairSource;
+
+/// One question and what came of it.
+///
+/// @param question its number in the workload
+/// @param startMicros when it was first sent, counted from the end of the warm-up
+/// @param waitMicros from then until it was answered or given up, retries included
+/// @param answer null if it was given up
+public record Exchange(
+    long question, QueryClass kind, long startMicros, long waitMicros, @Nullable Answer answer) {
+
+  /// @param picks segment numbers; null if they were dropped to keep the history small
+  public record Answer(
+      long snapshot,
+      long reach,
+      long reachLow,
+      long reachHigh,
+      boolean exact,
+      PlanAnswer.Effort effort,
+      @Nullable List<Integer> picks) {
+
+    public static Answer of(PlanAnswer plan, PairSource source) {
+      return new Answer(
+          plan.snapshot(),
+          plan.reach(),
+          plan.reachLow(),
+          plan.reachHigh(),
+          plan.exact(),
+          plan.sketch(),
+          IntArrayList.toList(plan.segments().stream().mapToInt(pick -> source.find(pick.id()))));
+    }
+
+    Answer withoutPicks() {
+      return new Answer(snapshot, reach, reachLow, reachHigh, exact, effort, null);
+    }
+  }
+
+  public long endMicros() {
+    return startMicros + waitMicros;
+  }
+
+  public Exchange withoutPicks() {
+    return new Exchange(
+        question, kind, startMicros, waitMicros, answer == null ? null : answer.withoutPicks());
+  }
+}

@@ -1,0 +1,55 @@
+package reach.bench.history;
+
+import java.util.List;
+import reach.generate.Recipe;
+
+/// One machine's record of one load or one spell of planning.
+///
+/// @param batchRows the rows in each live batch
+/// @param finished false until the run ends, so that a killed run leaves word of its batches
+/// @param loadedPairs the pairs that it bulk-loaded
+/// @param lastSnapshot the highest that it saw
+/// @param windowMicros how long it measured for
+/// @param broken the promises that were seen to break as answers came in
+public record Run(
+    Recipe recipe,
+    int batchRows,
+    boolean finished,
+    long loadedPairs,
+    long lastSnapshot,
+    long windowMicros,
+    List<Batch> batches,
+    List<Exchange> exchanges,
+    List<String> broken) {
+
+  public static Run ofLoad(Recipe recipe, int batchRows, long pairs, long snapshot) {
+    return new Run(recipe, batchRows, true, pairs, snapshot, 0, List.of(), List.of(), List.of());
+  }
+
+  public static Run begun(Recipe recipe, int batchRows) {
+    return new Run(recipe, batchRows, false, 0, 0, 0, List.of(), List.of(), List.of());
+  }
+
+  /// The questions that were waiting at any time after the warm-up. Counting only those that began
+  /// or ended inside the window would drop the slowest.
+  public List<Exchange> measured() {
+    return exchanges.stream().filter(exchange -> exchange.endMicros() >= 0).toList();
+  }
+
+  /// The answers that arrived inside the window.
+  public long plansInWindow() {
+    return measured().stream()
+        .filter(exchange -> exchange.answer() != null && exchange.endMicros() < windowMicros)
+        .count();
+  }
+
+  /// The rows that were acknowledged inside the window.
+  public long rowsInWindow() {
+    return batchRows
+        * batches.stream()
+            .filter(batch -> batch.acknowledged() != Batch.NEVER)
+            .mapToLong(batch -> batch.dueMicros() + batch.waitMicros())
+            .filter(end -> end >= 0 && end < windowMicros)
+            .count();
+  }
+}

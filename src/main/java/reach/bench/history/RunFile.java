@@ -1,0 +1,49 @@
+package reach.bench.history;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import reach.base.Json;
+import reach.base.Reason;
+import reach.base.Refusal;
+
+/// A [Run] on disk: a version line and then JSON, in gzip, which supplies the checksum.
+///
+/// Questions and batches are stored by number, so the version also covers the generator and the
+/// workload. Raise it when either changes.
+public final class RunFile {
+  static final String SUFFIX = ".run.gz";
+
+  private static final byte[] VERSION = "reach bench run 1\n".getBytes(StandardCharsets.US_ASCII);
+
+  private RunFile() {}
+
+  public static void write(Path file, Run run) throws IOException {
+    Path partial = file.resolveSibling(file.getFileName() + ".partial");
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(partial))) {
+      out.write(VERSION);
+      out.write(Json.write(run));
+    }
+    Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  public static Run read(Path file) throws IOException {
+    try (InputStream raw = Files.newInputStream(file)) {
+      try (InputStream in = new GZIPInputStream(raw)) {
+        if (!Arrays.equals(in.readNBytes(VERSION.length), VERSION)) {
+          throw new Refusal(Reason.MISMATCH, file + " is not a version 1 benchmark run");
+        }
+        return Json.read(in.readAllBytes(), Run.class);
+      } catch (IOException e) {
+        throw new Refusal(Reason.DAMAGED, file + " is damaged: " + e.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package reach.bench.report;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import reach.bench.workload.QueryClass;
+
+/// Columns of text: the first aligned left, and the rest right.
+public final class Table {
+  private final List<List<String>> rows = new ArrayList<>();
+
+  public Table(String... headings) {
+    rows.add(List.of(headings));
+  }
+
+  public Table add(String label, List<String> cells) {
+    List<String> row = new ArrayList<>(List.of(label));
+    row.addAll(cells);
+    rows.add(row);
+    return this;
+  }
+
+  /// Adds a row for each class that has items, and one for them all.
+  public <T> Table byClass(
+      List<T> items, Function<T, QueryClass> kindOf, Function<List<T>, List<String>> cells) {
+    for (QueryClass kind : QueryClass.values()) {
+      List<T> some = items.stream().filter(item -> kindOf.apply(item) == kind).toList();
+      if (!some.isEmpty()) {
+        add(kind.label(), cells.apply(some));
+      }
+    }
+    return add("overall", cells.apply(items));
+  }
+
+  /// A number to about three digits: `0.042`, `7.5`, `812`, `1.25M`.
+  public static String brief(double value) {
+    int thousands = value < 1e4 ? 0 : (int) Math.min(4, Math.log10(value) / 3);
+    double scaled = value / Math.pow(1000, thousands);
+    int decimals = scaled >= 100 || scaled == Math.rint(scaled) ? 0 : scaled >= 10 ? 1 : 2;
+    String digits =
+        String.format(Locale.ROOT, "%." + (scaled < 1 && scaled > 0 ? 3 : decimals) + "f", scaled);
+    return Double.isFinite(value) ? digits + List.of("", "k", "M", "B", "T").get(thousands) : "-";
+  }
+
+  public static String percent(double share) {
+    return Double.isFinite(share) ? String.format(Locale.ROOT, "%.2f%%", 100 * share) : "-";
+  }
+
+  @Override
+  public String toString() {
+    int[] widths = new int[rows.getFirst().size()];
+    for (List<String> row : rows) {
+      for (int i = 0; i < row.size(); i++) {
+        widths[i] = Math.max(widths[i], row.get(i).length());
+      }
+    }
+    StringBuilder text = new StringBuilder();
+    for (List<String> row : rows) {
+      for (int i = 0; i < row.size(); i++) {
+        String padding = " ".repeat(widths[i] - row.get(i).length());
+        text.append(i == 0 ? row.get(i) + padding : "  " + padding + row.get(i));
+      }
+      text.append('\n');
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,84 @@
+package reach.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+import reach.bench.FakeGateway.Bug;
+import reach.bench.history.History;
+
+class BenchCommandTest {
+  @TempDir Path folder;
+
+  private record Outcome(int status, String output) {}
+
+  private static Outcome run(List<String> words) {
+    StringWriter text = new StringWriter();
+    int status =
+        new CommandLine(new BenchCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setOut(new PrintWriter(text))
+            .setErr(new PrintWriter(text))
+            .execute(words.toArray(String[]::new));
+    return new Outcome(status, text.toString());
+  }
+
+  private Outcome bench(FakeGateway gateway, String... more) throws IOException {
+    String usual = "--pairs=10k --planners=1 --ingest=2000 --batch-rows=400 --warmup=1 --seconds=1";
+    List<String> words = new ArrayList<>(List.of(usual.split(" ", -1)));
+    words.add("--url=" + gateway.url());
+    words.add("--token-file=" + Files.writeString(folder.resolve("token"), "secret"));
+    words.add("--history=" + folder.resolve("history"));
+    words.addAll(List.of(more));
+    return run(words);
+  }
+
+  @Test
+  void runsOnOneClusterAreCheckedTogetherLater() throws IOException {
+    try (FakeGateway gateway = new FakeGateway(Bug.NONE)) {
+      assertThat(bench(gateway, "--phases=load", "--part=0/2", "--load-rows=3000").status())
+          .isZero();
+      assertThat(bench(gateway, "--phases=load", "--part=1/2", "--load-rows=3000").status())
+          .isZero();
+      assertThat(bench(gateway, "--phases=plan").status()).isZero();
+      assertThat(bench(gateway, "--phases=plan").status()).isZero();
+      assertThat(bench(gateway, "--phases=plan", "--seed=2").output()).contains("cannot mix");
+    }
+    Outcome check = run(List.of("check", "--waits", folder.toString()));
+    assertThat(check.output()).contains("quality worst 100.00%", "error worst 0.00%");
+    assertThat(check.status()).isZero();
+    assertThat(check.output().substring(check.output().indexOf("== summary")))
+        .hasSizeLessThan(1800);
+    assertThat(History.read(List.of(folder)).exchanges().stream().map(asked -> asked.question()))
+        .doesNotHaveDuplicates();
+    try (FakeGateway empty = new FakeGateway(Bug.NONE)) {
+      assertThat(bench(empty).output()).contains("needs a new --history");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LOSES_REPLIES, 0, broken promises: 0",
+    "DROPS_LIVE_BATCHES, 1, and the truth",
+    "STALE_SNAPSHOT, 1, snapshot 0 came after",
+    "INFLATES_REACH, 1, and the truth",
+    "STOPS_SHORT, 1, filling the plan would raise"
+  })
+  void noticesPlantedBugsAndNothingElse(Bug bug, int status, String finding) throws IOException {
+    try (FakeGateway gateway = new FakeGateway(bug)) {
+      Outcome outcome = bench(gateway, "--check-answers=24", "--check-seconds=0");
+      assertThat(outcome.output()).contains(finding);
+      assertThat(outcome.status()).isEqualTo(status);
+    }
+  }
+}

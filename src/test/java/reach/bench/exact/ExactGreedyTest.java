@@ -1,0 +1,45 @@
+package reach.bench.exact;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import reach.api.PlanAnswer.Pick;
+import reach.api.PlanRequest;
+import reach.bench.PlainModel;
+import reach.bench.workload.QueryClass;
+import reach.bench.workload.Workload;
+import reach.generate.Chunks;
+import reach.generate.Generator;
+import reach.generate.LiveFeed;
+import reach.generate.PairSink;
+import reach.generate.Shape;
+
+class ExactGreedyTest {
+  @Test
+  void matchesPlainGreedyOnEveryClassAsBatchesArriveOutOfOrder() {
+    Generator data = new Generator(Shape.WIDE, 11, 30_000);
+    LiveFeed feed = new LiveFeed(data, 5_000);
+    PairIndex index = new PairIndex(data);
+    ExactGreedy exact = new ExactGreedy(index, new LivePairs(index, feed, 300));
+    PlainModel model = new PlainModel();
+    PairSink sink = (s, household) -> model.add(data.name(s), Generator.householdId(household));
+    new Chunks(data, 1_000_000).write(0, sink);
+    Workload workload = new Workload(data, 20);
+    BitSet arrived = new BitSet();
+    for (int batch : List.of(299, 0, 150)) {
+      feed.batch(batch, sink);
+      arrived.set(batch);
+      for (QueryClass kind : QueryClass.values()) {
+        PlanRequest request = workload.question(kind, batch).request();
+        List<Pick> expected = model.plan(request);
+        ExactGreedy.Plan plan = exact.at(arrived).plan(request);
+        assertThat(plan.picks().intStream().mapToObj(data::name))
+            .as(kind.label())
+            .isEqualTo(expected.stream().map(Pick::id).toList());
+        assertThat(plan.reach()).isEqualTo(expected.stream().mapToLong(Pick::gain).sum());
+      }
+    }
+  }
+}
