@@ -54,14 +54,11 @@ final class LocalCluster implements AutoCloseable {
     dir = this.home.resolve("cluster");
     try {
       up(
-          "--nodes",
-          nodes,
-          "--shards",
-          shards,
-          "--port",
-          port,
-          "--dead-seconds",
-          DEAD_AFTER.toSeconds());
+          "--nodes=" + nodes,
+          "--shards=" + shards,
+          "--groups=" + Math.min(shards, Math.ceilDiv(nodes, 2)),
+          "--port=" + port,
+          "--dead-seconds=" + DEAD_AFTER.toSeconds());
       http = new Http(dir.resolve("token"), null);
     } catch (IOException | InterruptedException | RuntimeException e) {
       killAll();
@@ -97,7 +94,7 @@ final class LocalCluster implements AutoCloseable {
   }
 
   /// Starts the nodes that are down, and waits until the cluster is whole.
-  void up(Object... options) throws IOException, InterruptedException {
+  void up(String... options) throws IOException, InterruptedException {
     Process up = launchUp(options);
     try {
       if (!up.waitFor(UP_LIMIT) || up.exitValue() != 0) {
@@ -119,7 +116,7 @@ final class LocalCluster implements AutoCloseable {
   }
 
   String addNode() throws IOException, InterruptedException {
-    up("--nodes", listing().nodes.size() + 1);
+    up("--nodes=" + (names().size() + 1));
     if (!relayed.isEmpty()) {
       relayTraffic();
     }
@@ -235,10 +232,10 @@ final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private Process launchUp(Object... options) throws IOException {
+  private Process launchUp(String... options) throws IOException {
     noteCrashes();
     List<String> command = new ArrayList<>(List.of(LAUNCHER, "up", "--dir", dir.toString()));
-    Stream.of(options).map(String::valueOf).forEach(command::add);
+    command.addAll(List.of(options));
     return new ProcessBuilder(command)
         .redirectErrorStream(true)
         .redirectOutput(Redirect.appendTo(commandLog().toFile()))

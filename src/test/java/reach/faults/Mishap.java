@@ -35,6 +35,7 @@ enum Mishap {
   /// Half the time the leader dies during it.
   ROLLOUT,
   ADD_NODE,
+  /// Another node dies while the shards move.
   DRAIN_NODE,
   OVERLOAD,
   /// Adds a household that is in two million segments, while a node rebuilds an empty disk.

@@ -26,6 +26,8 @@ final class Nemesis {
   private final Workload workload;
   private final SplittableRandom seeds;
   private final Set<String> victims = new LinkedHashSet<>();
+  private final List<String> added = new ArrayList<>();
+  private final List<String> drained = new ArrayList<>();
   private SplittableRandom random;
   private @Nullable String suspect;
   private String detail = "";
@@ -100,12 +102,13 @@ final class Nemesis {
       case FORGETFUL_VOTER -> forgetfulVoter();
       case FULL_DISK -> fullDisk();
       case ROLLOUT -> rollout();
-      case ADD_NODE -> victims.add(cluster.addNode());
+      case ADD_NODE -> added.add(victim(cluster.addNode()));
       case DRAIN_NODE -> {
-        String node = cluster.addNode();
-        victims.add(node);
-        hold();
+        String node = victim(added.isEmpty() ? cluster.addNode() : added.removeFirst());
         cluster.drain(node);
+        drained.add(node);
+        Thread.sleep(random.nextInt(1_000));
+        cluster.kill(any());
       }
       case SKEW -> {
         replaceDisks(suspectOrAny());
@@ -283,11 +286,11 @@ final class Nemesis {
 
   /// A node that this mishap has not hit yet.
   private String any() {
-    return victim(oneOf(others(List.copyOf(victims))));
+    return victim(oneOf(others(drained).stream().filter(n -> !victims.contains(n)).toList()));
   }
 
   private String suspectOrAny() {
-    return suspect == null ? any() : victim(suspect);
+    return suspect == null || drained.contains(suspect) ? any() : victim(suspect);
   }
 
   private String victim(String node) {
