@@ -19,6 +19,8 @@ public interface Scheduler {
   /// Blocks until the future is done or the timeout has passed, and says whether it is done.
   boolean await(CompletableFuture<?> future, Duration timeout);
 
+  int cores();
+
   long randomLong();
 
   default Deadline after(Duration timeout) {

@@ -53,6 +53,11 @@ public final class SystemScheduler implements Scheduler {
   }
 
   @Override
+  public int cores() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
   public long randomLong() {
     return random.nextLong();
   }

@@ -25,7 +25,7 @@ import reach.manifest.BlockId;
 ///
 /// Writing fills a temporary file, syncs it, renames it and syncs the folder. A file that fails a
 /// read is remembered as damaged but kept, as its other slices may be the last good ones.
-public final class BlockFiles {
+final class BlockFiles {
   private static final Logger LOG = LoggerFactory.getLogger(BlockFiles.class);
   private static final String TEMPORARY = ".tmp";
   private static final int MAX_BLOCK_BYTES = 2 * BlockWriter.MAX_BATCH_BYTES;
@@ -39,7 +39,7 @@ public final class BlockFiles {
   private final AtomicLong writes = new AtomicLong();
 
   /// @param data the node's data folder
-  public BlockFiles(Disk disk, Path data, int groups) {
+  BlockFiles(Disk disk, Path data, int groups) {
     this.disk = disk;
     this.folder = data.resolve("log");
     this.groups = groups;
@@ -98,7 +98,7 @@ public final class BlockFiles {
   }
 
   /// Reads a block back and checks every byte. Refuses as `DAMAGED` if it fails.
-  public int verify(BlockId id) {
+  int verify(BlockId id) {
     return reading(
         id,
         () -> {
@@ -127,7 +127,7 @@ public final class BlockFiles {
     return !damaged.isEmpty();
   }
 
-  public List<BlockId> list() throws IOException {
+  List<BlockId> list() throws IOException {
     return disk.list(folder).stream().flatMap(name -> BlockId.parse(name).stream()).toList();
   }
 
@@ -195,7 +195,7 @@ public final class BlockFiles {
       if (damaged.add(id)) {
         LOG.warn("{} is damaged: {}", file(id), failure.getMessage());
       }
-      throw new Refusal(Reason.DAMAGED, "block " + id + ": " + failure.getMessage());
+      throw new Refusal(Reason.DAMAGED, file(id) + ": " + failure.getMessage());
     }
   }
 }

@@ -3,8 +3,10 @@ package reach.log;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
+import reach.cluster.NodeConfig;
 import reach.host.Host;
 import reach.host.Loop;
+import reach.host.SystemDisk;
 import reach.host.Versioned;
 import reach.host.Workers;
 import reach.manifest.ManifestClient;
@@ -57,6 +59,13 @@ public final class LogNode implements AutoCloseable {
     Gauge.builder("reach.log.bytes", node.files, BlockFiles::bytes).register(host.meters());
     node.keeping.start(node.keeper::step);
     return node;
+  }
+
+  /// Reads back every block in a node's data folder, changing nothing. Refuses as `DAMAGED` at the
+  /// first that fails.
+  public static void verify(NodeConfig config) throws IOException {
+    var files = new BlockFiles(new SystemDisk(), config.data(), config.sharding().groups());
+    files.list().forEach(files::verify);
   }
 
   /// How long a healthy log node may take to move this many bytes.

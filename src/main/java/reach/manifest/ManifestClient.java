@@ -172,7 +172,6 @@ public final class ManifestClient implements Ledger {
     bulletinExpiry = scheduler.after(BULLETIN_TRUSTED);
   }
 
-  /// The layout is published first, so that whoever sees an epoch also sees its placement.
   private synchronized void learn(Progress seen, Optional<View> view) {
     view.filter(v -> v.version() > layout.view().version()).ifPresent(v -> layout = layout.with(v));
     progress = progress.latest(seen);

@@ -8,6 +8,11 @@ package reach.manifest;
 public record Progress(long snapshot, long horizon, long truncated, long timeMillis, long epoch) {
   static final Progress START = new Progress(0, 0, 0, 0, 0);
 
+  /// Whether this is the same state as the other, or a later one.
+  public boolean includes(Progress other) {
+    return latest(other).equals(this);
+  }
+
   Progress latest(Progress other) {
     return new Progress(
         Math.max(snapshot, other.snapshot),

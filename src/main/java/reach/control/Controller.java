@@ -1,0 +1,93 @@
+package reach.control;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.Member;
+import reach.host.Host;
+import reach.host.Loop;
+import reach.host.SharedRead;
+import reach.host.Versioned;
+import reach.manifest.Audit;
+import reach.manifest.ClusterStatus;
+import reach.manifest.ManifestClient;
+import reach.manifest.ManifestMachine;
+import reach.manifest.Page;
+import reach.rpc.Transport;
+
+/// Runs on each of the catalog's voters. On the leader it repairs the cluster, and answers log
+/// nodes from the committed state in memory, so that following the log costs no Raft entries.
+public final class Controller implements AutoCloseable {
+  private static final Duration PERIOD = Duration.ofMillis(400);
+  private static final Duration STANDBY_PERIOD = Duration.ofMillis(100);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final Host host;
+  private final ManifestClient manifest;
+  private final BooleanSupplier isLeader;
+  private final SharedRead<ClusterStatus> round;
+  private final Loop loop;
+  private int greeted;
+
+  private Controller(
+      Host host, ManifestClient manifest, ManifestMachine machine, BooleanSupplier isLeader) {
+    this.host = host;
+    this.manifest = manifest;
+    this.isLeader = isLeader;
+    round =
+        new SharedRead<>(host.scheduler(), "a roll call", new Rounds(host, manifest, machine)::run);
+    loop = new Loop(host.scheduler(), "controller");
+  }
+
+  /// @param machine the one that this node's catalog server applies commands to
+  /// @param isLeader may be wrong for a while; it must not block
+  public static Controller start(
+      Host host, ManifestClient manifest, ManifestMachine machine, BooleanSupplier isLeader) {
+    var controller = new Controller(host, manifest, machine, isLeader);
+    controller.serveAsLeader(
+        Page.METHOD,
+        (request, _) ->
+            machine.page(Versioned.read(request, Page.Request.class).after()).toBytes());
+    controller.serveAsLeader(
+        Audit.METHOD,
+        (request, _) ->
+            Versioned.write(machine.audit(Versioned.read(request, Audit.Request.class))));
+    controller.serveAsLeader(
+        ClusterStatus.METHOD, (_, deadline) -> Versioned.write(controller.round.get(deadline)));
+    controller.loop.start(controller::step);
+    return controller;
+  }
+
+  private void serveAsLeader(String method, Transport.Handler handler) {
+    host.transport()
+        .serve(
+            method,
+            (request, deadline) -> {
+              if (!isLeader.getAsBoolean()) {
+                throw new Refusal(Reason.UNAVAILABLE, host.name() + " does not lead the catalog");
+              }
+              return handler.handle(request, deadline);
+            });
+  }
+
+  private Duration step() {
+    List<Member> nodes = manifest.layout().members();
+    if (isLeader.getAsBoolean()) {
+      round.get(host.scheduler().after(TIMEOUT));
+      return PERIOD.plusMillis(nodes.size() / 2);
+    }
+    // A voter that takes over must not have to open a thousand connections just then.
+    Member next = nodes.get(Math.floorMod(greeted++, nodes.size()));
+    var _ =
+        host.transport()
+            .call(next.rpc(), Transport.PING, new byte[0], host.scheduler().after(PERIOD));
+    return STANDBY_PERIOD;
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+}

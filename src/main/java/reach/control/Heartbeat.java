@@ -1,0 +1,30 @@
+package reach.control;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reach.log.LogNode;
+import reach.manifest.Bulletin;
+import reach.shard.ShardReport;
+
+/// The leader's call to a node. Because the leader asks, it knows how fresh each answer is.
+///
+/// @param boot the node's boot number in the manifest
+/// @param spareGroups the groups that the node may delete
+record Heartbeat(Bulletin bulletin, long boot, List<Integer> spareGroups, Totals totals) {
+  static final String METHOD = "control.heartbeat";
+
+  /// Figures for the whole cluster, which every node exports as metrics.
+  record Totals(int missingBlockCopies, int missingGroupCopies, int silentNodes, long lag) {
+    static final Totals NONE = new Totals(0, 0, 0, 0);
+  }
+
+  /// A node's answer.
+  ///
+  /// @param otherRolesReady whether its catalog and gateway, if it has them, are ready
+  record Report(
+      long boot,
+      long viewVersion,
+      boolean otherRolesReady,
+      LogNode.@Nullable Report log,
+      @Nullable ShardReport shard) {}
+}

@@ -1,0 +1,155 @@
+package reach.control;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.Member;
+import reach.cluster.Role;
+import reach.host.Host;
+import reach.manifest.Bulletin;
+import reach.manifest.ClusterStatus;
+import reach.manifest.Command;
+import reach.manifest.ManifestClient;
+import reach.manifest.ManifestMachine;
+import reach.manifest.Placement;
+import reach.manifest.Progress;
+
+/// The leader's work, one round at a time: tick, poll every node, and commit what follows.
+final class Rounds {
+  private static final Logger LOG = LoggerFactory.getLogger(Rounds.class);
+  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration SILENT_AFTER = Duration.ofMillis(500);
+  private static final Duration MIN_SPACING = Duration.ofMillis(50);
+
+  /// After a gap this long, earlier rounds say nothing about who has been absent.
+  private static final Duration CONTINUITY = Duration.ofSeconds(5);
+
+  /// What one round leaves for the next round's heartbeats.
+  private record Last(
+      Survey survey, List<String> silentLogs, boolean backedUp, Heartbeat.Totals totals) {}
+
+  private final Host host;
+  private final ManifestClient manifest;
+  private final ManifestMachine machine;
+  private final Timekeeper time;
+  private final Absences silentLogs;
+  private final Absences goneLogs;
+  private final Absences goneShards;
+  private Optional<Last> last = Optional.empty();
+  private Deadline notBefore;
+  private Deadline continuousUntil;
+
+  Rounds(Host host, ManifestClient manifest, ManifestMachine machine) {
+    this.host = host;
+    this.manifest = manifest;
+    this.machine = machine;
+    time = new Timekeeper(host, manifest);
+    Duration dead = Duration.ofSeconds(host.config().deadSeconds());
+    silentLogs = new Absences(host.scheduler(), SILENT_AFTER);
+    goneLogs = new Absences(host.scheduler(), dead);
+    goneShards = new Absences(host.scheduler(), dead);
+    notBefore = host.scheduler().after(Duration.ZERO);
+    continuousUntil = notBefore;
+  }
+
+  ClusterStatus run() {
+    host.scheduler().pause(notBefore.remaining());
+    ManifestMachine.State state = currentState();
+    if (continuousUntil.passed()) {
+      List.of(silentLogs, goneLogs, goneShards).forEach(Absences::reset);
+      last = Optional.empty();
+    }
+    List<Member> nodes = state.layout().members();
+    var answers = RollCall.take(host, nodes, node -> heartbeat(state, node.name()));
+    var survey = new Survey(state, answers, time.recentSnapshot());
+    notBefore = host.scheduler().after(MIN_SPACING.plusMillis(nodes.size() / 2));
+    continuousUntil = host.scheduler().after(CONTINUITY);
+
+    List<Member> logs = nodes.stream().filter(node -> node.has(Role.LOG)).toList();
+    Set<String> silent = silentLogs.update(logs, answers::containsKey);
+    var holders = BlockCopies.plan(survey, goneLogs.update(logs, survey::hasAllBlocks));
+    var moves = GroupMoves.plan(survey, goneShards.update(nodes, survey::hasWorkingShardDisk));
+    ClusterStatus status = Statuses.of(host.config(), survey, !moves.isEmpty());
+    last =
+        Optional.of(
+            new Last(survey, List.copyOf(silent), Truncation.isBackedUp(survey), totals(status)));
+
+    long covered = Truncation.coveredThrough(survey);
+    if (covered > state.progress().truncated()) {
+      commit(new Command.Truncate(state.progress().epoch(), covered));
+    }
+    if (!holders.isEmpty()) {
+      commit(new Command.AddHolders(holders));
+    }
+    if (!moves.isEmpty() && commit(new Command.Place(state.progress().epoch(), moves))) {
+      LOG.info("Placed {}", moves);
+    }
+    return status;
+  }
+
+  /// This voter's state, once it is known to hold all that was committed before the round.
+  private ManifestMachine.State currentState() {
+    Progress committed = time.tick(host.scheduler().after(COMMAND_TIMEOUT));
+    ManifestMachine.State state = machine.state();
+    if (!state.progress().includes(committed)
+        || state.layout().view().version() < manifest.layout().view().version()) {
+      throw new Refusal(Reason.UNAVAILABLE, host.name() + " is behind the catalog's leader");
+    }
+    return state;
+  }
+
+  private Heartbeat heartbeat(ManifestMachine.State state, String node) {
+    var view = state.layout().view();
+    long nodesView =
+        last.map(round -> round.survey().answers().get(node))
+            .map(Heartbeat.Report::viewVersion)
+            .orElse(view.version());
+    var bulletin =
+        new Bulletin(
+            host.name(),
+            state.progress(),
+            nodesView < view.version() ? view : null,
+            last.map(Last::silentLogs).orElse(List.of()),
+            last.map(Last::backedUp).orElse(false));
+    return new Heartbeat(
+        bulletin,
+        state.boots().getOrDefault(node, 0L),
+        last.map(round -> spareGroups(round.survey(), node)).orElse(List.of()),
+        last.map(Last::totals).orElse(Heartbeat.Totals.NONE));
+  }
+
+  private static List<Integer> spareGroups(Survey survey, String node) {
+    List<Placement> placements = survey.layout().view().placements();
+    return survey.shard(node).stream()
+        .flatMap(shard -> shard.folders().stream())
+        .filter(group -> group < placements.size())
+        .filter(group -> !placements.get(group).keepers().contains(node))
+        .filter(group -> survey.copies(group).size() == placements.get(group).holders().size())
+        .toList();
+  }
+
+  private static Heartbeat.Totals totals(ClusterStatus status) {
+    return new Heartbeat.Totals(
+        status.missingBlockCopies(),
+        status.missingGroupCopies(),
+        (int) status.nodes().stream().filter(node -> !node.alive() && !node.drained()).count(),
+        status.nodes().stream().mapToLong(ClusterStatus.Node::lag).max().orElse(0));
+  }
+
+  /// Says whether the command took effect. If not, the next round decides again.
+  private boolean commit(Command command) {
+    try {
+      manifest.submit(command, host.scheduler().after(COMMAND_TIMEOUT));
+      return true;
+    } catch (Refusal refusal) {
+      LOG.debug("Not committed: {}", refusal.detail());
+      return false;
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package reach.control;
+
+import java.util.Comparator;
+import reach.manifest.Block;
+import reach.manifest.Page;
+import reach.shard.ShardReport;
+
+/// Decides how much of the log can go, and when ingest must wait for the shards.
+final class Truncation {
+  /// How far behind a group's middle replica may be: a few seconds of applying.
+  private static final long MAX_BACKLOG_BYTES_PER_GROUP = 32 << 20;
+
+  private Truncation() {}
+
+  /// The newest snapshot that every keeper of every group has on disk. A node that is still
+  /// building a copy counts too, or the log could run away from it.
+  static long coveredThrough(Survey survey) {
+    long covered = survey.progress().snapshot();
+    for (int group : survey.groups().toArray()) {
+      var keepers = survey.layout().placement(group).keepers();
+      if (keepers.isEmpty()) {
+        return 0;
+      }
+      for (String node : keepers) {
+        covered =
+            Math.min(covered, survey.copy(node, group).map(ShardReport.Claim::flushed).orElse(0L));
+      }
+    }
+    return covered;
+  }
+
+  /// Whether most of some group's working replicas are far behind. One straggler does not count,
+  /// and nor does a group with none, for which the log simply keeps the blocks.
+  static boolean isBackedUp(Survey survey) {
+    Page log = survey.manifest().log();
+    long slowest = log.last();
+    for (int group : survey.groups().toArray()) {
+      var applied =
+          survey.copies(group).stream()
+              .map(ShardReport.Claim::applied)
+              .sorted(Comparator.reverseOrder())
+              .toList();
+      if (!applied.isEmpty()) {
+        slowest = Math.min(slowest, applied.get((applied.size() - 1) / 2));
+      }
+    }
+    long backlog =
+        log.blocks().stream()
+            .skip(Math.max(0, slowest - log.after()))
+            .mapToLong(Block::bytes)
+            .sum();
+    return backlog > MAX_BACKLOG_BYTES_PER_GROUP * survey.groups().count();
+  }
+}

@@ -1,0 +1,37 @@
+package reach.shard;
+
+import java.io.IOException;
+import java.time.Duration;
+import reach.base.Deadline;
+import reach.host.Scheduler;
+
+/// Remembers a failed write for a while, so that the controller can move groups off a disk that
+/// stays full or broken.
+final class DiskHealth {
+  private static final Duration MEMORY = Duration.ofSeconds(5);
+
+  interface Write {
+    void run() throws IOException;
+  }
+
+  private final Scheduler scheduler;
+  private volatile Deadline failingUntil;
+
+  DiskHealth(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    failingUntil = scheduler.after(Duration.ZERO);
+  }
+
+  void watch(Write write) throws IOException {
+    try {
+      write.run();
+    } catch (IOException failure) {
+      failingUntil = scheduler.after(MEMORY);
+      throw failure;
+    }
+  }
+
+  boolean isFailing() {
+    return !failingUntil.passed();
+  }
+}

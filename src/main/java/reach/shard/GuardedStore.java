@@ -1,0 +1,112 @@
+package reach.shard;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.store.Store;
+
+/// A store that is used until it is retired, and closed when its last user has left. Any user that
+/// meets damage retires it.
+final class GuardedStore {
+  private static final Logger LOG = LoggerFactory.getLogger(GuardedStore.class);
+
+  interface Use<T> {
+    T apply(Store store) throws IOException;
+  }
+
+  interface Action {
+    void run(Store store) throws IOException;
+  }
+
+  private final Store store;
+  private final String name;
+  private final CompletableFuture<Void> retired = new CompletableFuture<>();
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+  /// Counts the owner until it retires the store.
+  private int users = 1;
+
+  private boolean retiring;
+
+  GuardedStore(Store store, String name) {
+    this.store = store;
+    this.name = name;
+  }
+
+  <T> T use(Use<T> use) throws IOException {
+    enter();
+    try {
+      return use.apply(store);
+    } catch (Refusal refusal) {
+      if (refusal.reason() == Reason.DAMAGED) {
+        condemn(refusal.detail());
+      }
+      throw refusal;
+    } finally {
+      leave();
+    }
+  }
+
+  void run(Action action) throws IOException {
+    use(
+        open -> {
+          action.run(open);
+          return open;
+        });
+  }
+
+  /// Retires a store that must be replaced.
+  void condemn(String why) {
+    if (!isRetired()) {
+      LOG.warn("The replica of {} must be rebuilt: {}", name, why);
+    }
+    retire();
+  }
+
+  void retire() {
+    synchronized (this) {
+      if (retiring) {
+        return;
+      }
+      retiring = true;
+    }
+    retired.complete(null);
+    leave();
+  }
+
+  synchronized boolean isRetired() {
+    return retiring;
+  }
+
+  /// @param action must not block
+  void onRetired(Runnable action) {
+    var _ = retired.thenRun(action);
+  }
+
+  CompletableFuture<Void> closed() {
+    return closed;
+  }
+
+  private synchronized void enter() {
+    if (retiring) {
+      throw new Refusal(Reason.UNAVAILABLE, "this replica of " + name + " is being replaced");
+    }
+    users++;
+  }
+
+  private void leave() {
+    synchronized (this) {
+      if (--users > 0) {
+        return;
+      }
+    }
+    try {
+      store.close();
+    } finally {
+      closed.complete(null);
+    }
+  }
+}

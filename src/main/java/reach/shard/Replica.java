@@ -1,0 +1,176 @@
+package reach.shard;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.host.Loop;
+import reach.host.Scheduler;
+import reach.host.Signal;
+import reach.log.Slices;
+import reach.manifest.Progress;
+import reach.store.Store;
+
+/// One open store, following the log until it is retired.
+///
+/// It fetches when a query needs a newer snapshot, and otherwise when a heartbeat tells of one. So
+/// a replica that nobody asks applies a few large batches, and an idle cluster makes no calls.
+final class Replica {
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration CONGESTED = Duration.ofMillis(20);
+  private static final Duration FLUSH_AFTER = Duration.ofSeconds(5);
+
+  /// A replica that has not been level with the log for this long refuses rather than waits.
+  private static final Duration FAR_BEHIND = Duration.ofSeconds(2);
+
+  /// The scrub rests this many times as long as it reads.
+  private static final int SCRUB_REST = 50;
+
+  private static final Duration MIN_SCRUB_PERIOD = Duration.ofSeconds(20);
+
+  private final ShardContext node;
+  private final Scheduler scheduler;
+  private final int group;
+  private final String shards;
+  private final GuardedStore store;
+  private final Loop follower;
+  private final Loop flusher;
+  private final Signal advanced = new Signal();
+  private final AtomicLong wanted = new AtomicLong();
+  private volatile long applied;
+  private volatile long flushed;
+  private volatile long diskBytes;
+  private volatile boolean verified;
+  private volatile Deadline levelUntil;
+  private volatile Deadline nextScrub;
+  private Deadline nextFlush;
+
+  private Replica(ShardContext node, int group, Store opened) {
+    this.node = node;
+    this.group = group;
+    scheduler = node.host().scheduler();
+    shards = node.host().config().sharding().describe(group);
+    store = new GuardedStore(opened, shards);
+    applied = opened.applied();
+    flushed = opened.flushed();
+    follower = new Loop(scheduler, "follow-" + group);
+    flusher = new Loop(scheduler, "flush-" + group);
+    levelUntil = scheduler.after(Duration.ZERO);
+    nextScrub = levelUntil;
+    nextFlush = scheduler.after(FLUSH_AFTER);
+  }
+
+  static Replica start(ShardContext node, int group, Store opened) {
+    var replica = new Replica(node, group, opened);
+    replica.store.onRetired(replica.follower::stop);
+    replica.store.onRetired(replica.flusher::stop);
+    replica.store.onRetired(replica.advanced::fire);
+    replica.follower.start(replica::follow);
+    replica.flusher.start(replica::flush);
+    return replica;
+  }
+
+  GuardedStore store() {
+    return store;
+  }
+
+  ShardReport.Claim claim() {
+    return new ShardReport.Claim(group, applied, flushed, verified);
+  }
+
+  long diskBytes() {
+    return diskBytes;
+  }
+
+  /// Returns once the snapshot can be read, or refuses if another replica is a better bet.
+  void awaitApplied(long snapshot, Deadline deadline) {
+    for (var next = advanced.next(); applied < snapshot; next = advanced.next()) {
+      wanted.accumulateAndGet(snapshot, Math::max);
+      follower.wake();
+      if (store.isRetired() || levelUntil.passed() || deadline.passed()) {
+        throw new Refusal(
+            Reason.UNAVAILABLE,
+            "the replica of %s on %s has snapshot %d, not yet %d"
+                .formatted(shards, node.host().name(), applied, snapshot));
+      }
+      scheduler.await(next, deadline.atMost(POLL).remaining());
+    }
+  }
+
+  private Duration follow() throws IOException {
+    Progress log = node.manifest().progress();
+    long target = Math.max(wanted.getAndSet(0), log.snapshot());
+    if (applied < log.truncated()) {
+      store.condemn(
+          "it has snapshot %d, and the log begins after %d".formatted(applied, log.truncated()));
+      return POLL;
+    }
+    if (applied < target) {
+      if (store.use(Store::congested)) {
+        flusher.wake();
+        scheduler.pause(CONGESTED);
+        return Duration.ZERO;
+      }
+      Slices next = node.log().read(group, applied, target);
+      store.run(open -> apply(open, next));
+    }
+    if (applied < target) {
+      return Duration.ZERO;
+    }
+    levelUntil = scheduler.after(FAR_BEHIND);
+    return POLL;
+  }
+
+  private void apply(Store open, Slices next) {
+    try {
+      open.apply(next.slices());
+    } finally {
+      applied = open.applied();
+      advanced.fire();
+    }
+    node.compactionDue().run();
+    if (open.wantsFlush()) {
+      flusher.wake();
+    }
+  }
+
+  private Duration flush() throws IOException {
+    diskBytes = store.use(Store::diskBytes);
+    if (flushed >= applied) {
+      nextFlush = scheduler.after(FLUSH_AFTER);
+    } else if (nextFlush.passed() || store.use(Store::wantsFlush)) {
+      node.diskHealth().watch(() -> store.run(Store::flush));
+      flushed = store.use(Store::flushed);
+      nextFlush = scheduler.after(FLUSH_AFTER);
+      node.compactionDue().run();
+    }
+    return POLL;
+  }
+
+  /// Does one merge if one is due, and says whether it did.
+  boolean compact() throws IOException {
+    return store.use(open -> open.compact(node.manifest().progress().horizon()));
+  }
+
+  /// Has the next [#scrubIfDue] read the store back.
+  void suspect() {
+    nextScrub = scheduler.after(Duration.ZERO);
+  }
+
+  void scrubIfDue() {
+    if (!nextScrub.passed()) {
+      return;
+    }
+    long start = scheduler.clock().nanos();
+    try {
+      store.run(Store::verify);
+      verified = true;
+    } catch (IOException unreadable) {
+      store.condemn(unreadable.toString());
+    }
+    long took = scheduler.clock().nanos() - start;
+    nextScrub = scheduler.after(MIN_SCRUB_PERIOD.plusNanos(SCRUB_REST * took));
+  }
+}

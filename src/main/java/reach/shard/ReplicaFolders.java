@@ -1,0 +1,89 @@
+package reach.shard;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import reach.host.Disk;
+
+/// The folders under `shards`. A replica's is `<group>-<generation>`, and the highest generation
+/// counts. A new one is filled as `incoming`, which is never read after a restart.
+public final class ReplicaFolders {
+  private static final Pattern NAME = Pattern.compile("(\\d{1,5})-(\\d{1,9})");
+
+  private final Disk disk;
+  private final Path root;
+
+  /// @param data the node's data folder
+  public ReplicaFolders(Disk disk, Path data) {
+    this.disk = disk;
+    root = data.resolve("shards");
+  }
+
+  /// What a group's store files are marked with.
+  public static String identity(String clusterId, int group) {
+    return clusterId + "/" + group;
+  }
+
+  /// The folder that counts, for each group that has one.
+  public SortedMap<Integer, Path> current() throws IOException {
+    var folders = new TreeMap<Integer, Path>();
+    generations().forEach((group, generation) -> folders.put(group, folder(group, generation)));
+    return folders;
+  }
+
+  /// An empty folder to fill and then [#install].
+  Path stage() throws IOException {
+    clearStage();
+    disk.createFolder(staging());
+    return staging();
+  }
+
+  void clearStage() throws IOException {
+    disk.delete(staging());
+  }
+
+  /// Makes the staged files, which must be synced, the group's next generation.
+  Path install(int group) throws IOException {
+    Path next = folder(group, generations().getOrDefault(group, 0) + 1);
+    disk.sync(staging());
+    disk.rename(staging(), next);
+    disk.sync(root);
+    return next;
+  }
+
+  /// Deletes a group's folders, except one to keep.
+  void delete(int group, Optional<Path> keep) throws IOException {
+    for (String name : disk.list(root)) {
+      Path folder = root.resolve(name);
+      if (name.startsWith(group + "-") && !keep.equals(Optional.of(folder))) {
+        // Moved aside first, so that a crash cannot leave a part that looks like a replica.
+        clearStage();
+        disk.rename(folder, staging());
+        disk.sync(root);
+        clearStage();
+      }
+    }
+  }
+
+  private SortedMap<Integer, Integer> generations() throws IOException {
+    var highest = new TreeMap<Integer, Integer>();
+    for (String name : disk.list(root)) {
+      var parts = NAME.matcher(name);
+      if (parts.matches()) {
+        highest.merge(Integer.valueOf(parts.group(1)), Integer.valueOf(parts.group(2)), Math::max);
+      }
+    }
+    return highest;
+  }
+
+  private Path folder(int group, int generation) {
+    return root.resolve(group + "-" + generation);
+  }
+
+  private Path staging() {
+    return root.resolve("incoming");
+  }
+}

@@ -1,0 +1,175 @@
+package reach.shard;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.Member;
+import reach.host.Host;
+import reach.manifest.BootNumber;
+import reach.manifest.Layout;
+import reach.manifest.ManifestClient;
+
+/// Keeps a node's replicas in step with the placement. One thread calls [#step].
+///
+/// A group that is placed here goes from its folder to open; from open to retired, if it is damaged
+/// or behind the truncated log; and from retired or absent to open, by a rebuild. One that is not
+/// placed here is deleted when the controller calls it spare.
+final class ReplicaKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaKeeper.class);
+  private static final Duration PERIOD = Duration.ofMillis(250);
+
+  private final ShardContext node;
+  private final Host host;
+  private final ManifestClient manifest;
+  private final BootNumber boot;
+  private final Replicas replicas;
+  private final StoreOpener opener;
+  private final ReplicaFolders folders;
+  private final Borrower borrower;
+
+  /// The groups whose folder is not to be opened again.
+  private final Set<Integer> condemned = new HashSet<>();
+
+  private int rebuilds;
+  private volatile List<Integer> spare = List.of();
+  private volatile List<Integer> onDisk = List.of();
+
+  ReplicaKeeper(ShardContext node, BootNumber boot, Replicas replicas, StoreOpener opener) {
+    this.node = node;
+    this.boot = boot;
+    this.replicas = replicas;
+    this.opener = opener;
+    host = node.host();
+    manifest = node.manifest();
+    folders = new ReplicaFolders(host.disk(), host.config().data());
+    borrower = new Borrower(host, opener);
+  }
+
+  /// The groups that have a folder here.
+  List<Integer> onDisk() {
+    return onDisk;
+  }
+
+  /// @param groups those that have all their copies on other nodes
+  void setSpare(List<Integer> groups) {
+    spare = groups;
+  }
+
+  Duration step() throws IOException {
+    if (boot.get() == 0) {
+      return PERIOD;
+    }
+    var present = folders.current();
+    onDisk = List.copyOf(present.keySet());
+    for (int group : replicas.groups()) {
+      if (!present.containsKey(group)) {
+        replicas.find(group).ifPresent(replica -> replica.store().condemn("its folder is gone"));
+      }
+      if (replicas.find(group).isEmpty()) {
+        condemned.add(group);
+        withdraw(group);
+      }
+    }
+    for (var folder : present.entrySet()) {
+      int group = folder.getKey();
+      if (isPlacedHere(group) && !condemned.contains(group) && !replicas.groups().contains(group)) {
+        open(group, folder.getValue());
+      } else if (!isPlacedHere(group) && spare.contains(group)) {
+        discard(group);
+      }
+    }
+    var lacking = new ArrayList<Integer>();
+    for (int group = 0; group < host.config().sharding().groups(); group++) {
+      if (isPlacedHere(group) && !replicas.groups().contains(group)) {
+        if (condemned.contains(group) || !present.containsKey(group)) {
+          lacking.add(group);
+        }
+      }
+    }
+    if (lacking.isEmpty()) {
+      folders.clearStage();
+      return PERIOD;
+    }
+    // In turn, so that a group without a donor does not hold up the others.
+    int group = lacking.get(Math.floorMod(rebuilds++, lacking.size()));
+    node.diskHealth().watch(() -> rebuild(group));
+    return Duration.ZERO;
+  }
+
+  private boolean isPlacedHere(int group) {
+    return group < host.config().sharding().groups()
+        && manifest.layout().placement(group).keepers().contains(host.name());
+  }
+
+  private void open(int group, Path folder) throws IOException {
+    try {
+      var store = opener.open(folder, ReplicaFolders.identity(host.config().clusterId(), group));
+      replicas.add(group, Replica.start(node, group, store));
+    } catch (IOException | RuntimeException unusable) {
+      LOG.warn("{} must be rebuilt: {}", folder, unusable.toString());
+      condemned.add(group);
+      return;
+    }
+    condemned.remove(group);
+    folders.delete(group, Optional.of(folder));
+  }
+
+  /// Closes a group's replica and voids what it has claimed. A failure leaves it to the next step.
+  private void withdraw(int group) {
+    Optional<GuardedStore> store = replicas.findEvenRetired(group).map(Replica::store);
+    store.ifPresent(GuardedStore::retire);
+    boot.renew();
+    while (store.isPresent() && !store.get().closed().isDone()) {
+      host.scheduler().await(store.get().closed(), PERIOD);
+    }
+    replicas.remove(group);
+  }
+
+  private void discard(int group) throws IOException {
+    withdraw(group);
+    // The layout is now current, and no later placement can count on the copy.
+    if (!isPlacedHere(group)) {
+      folders.delete(group, Optional.empty());
+      condemned.remove(group);
+      LOG.info("Deleted the spare replica of {}", host.config().sharding().describe(group));
+    }
+  }
+
+  private void rebuild(int group) throws IOException {
+    long truncated = manifest.progress().truncated();
+    if (truncated == 0) {
+      folders.stage();
+    } else {
+      borrow(group, truncated);
+      LOG.info("Copied a replica of {}", host.config().sharding().describe(group));
+    }
+    open(group, folders.install(group));
+  }
+
+  private void borrow(int group, long atLeast) throws IOException {
+    Layout layout = manifest.layout();
+    var donors = new ArrayList<>(layout.named(layout.placement(group).holders()));
+    donors.remove(host.config().self());
+    Collections.rotate(donors, (int) (host.scheduler().randomLong() & 0xFFFF));
+    var refusal = new Refusal(Reason.UNAVAILABLE, "no other node holds group " + group);
+    for (Member donor : donors) {
+      try {
+        borrower.copy(donor, group, atLeast, folders.stage());
+        return;
+      } catch (Refusal unable) {
+        refusal = unable;
+      }
+    }
+    throw refusal;
+  }
+}

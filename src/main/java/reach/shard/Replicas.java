@@ -1,0 +1,66 @@
+package reach.shard;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.host.Host;
+
+/// A node's replicas by group. Only the [ReplicaKeeper] adds and removes them.
+final class Replicas {
+  private final Host host;
+  private final ConcurrentNavigableMap<Integer, Replica> byGroup = new ConcurrentSkipListMap<>();
+  private boolean closed;
+
+  Replicas(Host host) {
+    this.host = host;
+  }
+
+  /// The group's replica, if it has one that is not retired.
+  Optional<Replica> find(int group) {
+    return findEvenRetired(group).filter(replica -> !replica.store().isRetired());
+  }
+
+  Optional<Replica> findEvenRetired(int group) {
+    return Optional.ofNullable(byGroup.get(group));
+  }
+
+  Replica require(int group) {
+    return find(group)
+        .orElseThrow(
+            () ->
+                new Refusal(
+                    Reason.UNAVAILABLE,
+                    "%s has no whole replica of %s"
+                        .formatted(host.name(), host.config().sharding().describe(group))));
+  }
+
+  List<Replica> working() {
+    return byGroup.keySet().stream().flatMap(group -> find(group).stream()).toList();
+  }
+
+  /// The groups with a replica, retired or not.
+  List<Integer> groups() {
+    return List.copyOf(byGroup.keySet());
+  }
+
+  synchronized void add(int group, Replica replica) {
+    byGroup.put(group, replica);
+    if (closed) {
+      replica.store().retire();
+    }
+  }
+
+  void remove(int group) {
+    byGroup.remove(group);
+  }
+
+  /// Retires every replica, and any added later.
+  synchronized List<Replica> close() {
+    closed = true;
+    byGroup.values().forEach(replica -> replica.store().retire());
+    return List.copyOf(byGroup.values());
+  }
+}

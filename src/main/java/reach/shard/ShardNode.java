@@ -1,0 +1,151 @@
+package reach.shard;
+
+import static reach.base.Checks.require;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import reach.base.Deadline;
+import reach.base.WireReader;
+import reach.cluster.NodeConfig;
+import reach.host.Host;
+import reach.host.Loop;
+import reach.host.SystemDisk;
+import reach.log.LogReader;
+import reach.manifest.BootNumber;
+import reach.manifest.ManifestClient;
+
+/// The shard role. It answers `shard.query`, whose request is a little-endian group number and then
+/// a request for that group's store.
+public final class ShardNode implements AutoCloseable {
+  public static final String QUERY = "shard.query";
+
+  private static final int MAX_QUERY_THREADS = 8;
+  private static final int COMPACTORS = 3;
+  private static final Duration REST = Duration.ofMillis(250);
+  private static final Duration CLOSING = Duration.ofSeconds(2);
+
+  private final Host host;
+  private final ManifestClient manifest;
+  private final Replicas replicas;
+  private final DiskHealth diskHealth;
+  private final ReplicaKeeper keeper;
+  private final Donor donor;
+  private final QueryLanes lanes;
+  private final Timer catchUp;
+  private final List<Loop> compactors;
+  private final List<Loop> loops = new ArrayList<>();
+
+  private ShardNode(Host host, ManifestClient manifest, BootNumber boot, StoreOpener opener) {
+    this.host = host;
+    this.manifest = manifest;
+    replicas = new Replicas(host);
+    diskHealth = new DiskHealth(host.scheduler());
+    donor = new Donor(host, replicas);
+    lanes = new QueryLanes(host.scheduler(), Math.min(host.scheduler().cores(), MAX_QUERY_THREADS));
+    catchUp = host.meters().timer("reach.shard.snapshot.wait");
+    compactors =
+        IntStream.range(0, COMPACTORS)
+            .mapToObj(i -> new Loop(host.scheduler(), "compact-" + i))
+            .toList();
+    var log = new LogReader(host, manifest);
+    Runnable compactionDue = () -> compactors.forEach(Loop::wake);
+    var context = new ShardContext(host, manifest, log, diskHealth, compactionDue);
+    keeper = new ReplicaKeeper(context, boot, replicas, opener);
+  }
+
+  public static ShardNode start(
+      Host host, ManifestClient manifest, BootNumber boot, StoreOpener opener) {
+    var node = new ShardNode(host, manifest, boot, opener);
+    node.compactors.forEach(loop -> node.run(loop, node::compact));
+    node.run(new Loop(host.scheduler(), "replica-keeper"), node.keeper::step);
+    node.run(new Loop(host.scheduler(), "scrub"), node::scrub);
+    node.donor.serve();
+    host.transport().serve(QUERY, node::query);
+    Gauge.builder("reach.shard.lag", node, ShardNode::lag)
+        .description("Snapshots by which this node's slowest replica is behind")
+        .register(host.meters());
+    return node;
+  }
+
+  /// Checks one replica's folder without changing it.
+  @FunctionalInterface
+  public interface Verifier {
+    void verify(Path folder, String identity) throws IOException;
+  }
+
+  /// Checks every replica in a node's data folder.
+  public static void verify(NodeConfig config, Verifier verifier) throws IOException {
+    for (var replica : new ReplicaFolders(new SystemDisk(), config.data()).current().entrySet()) {
+      String identity = ReplicaFolders.identity(config.clusterId(), replica.getKey());
+      verifier.verify(replica.getValue(), identity);
+    }
+  }
+
+  private void run(Loop loop, Loop.Step step) {
+    loops.add(loop);
+    loop.start(step);
+  }
+
+  private byte[] query(byte[] message, Deadline deadline) throws IOException {
+    int group = new WireReader(message).readInt();
+    require(group >= 0 && group < host.config().sharding().groups(), "no group " + group);
+    byte[] request = Arrays.copyOfRange(message, Integer.BYTES, message.length);
+    Replica replica = replicas.require(group);
+    long start = host.scheduler().clock().nanos();
+    replica.awaitApplied(replica.store().use(store -> store.snapshotOf(request)), deadline);
+    catchUp.record(host.scheduler().clock().nanos() - start, TimeUnit.NANOSECONDS);
+    return lanes.run(() -> replica.store().use(store -> store.answer(request)), deadline);
+  }
+
+  private Duration compact() throws IOException {
+    boolean merged = false;
+    for (Replica replica : replicas.working()) {
+      merged |= replica.compact();
+    }
+    return merged ? Duration.ZERO : REST.multipliedBy(4);
+  }
+
+  private Duration scrub() {
+    donor.sweep();
+    replicas.working().forEach(Replica::scrubIfDue);
+    return REST;
+  }
+
+  private long lag() {
+    long newest = manifest.progress().snapshot();
+    return replicas.working().stream()
+        .mapToLong(replica -> Math.max(0, newest - replica.claim().applied()))
+        .max()
+        .orElse(0);
+  }
+
+  public ShardReport report() {
+    List<Replica> working = replicas.working();
+    return new ShardReport(
+        working.stream().map(Replica::claim).toList(),
+        keeper.onDisk(),
+        diskHealth.isFailing(),
+        working.stream().mapToLong(Replica::diskBytes).sum());
+  }
+
+  /// Allows these groups to be deleted here, as they have all their copies elsewhere.
+  public void setSpare(List<Integer> groups) {
+    keeper.setSpare(groups);
+  }
+
+  @Override
+  public void close() {
+    loops.forEach(Loop::stop);
+    List<Replica> retired = replicas.close();
+    loops.forEach(Loop::close);
+    retired.forEach(replica -> host.scheduler().await(replica.store().closed(), CLOSING));
+  }
+}
