@@ -12,9 +12,20 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 import reach.base.Refusal;
+import reach.bench.BenchCommand;
 import reach.cli.CountCommand;
 import reach.cli.LoadCommand;
 import reach.cli.PlanCommand;
+import reach.generate.GenerateCommand;
+import reach.ops.ConfigureCommand;
+import reach.ops.DemoCommand;
+import reach.ops.DownCommand;
+import reach.ops.DrainCommand;
+import reach.ops.NodeCommand;
+import reach.ops.RolloutCommand;
+import reach.ops.StatusCommand;
+import reach.ops.TokenCommand;
+import reach.ops.UpCommand;
 
 /// Runs one command. It exits with 0 on success, 1 on a failure and 2 on bad usage.
 @Command(
@@ -26,9 +37,20 @@ import reach.cli.PlanCommand;
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      DemoCommand.class,
+      UpCommand.class,
+      DownCommand.class,
       LoadCommand.class,
       PlanCommand.class,
       CountCommand.class,
+      StatusCommand.class,
+      TokenCommand.class,
+      RolloutCommand.class,
+      DrainCommand.class,
+      ConfigureCommand.class,
+      NodeCommand.class,
+      GenerateCommand.class,
+      BenchCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

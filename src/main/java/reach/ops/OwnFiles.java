@@ -7,6 +7,7 @@ import static java.nio.file.attribute.PosixFilePermissions.fromString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
 /// Writes files that only their owner can read, and that a reader never sees half written.
 final class OwnFiles {
@@ -22,7 +23,7 @@ final class OwnFiles {
     Path partial = file.resolveSibling(file.getFileName() + ".partial");
     Files.deleteIfExists(partial);
     Files.createFile(partial, asFileAttribute(fromString("rw-------")));
-    Files.writeString(partial, text);
+    Files.writeString(partial, text, StandardOpenOption.SYNC);
     Files.move(partial, file, ATOMIC_MOVE);
   }
 }

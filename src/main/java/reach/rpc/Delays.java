@@ -9,24 +9,26 @@ final class Delays {
   private static final long MAX_SILENCE_NANOS = Duration.ofMillis(400).toNanos();
   private static final long MIN_SLOW_NANOS = Duration.ofMillis(100).toNanos();
   private static final long STUCK_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final double HEDGES_PER_CALL = 0.02;
-  private static final double MAX_SAVED_HEDGES = 20;
+  private static final long MAX_SAVED_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /// Hedges of slow calls may add about a twentieth to the time that all calls take.
+  private static final int NANOS_PER_NANO_SAVED = 20;
 
   private double meanPingNanos;
   private double p95CallNanos = MIN_SLOW_NANOS / 2.0;
-  private double savedHedges = MAX_SAVED_HEDGES;
+  private long savedNanos = MAX_SAVED_NANOS;
 
   /// How long a ping may go unanswered. It grows on a busy or distant cluster.
   synchronized long silenceNanos() {
     return Math.clamp((long) (6 * meanPingNanos), MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
   }
 
-  /// How long a call may take before it is worth one of the saved hedges.
+  /// How long a call may take before it is worth a hedge from the budget.
   synchronized long slowNanos() {
     return Math.max(MIN_SLOW_NANOS, (long) (2 * p95CallNanos));
   }
 
-  /// How long a call may take before an idle replica is asked, saved hedges or not.
+  /// How long a call may take before an idle replica is asked, whatever the budget.
   long stuckNanos() {
     return STUCK_NANOS;
   }
@@ -38,14 +40,15 @@ final class Delays {
   /// Steps up 19 times as far as down, which settles where one call in 20 is slower.
   synchronized void recordCall(long nanos) {
     p95CallNanos = Math.max(1e6, p95CallNanos * (nanos > p95CallNanos ? 1.095 : 0.995));
-    savedHedges = Math.min(MAX_SAVED_HEDGES, savedHedges + HEDGES_PER_CALL);
+    savedNanos = Math.min(MAX_SAVED_NANOS, savedNanos + nanos / NANOS_PER_NANO_SAVED);
   }
 
-  synchronized boolean spendHedge() {
-    if (savedHedges < 1) {
+  /// Pays for a hedge as if the request were heavy, and only half done after `waitedNanos`.
+  synchronized boolean spendHedge(long waitedNanos) {
+    if (savedNanos <= 0) {
       return false;
     }
-    savedHedges--;
+    savedNanos -= 2 * waitedNanos;
     return true;
   }
 }

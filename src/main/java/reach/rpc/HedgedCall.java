@@ -183,7 +183,7 @@ final class HedgedCall {
     return waited > hedger.delays.slowNanos()
             && next.health() == Peer.Health.GOOD
             && next.outstanding() < latest.peer().outstanding()
-            && hedger.delays.spendHedge()
+            && hedger.delays.spendHedge(waited)
         ? "slow"
         : null;
   }

@@ -1,0 +1,134 @@
+package reach.node;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reach.catalog.Catalog;
+import reach.catalog.CatalogClient;
+import reach.catalog.CatalogServer;
+import reach.cluster.NodeConfig;
+import reach.cluster.Role;
+import reach.control.Controller;
+import reach.control.DataPlane;
+import reach.gateway.Backend;
+import reach.gateway.Gateway;
+import reach.host.Host;
+import reach.log.BlockWriter;
+import reach.manifest.ManifestClient;
+import reach.manifest.ManifestMachine;
+import reach.names.Dictionary;
+import reach.rpc.NettyTransport;
+import reach.solver.Solver;
+import reach.store.RunStore;
+
+/// Every role of one member, wired together.
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Duration LOCK_PATIENCE = Duration.ofSeconds(10);
+
+  private final NodeConfig config;
+  private final PrometheusMeterRegistry meters =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+
+  private Node(NodeConfig config) {
+    this.config = config;
+  }
+
+  /// Returns once the node listens, without waiting for any other.
+  public static Node start(NodeConfig config) throws IOException {
+    Node node = new Node(config);
+    try {
+      node.startRoles();
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+    LOG.info("{} is listening from {} up", config.self().name(), config.self().http());
+    return node;
+  }
+
+  private void startRoles() throws IOException {
+    LOG.info("starting {} as {}", config.self().name(), config.self().roles());
+    own(FolderLock.take(Files.createDirectories(config.data()), LOCK_PATIENCE));
+    NettyTransport transport = own(NettyTransport.start(config));
+    Host host = Host.of(config, transport, meters);
+    Catalog catalog = new CatalogClient(config.voters(), transport);
+    ManifestClient manifest = new ManifestClient(config, catalog, transport);
+
+    BooleanSupplier voterReady =
+        config.self().has(Role.CATALOG) ? startVoter(host, manifest) : () -> true;
+    if (config.self().has(Role.GATEWAY)) {
+      startGateway(host, catalog, manifest, voterReady);
+    } else {
+      DataPlane plane = own(DataPlane.start(host, manifest, RunStore::open, voterReady));
+      own(ProbeServer.start(config, manifest, plane::ready, meters));
+    }
+    measureProcess(transport);
+  }
+
+  private BooleanSupplier startVoter(Host host, ManifestClient manifest) {
+    ManifestMachine machine = new ManifestMachine(config);
+    CatalogServer voter = own(CatalogServer.start(config, machine, host.transport()));
+    own(Controller.start(host, manifest, machine, voter::isLeader));
+    return voter::ready;
+  }
+
+  private void startGateway(
+      Host host, Catalog catalog, ManifestClient manifest, BooleanSupplier voterReady)
+      throws IOException {
+    Dictionary names = own(Dictionary.open(config.data().resolve("names"), catalog));
+    WarmUp warmUp = own(WarmUp.start(names, manifest, host.transport()));
+    DataPlane plane =
+        own(
+            DataPlane.start(
+                host, manifest, RunStore::open, () -> voterReady.getAsBoolean() && warmUp.done()));
+    BlockWriter blocks = own(new BlockWriter(host, manifest));
+    Solver solver =
+        own(new Solver(config.sharding(), manifest, host.transport(), names, names::sync, meters));
+    own(
+        Gateway.start(
+            config, new Backend(solver, names, blocks::append, manifest, plane::ready), meters));
+  }
+
+  private void measureProcess(NettyTransport transport) {
+    Gauge.builder("reach.rpc.held.bytes", transport, NettyTransport::heldBytes)
+        .description("Messages being received, handled or sent")
+        .register(meters);
+    own(new JvmGcMetrics()).bindTo(meters);
+    new JvmMemoryMetrics().bindTo(meters);
+    new ProcessorMetrics().bindTo(meters);
+    new UptimeMetrics().bindTo(meters);
+    new DiskSpaceMetrics(config.data().toFile()).bindTo(meters);
+  }
+
+  private <T extends AutoCloseable> T own(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  /// Closes the parts in the reverse order of their start.
+  @Override
+  public void close() {
+    while (!parts.isEmpty()) {
+      try {
+        parts.pop().close();
+      } catch (Exception e) {
+        LOG.warn("a part of the node did not close", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package reach.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import reach.base.Deadline;
+import reach.base.Refusal;
+import reach.cluster.NodeConfig;
+import reach.manifest.ManifestClient;
+
+/// `/healthz`, `/readyz` and `/metrics` on a node that is not a gateway. The JDK's server starts in
+/// a fraction of the time and memory of the gateway's.
+final class ProbeServer implements AutoCloseable {
+  private static final String BEARER = "Bearer ";
+  private static final Duration TOKEN_TIMEOUT = Duration.ofSeconds(5);
+
+  static {
+    // The JDK's server has no bounds unless they are set this way.
+    System.setProperty("jdk.httpserver.maxConnections", "256");
+    System.setProperty("sun.net.httpserver.maxReqTime", "30");
+    System.setProperty("sun.net.httpserver.maxRspTime", "30");
+  }
+
+  private record Answer(int status, String text) {}
+
+  private final HttpServer server;
+  private final Predicate<String> validToken;
+  private final BooleanSupplier ready;
+  private final PrometheusMeterRegistry meters;
+
+  ProbeServer(
+      NodeConfig config,
+      Predicate<String> validToken,
+      BooleanSupplier ready,
+      PrometheusMeterRegistry meters)
+      throws IOException {
+    this.validToken = validToken;
+    this.ready = ready;
+    this.meters = meters;
+    server = config.https() ? encrypted(config.secrets()) : HttpServer.create();
+    try {
+      server.bind(new InetSocketAddress(config.bind(), config.self().port()), 0);
+    } catch (BindException e) {
+      throw new IOException(
+          "cannot listen on %s:%d: %s"
+              .formatted(config.bind(), config.self().port(), e.getMessage()),
+          e);
+    }
+    server.setExecutor(Thread::startVirtualThread);
+    server.createContext("/", this::handle);
+    server.start();
+  }
+
+  /// Any token may read the metrics, as at a gateway. The founding one needs no catalog.
+  static ProbeServer start(
+      NodeConfig config,
+      ManifestClient manifest,
+      BooleanSupplier ready,
+      PrometheusMeterRegistry meters)
+      throws IOException {
+    byte[] founding = Files.readString(config.secrets().resolve("token")).strip().getBytes(UTF_8);
+    Predicate<String> validToken =
+        token ->
+            MessageDigest.isEqual(token.getBytes(UTF_8), founding)
+                || manifest.authenticate(token, Deadline.after(TOKEN_TIMEOUT)).isPresent();
+    return new ProbeServer(config, validToken, ready, meters);
+  }
+
+  private static HttpServer encrypted(Path secrets) throws IOException {
+    var tls =
+        (JdkSslContext)
+            SslContextBuilder.forServer(
+                    secrets.resolve("node.pem").toFile(), secrets.resolve("node.key").toFile())
+                .sslProvider(SslProvider.JDK)
+                .build();
+    HttpsServer server = HttpsServer.create();
+    server.setHttpsConfigurator(new HttpsConfigurator(tls.context()));
+    return server;
+  }
+
+  private void handle(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Answer answer =
+          switch (exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath()) {
+            case "GET /healthz" -> new Answer(200, "alive\n");
+            case "GET /readyz" ->
+                ready.getAsBoolean()
+                    ? new Answer(200, "ready\n")
+                    : new Answer(503, "this node is still catching up\n");
+            case "GET /metrics" -> metrics(exchange);
+            default -> new Answer(404, "this node serves only /healthz, /readyz and /metrics\n");
+          };
+      byte[] body = answer.text().getBytes(UTF_8);
+      exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+      exchange.sendResponseHeaders(answer.status(), body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  private Answer metrics(HttpExchange exchange) {
+    String header = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
+    try {
+      return header.startsWith(BEARER) && validToken.test(header.substring(BEARER.length()))
+          ? new Answer(200, meters.scrape())
+          : new Answer(401, "the request needs the header Authorization: Bearer <token>\n");
+    } catch (Refusal refusal) {
+      return new Answer(refusal.reason().status(), refusal.detail() + "\n");
+    }
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

@@ -1,0 +1,72 @@
+package reach.node;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reach.base.Deadline;
+import reach.base.Refusal;
+import reach.cluster.Role;
+import reach.manifest.ManifestClient;
+import reach.names.Dictionary;
+import reach.rpc.Transport;
+
+/// What a gateway does before it reports ready: it reads every name, and connects to the log and
+/// shard nodes, so that the first requests pay for neither.
+final class WarmUp implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+  private static final Duration ATTEMPT = Duration.ofSeconds(30);
+  private static final Duration RETRY = Duration.ofMillis(200);
+  private static final Duration CONNECT = Duration.ofSeconds(5);
+
+  private final Thread thread;
+  private volatile boolean done;
+
+  private WarmUp(Dictionary names, ManifestClient manifest, Transport transport) {
+    thread = Thread.ofVirtual().name("warm-up").unstarted(() -> run(names, manifest, transport));
+  }
+
+  static WarmUp start(Dictionary names, ManifestClient manifest, Transport transport) {
+    WarmUp warmUp = new WarmUp(names, manifest, transport);
+    warmUp.thread.start();
+    return warmUp;
+  }
+
+  boolean done() {
+    return done;
+  }
+
+  private void run(Dictionary names, ManifestClient manifest, Transport transport) {
+    try {
+      while (!catchUp(names, manifest)) {
+        Thread.sleep(RETRY);
+      }
+    } catch (InterruptedException _) {
+      return;
+    }
+    // A peer that is down is no reason to stay unready, so failures are ignored.
+    Deadline deadline = Deadline.after(CONNECT);
+    CompletableFuture<?>[] pings =
+        manifest.layout().members().stream()
+            .filter(member -> member.has(Role.LOG) || member.has(Role.SHARD))
+            .map(member -> transport.call(member.rpc(), Transport.PING, new byte[0], deadline))
+            .toArray(CompletableFuture[]::new);
+    done = CompletableFuture.allOf(pings).handle((_, _) -> true).join();
+  }
+
+  private static boolean catchUp(Dictionary names, ManifestClient manifest) {
+    try {
+      manifest.head(Deadline.after(ATTEMPT));
+      names.sync(Deadline.after(ATTEMPT));
+      return true;
+    } catch (Refusal refusal) {
+      LOG.info("not ready yet, with {} names read: {}", names.size(), refusal.detail());
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+}

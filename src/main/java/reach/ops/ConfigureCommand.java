@@ -1,0 +1,116 @@
+package reach.ops;
+
+import static reach.base.Checks.require;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import reach.cluster.Member;
+import reach.cluster.Role;
+
+/// `reach configure`.
+@Command(
+    name = "configure",
+    description = {
+      "Makes the configuration and certificates for a cluster of many machines.",
+      "Each node gets a folder D/nodes/NAME to copy to its machine. To add nodes, add lines to the"
+          + " list and run this again."
+    })
+public final class ConfigureCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--hosts",
+      paramLabel = "FILE",
+      required = true,
+      description = "One node a line: host[:port] role,role... [failure domain].")
+  private Path hosts;
+
+  @Option(names = "--dir", paramLabel = "D", required = true, description = "The cluster's folder.")
+  private Path dir;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "The first of a node's three ports, where its line gives none.")
+  private int port = UpCommand.DEFAULT_PORT;
+
+  @Option(
+      names = "--plain-http",
+      description = "Serve HTTP beyond loopback too, such as behind a proxy that ends TLS.")
+  private boolean plainHttp;
+
+  @Mixin private ClusterOptions options;
+
+  @Override
+  public Integer call() throws IOException {
+    List<Member> listed = HostList.read(hosts, port);
+    ClusterFolder folder = ClusterFolder.at(dir);
+    try (var _ = folder.lock()) {
+      boolean https = !plainHttp && !listed.stream().allMatch(Blueprint::isLoopback);
+      Blueprint blueprint =
+          ClusterFolder.holdsCluster(dir)
+              ? grown(folder.blueprint(), listed, https)
+              : options.found(listed, /* local= */ false, https);
+      folder.build(blueprint);
+      folder.list(blueprint, Map.of());
+      report(folder, blueprint);
+    }
+    return 0;
+  }
+
+  /// Nodes that are no longer listed keep their folders: `drain` is what removes a node.
+  private Blueprint grown(Blueprint existing, List<Member> listed, boolean https) {
+    require(!existing.local(), dir + " was made by `up`; add nodes with `up --nodes`");
+    options.checkUnchanged(existing);
+    require(
+        existing.https() || !https,
+        "this cluster serves plain HTTP; pass --plain-http to keep it so beyond loopback");
+    Map<String, Member> known =
+        existing.members().stream().collect(Collectors.toMap(Member::name, member -> member));
+    for (Member member : listed) {
+      require(
+          known.getOrDefault(member.name(), member).equals(member),
+          "the roles, port and domain of %s cannot change; drain it and add a new node"
+              .formatted(member.name()));
+    }
+    return existing.with(listed.stream().filter(m -> !known.containsKey(m.name())).toList());
+  }
+
+  private void report(ClusterFolder folder, Blueprint blueprint) {
+    PrintWriter err = spec.commandLine().getErr();
+    warnIfShort(err, blueprint, Role.CATALOG, 5, 3);
+    warnIfShort(err, blueprint, Role.LOG, 4, 3);
+    warnIfShort(err, blueprint, Role.SHARD, 4, 3);
+    warnIfShort(err, blueprint, Role.GATEWAY, 2, 2);
+    spec.commandLine()
+        .getOut()
+        .printf(
+            "Configured %d nodes, with %d shards in %d groups.%n"
+                + "Copy each folder in %s to its machine, and run `reach node FOLDER` there.%n",
+            blueprint.members().size(),
+            blueprint.sharding().shards(),
+            blueprint.sharding().groups(),
+            folder.dir().resolve("nodes"));
+  }
+
+  private static void warnIfShort(
+      PrintWriter err, Blueprint blueprint, Role role, int nodesWanted, int domainsWanted) {
+    List<Member> members = blueprint.members().stream().filter(m -> m.has(role)).toList();
+    long domains = members.stream().map(Member::domain).distinct().count();
+    if (members.size() < nodesWanted || domains < domainsWanted) {
+      err.printf(
+          "warning: %s has %d nodes in %d failure domains; riding out a failure takes %d in %d%n",
+          HostList.nameOf(role), members.size(), domains, nodesWanted, domainsWanted);
+    }
+  }
+}

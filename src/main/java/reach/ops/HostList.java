@@ -1,0 +1,89 @@
+package reach.ops;
+
+import static reach.base.Checks.require;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.Member;
+import reach.cluster.Role;
+
+/// Reads the list of a cluster's machines, one node a line:
+///
+///     # host[:port]  roles          failure domain (default: the host)
+///     10.0.1.5       catalog,log    rack-a
+///
+/// A node is named after its host, with `-PORT` added if the line gives a port.
+final class HostList {
+  private static final Pattern ADDRESS =
+      Pattern.compile("([A-Za-z0-9](?:[A-Za-z0-9.-]{0,251}[A-Za-z0-9])?)(?::([0-9]{1,5}))?");
+
+  private HostList() {}
+
+  static List<Member> read(Path file, int defaultPort) throws IOException {
+    List<String> lines = Files.readAllLines(file);
+    List<Member> members = new ArrayList<>();
+    Set<String> taken = new HashSet<>();
+    for (int i = 0; i < lines.size(); i++) {
+      String line = lines.get(i).replace("\uFEFF", "").replaceFirst("#.*", "").strip();
+      if (line.isEmpty()) {
+        continue;
+      }
+      try {
+        Member member = parse(line, defaultPort);
+        for (int port = member.port(); port < member.port() + Member.PORTS; port++) {
+          String address = member.host() + ":" + port;
+          require(taken.add(address), address + " is taken by an earlier line; a node has 3 ports");
+        }
+        require(taken.add(member.name()), "an earlier line is also named " + member.name());
+        members.add(member);
+      } catch (Refusal e) {
+        throw new Refusal(e.reason(), "%s line %d: %s".formatted(file, i + 1, e.detail()));
+      }
+    }
+    return members;
+  }
+
+  /// A role as files and people write it.
+  static String nameOf(Role role) {
+    return role.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static Member parse(String line, int defaultPort) {
+    String[] fields = line.split("\\s+", -1);
+    require(fields.length == 2 || fields.length == 3, "expected: host[:port] roles [domain]");
+    Matcher address = ADDRESS.matcher(fields[0]);
+    require(address.matches(), fields[0] + " is not a host name or an IPv4 address");
+    String host = address.group(1).toLowerCase(Locale.ROOT);
+    String portText = address.group(2);
+    int port = portText == null ? defaultPort : Integer.parseInt(portText);
+    require(port >= 1 && port <= 65_536 - Member.PORTS, "a port must be 1 to 65533, got " + port);
+    return new Member(
+        portText == null ? host : host + "-" + port,
+        Arrays.stream(fields[1].split(",", -1)).map(HostList::role).toList(),
+        fields.length == 3 ? fields[2] : host,
+        host,
+        port);
+  }
+
+  private static Role role(String text) {
+    return Arrays.stream(Role.values())
+        .filter(role -> nameOf(role).equalsIgnoreCase(text))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new Refusal(
+                    Reason.MALFORMED,
+                    "'" + text + "' is not a role; the roles are catalog, log, shard and gateway"));
+  }
+}

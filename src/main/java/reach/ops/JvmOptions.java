@@ -1,0 +1,46 @@
+package reach.ops;
+
+import java.util.ArrayList;
+import java.util.List;
+import reach.cluster.Member;
+import reach.cluster.Role;
+
+/// Writes `jvm.options`, which keeps a node within 4 GiB. Stores and the dictionary are mapped from
+/// files, so half of that is left to the page cache.
+final class JvmOptions {
+  static final String NAME = "jvm.options";
+
+  private JvmOptions() {}
+
+  static String of(Member member, Blueprint blueprint) {
+    boolean computes = member.has(Role.SHARD) || member.has(Role.GATEWAY);
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                computes ? "-Xmx2g" : "-Xmx1g",
+                computes ? "-Xms256m" : "-Xms64m",
+                "-XX:MaxDirectMemorySize=768m",
+                // Or each thread that wrote a large array keeps a direct buffer of that size.
+                "-Djdk.nio.maxCachedBufferSize=1048576",
+                "-XX:+UseParallelGC",
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:+ExitOnOutOfMemoryError",
+                // A busy disk can stall a write to the mapped counters, and every thread with it.
+                "-XX:+PerfDisableSharedMem"));
+    if (blueprint.local()) {
+      // Each JVM would otherwise size its own threads as if it had the machine to itself.
+      int cores = Runtime.getRuntime().availableProcessors();
+      int collectors = member.has(Role.GATEWAY) ? 6 : computes ? 3 : 1;
+      options.add("-XX:ParallelGCThreads=" + Math.clamp(cores / 2, 1, collectors));
+      options.add("-XX:CICompilerCount=" + Math.clamp(cores / 2, 2, computes ? 4 : 2));
+    }
+    blueprint.javaOptions().forEach(option -> options.add(quote(option)));
+    return String.join("\n", options) + "\n";
+  }
+
+  private static String quote(String option) {
+    return '"' + option.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+  }
+}

@@ -1,0 +1,128 @@
+package reach.ops;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.client.ReachClient;
+import reach.cluster.Member;
+import reach.manifest.ClusterStatus;
+
+/// Waits until every node of a local cluster has caught up and all data has its full copies.
+final class Readiness {
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration REPORT_EVERY = Duration.ofSeconds(15);
+  private static final int LOG_LINES = 12;
+
+  private final ClusterFolder folder;
+  private final Blueprint blueprint;
+  private final Map<Member, Long> pids;
+  private final Set<Member> missedOnce = new HashSet<>();
+
+  Readiness(ClusterFolder folder, Blueprint blueprint, Map<Member, Long> pids) {
+    this.folder = folder;
+    this.blueprint = blueprint;
+    this.pids = pids;
+  }
+
+  void await(Duration timeout, PrintWriter progress) throws IOException, InterruptedException {
+    Deadline deadline = Deadline.after(timeout);
+    Deadline report = Deadline.after(REPORT_EVERY);
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        ReachClient client = new ReachClient(blueprint.urls(), folder.token())) {
+      while (true) {
+        requireAllRunning();
+        Optional<String> obstacle = unreadyNodes(http).or(() -> missingCopies(client));
+        if (obstacle.isEmpty()) {
+          return;
+        }
+        if (deadline.passed()) {
+          throw new Refusal(
+              Reason.UNAVAILABLE,
+              "after %d s, %s. The nodes are still running; their logs are in %s"
+                  .formatted(timeout.toSeconds(), obstacle.get(), folder.dir().resolve("nodes")));
+        }
+        if (report.passed()) {
+          progress.println("Waiting: " + obstacle.get());
+          report = Deadline.after(REPORT_EVERY);
+        }
+        Thread.sleep(POLL);
+      }
+    }
+  }
+
+  private Optional<String> unreadyNodes(HttpClient http) {
+    List<Member> members = blueprint.members();
+    var probes = members.stream().map(member -> isReady(http, member)).toList();
+    List<String> unready = new ArrayList<>();
+    for (int i = 0; i < members.size(); i++) {
+      if (!probes.get(i).join()) {
+        unready.add(members.get(i).name());
+      }
+    }
+    return unready.isEmpty()
+        ? Optional.empty()
+        : Optional.of("these nodes are not ready: " + String.join(" ", unready));
+  }
+
+  private CompletableFuture<Boolean> isReady(HttpClient http, Member member) {
+    HttpRequest probe =
+        HttpRequest.newBuilder(blueprint.url(member).resolve("/readyz"))
+            .timeout(PROBE_TIMEOUT)
+            .build();
+    return http.sendAsync(probe, HttpResponse.BodyHandlers.discarding())
+        .handle((response, failure) -> failure == null && response.statusCode() == 200);
+  }
+
+  private static Optional<String> missingCopies(ReachClient client) {
+    try {
+      ClusterStatus status = StatusCommand.fetch(client);
+      return status.healthy() ? Optional.empty() : Optional.of(StatusText.troubles(status));
+    } catch (Refusal refusal) {
+      if (!refusal.reason().retryable()) {
+        throw refusal;
+      }
+      return Optional.of(refusal.detail());
+    }
+  }
+
+  /// A process that is just starting hides its command line for an instant, so one miss is allowed.
+  private void requireAllRunning() throws IOException {
+    for (Map.Entry<Member, Long> node : pids.entrySet()) {
+      Member member = node.getKey();
+      if (NodeProcesses.isRunning(node.getValue(), folder.node(member))) {
+        missedOnce.remove(member);
+      } else if (!missedOnce.add(member)) {
+        Path log = folder.node(member).resolve(NodeProcesses.LOG_NAME);
+        throw new Refusal(
+            Reason.UNAVAILABLE,
+            "%s has stopped. The end of %s:%n%s".formatted(member.name(), log, tail(log)));
+      }
+    }
+  }
+
+  private static String tail(Path log) throws IOException {
+    List<String> lines =
+        new String(Files.readAllBytes(log), StandardCharsets.UTF_8)
+            .lines()
+            .filter(line -> !line.startsWith("\t"))
+            .toList();
+    return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_LINES), lines.size()));
+  }
+}

@@ -1,0 +1,93 @@
+package reach;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.NullMarked;
+import org.junit.jupiter.api.Test;
+
+/// The boundaries between packages.
+class ArchitectureTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("reach");
+
+  @Test
+  void packagesFormNoCycle() {
+    slices().matching("reach.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void baseDependsOnNoOtherPackage() {
+    confine(List.of("base"));
+  }
+
+  @Test
+  void theMethodIsFreeOfInputAndOutput() {
+    confine(List.of("sketch", "question", "plan"), "base", "api", "names");
+    noClasses()
+        .that()
+        .resideInAnyPackage("reach.sketch", "reach.question", "reach.plan")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "java.io..", "java.net..", "java.nio.file..", "java.nio.channels..", "io.netty..")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void clientsAndTheBenchmarkUseOnlyThePublicInterface() {
+    confine(List.of("client", "load", "cli", "generate", "bench"), "base", "api");
+  }
+
+  @Test
+  void callsKnowNothingOfWhatTheyCarry() {
+    confine(List.of("rpc"), "base", "cluster");
+  }
+
+  @Test
+  void onlyTheCommandsStartNodes() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("reach", "reach.node", "reach.ops")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("reach", "reach.node", "reach.ops")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void everyPackageIsCheckedForNulls() {
+    assertThat(PRODUCT.stream().map(JavaClass::getPackage).distinct())
+        .allMatch(each -> each.isAnnotatedWith(NullMarked.class), "is @NullMarked");
+  }
+
+  /// Of the product's packages, these may use only each other and the `allowed` ones.
+  private static void confine(List<String> packages, String... allowed) {
+    String[] inside = qualified(packages);
+    noClasses()
+        .that()
+        .resideInAnyPackage(inside)
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("reach..")
+                .and(not(resideInAnyPackage(inside)))
+                .and(not(resideInAnyPackage(qualified(Arrays.asList(allowed))))))
+        .check(PRODUCT);
+  }
+
+  private static String[] qualified(List<String> packages) {
+    return packages.stream().map(name -> "reach." + name + "..").toArray(String[]::new);
+  }
+}

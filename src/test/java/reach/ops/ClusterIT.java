@@ -1,0 +1,200 @@
+package reach.ops;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import reach.api.ReachRequest;
+import reach.api.Target;
+import reach.api.When;
+import reach.base.Json;
+import reach.base.Refusal;
+import reach.client.ReachClient;
+import tools.jackson.databind.JsonNode;
+
+/// The operator's commands on real processes.
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ClusterIT {
+  private static final int ROWS = 2_000;
+
+  @TempDir Path temp;
+  private Path dir;
+
+  @BeforeEach
+  void chooseFolder() {
+    dir = temp.resolve("a cluster");
+  }
+
+  @AfterEach
+  void stopCluster() {
+    if (ClusterFolder.holdsCluster(dir)) {
+      run("down").succeeded();
+    }
+  }
+
+  @Test
+  void killingEveryProcessLosesNoAcknowledgedBatchAndRepeatsPinnedPlan() throws Exception {
+    up("--nodes", 6, "--shards", 1, "--port", Ports.findFree(6));
+    AtomicInteger acknowledged = new AtomicInteger();
+    long pinned;
+    String plan;
+    try (ReachClient client = client()) {
+      client.ingest(batch(0));
+      pinned = client.ingest(batch(1)).snapshot();
+      plan = picks(launch("plan", "-k", 20, "--snapshot", pinned, "--json"));
+      acknowledged.set(2);
+      CompletableFuture<Void> producer =
+          CompletableFuture.runAsync(
+              () -> {
+                while (true) {
+                  client.ingest(batch(acknowledged.get()), Duration.ofSeconds(5));
+                  acknowledged.incrementAndGet();
+                }
+              });
+      await().atMost(Duration.ofMinutes(1)).until(() -> acknowledged.get() >= 20);
+
+      pids().forEach(pid -> ProcessHandle.of(pid).orElseThrow().destroyForcibly());
+
+      assertThatThrownBy(producer::join).hasCauseInstanceOf(Refusal.class);
+    }
+    up();
+
+    try (ReachClient client = client()) {
+      assertThat(households(client, acknowledged.get()))
+          .isEqualTo((long) ROWS * acknowledged.get());
+    }
+    assertThat(picks(launch("plan", "-k", 20, "--snapshot", pinned, "--json"))).isEqualTo(plan);
+  }
+
+  @Test
+  void clusterGrowsDrainsRestartsAndStopsAsDocumented() throws Exception {
+    up("--nodes", 3, "--shards", 8, "--port", Ports.findFree(4));
+    try (ReachClient client = client()) {
+      client.ingest(batch(0));
+    }
+    assertThat(listing().at("/nodes/0/roles").toString())
+        .isEqualTo("[\"catalog\",\"log\",\"shard\",\"gateway\",\"solver\"]");
+    assertThat(run("up", "--shards", 9).err()).contains("made with --shards 8");
+    assertThat(Outcome.of("node", dir.resolve("nodes/n0")).err()).contains("in use by another");
+
+    List<Long> before = pids();
+    ProcessHandle.of(before.get(1)).orElseThrow().destroyForcibly();
+    await().until(() -> !NodeProcesses.running().containsKey(node(1)));
+    up("--nodes", 4);
+    assertThat(pids()).hasSize(4).contains(before.get(0), before.get(2));
+    assertThat(pids()).doesNotContain(before.get(1));
+
+    assertThat(run("drain", "n2").succeeded()).contains("n2 is drained");
+    assertThat(run("rollout", "--seed", 7).succeeded()).containsPattern("seed +7");
+    assertThat(run("status").out()).containsPattern("n2 .* drained +0");
+    try (ReachClient client = client()) {
+      assertThat(households(client, 1)).isEqualTo(ROWS);
+    }
+    plannersTokenWorksUntilRevoked();
+
+    Outcome.ofProcess(temp, "sh", "-c", "kill -STOP " + pids().getFirst()).succeeded();
+    assertThat(run("down").succeeded()).contains("Nodes stopped: 4");
+    assertThat(NodeProcesses.running()).doesNotContainKeys(node(0), node(1), node(2), node(3));
+    String token = Files.readString(dir.resolve("token")).strip();
+    for (int node = 0; node < 4; node++) {
+      assertThat(node(node).resolve("node.log")).content().isNotEmpty().doesNotContain(token);
+    }
+  }
+
+  @Test
+  void busyPortIsNamedAndNothingIsMade() throws IOException {
+    int first = Ports.findFree(2);
+    try (var _ = new ServerSocket(first + 4, 1, InetAddress.getLoopbackAddress())) {
+      Outcome outcome = run("up", "--nodes", 2, "--port", first);
+
+      assertThat(outcome.exit()).isEqualTo(1);
+      assertThat(outcome.err()).contains("n1 needs port " + (first + 4), "--port");
+      assertThat(ClusterFolder.holdsCluster(dir)).isFalse();
+    }
+  }
+
+  private void plannersTokenWorksUntilRevoked() throws IOException {
+    String secret =
+        Outcome.of("token", "create", "ann", "--role", "planner", "--dir", dir).succeeded();
+    Path file = Files.writeString(temp.resolve("ann"), secret);
+    assertThat(Outcome.of("token", "list", "--dir", dir).succeeded()).contains("ann   planner");
+    run("rollout", "--token-file", file).succeeded();
+    assertThat(run("rollout", "--seed", 8, "--token-file", file).err()).contains("may not");
+
+    Outcome.of("token", "revoke", "ann", "--dir", dir).succeeded();
+
+    await().until(() -> run("rollout", "--token-file", file).err().contains("revoked"));
+  }
+
+  /// Each batch has households of its own, all in the segment `batch/N` and some others.
+  private static byte[] batch(int number) {
+    Random random = new Random(number);
+    StringBuilder csv = new StringBuilder("segment,household\n");
+    for (int row = 0; row < ROWS; row++) {
+      csv.append("batch/%d,%d-%d\n".formatted(number, number, row));
+      csv.append("topic/%d,%d-%d\n".formatted(random.nextInt(1 + random.nextInt(99)), number, row));
+    }
+    return csv.toString().getBytes(UTF_8);
+  }
+
+  private static long households(ReachClient client, int batches) {
+    List<String> segments = IntStream.range(0, batches).mapToObj(n -> "batch/" + n).toList();
+    return client.reach(new ReachRequest(segments, Target.EVERYONE, true, When.NOW)).reach();
+  }
+
+  private static String picks(Outcome plan) {
+    JsonNode answer = Json.MAPPER.readTree(plan.succeeded());
+    assertThat(answer.get("segments").size()).isPositive();
+    return answer.get("reach") + " " + answer.get("segments");
+  }
+
+  private void up(Object... options) throws Exception {
+    launch("up", options).succeeded();
+  }
+
+  /// Through the launcher, from another folder, with a relative `--dir`.
+  private Outcome launch(String command, Object... options) throws Exception {
+    Stream<Object> start = Stream.of(Outcome.LAUNCHER, command, "--dir", dir.getFileName());
+    return Outcome.ofProcess(temp, Stream.concat(start, Stream.of(options)).toArray());
+  }
+
+  private Outcome run(String command, Object... options) {
+    return Outcome.of(
+        Stream.concat(Stream.<Object>of(command, "--dir", dir), Stream.of(options)).toArray());
+  }
+
+  private ReachClient client() throws IOException {
+    ClusterFolder folder = ClusterFolder.existing(dir);
+    return new ReachClient(folder.blueprint().urls(), folder.token());
+  }
+
+  private Path node(int number) throws IOException {
+    return dir.toRealPath().resolve("nodes/n" + number);
+  }
+
+  private JsonNode listing() {
+    return Json.MAPPER.readTree(dir.resolve("cluster.json"));
+  }
+
+  private List<Long> pids() {
+    return listing().get("nodes").valueStream().map(node -> node.get("pid").longValue()).toList();
+  }
+}

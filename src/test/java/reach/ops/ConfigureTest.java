@@ -1,0 +1,169 @@
+package reach.ops;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reach.cluster.Member;
+import reach.cluster.NodeConfig;
+import reach.cluster.Role;
+import reach.node.NodeFile;
+
+class ConfigureTest {
+  private static final String HOSTS =
+      """
+      # host  roles  domain
+      a.example      catalog,log,gateway  rack-1
+      192.0.2.7:9000 SHARD                # its own domain
+      """;
+
+  @TempDir Path temp;
+
+  @Test
+  void nodeFolderWorksWhereverItIsCopied() throws IOException {
+    configure(HOSTS, "--shards", 8).succeeded();
+    Path moved = Files.move(node("192.0.2.7-9000"), temp.resolve("elsewhere")).toRealPath();
+
+    NodeConfig config = NodeFile.load(moved);
+
+    assertThat(config.self())
+        .isEqualTo(
+            new Member("192.0.2.7-9000", List.of(Role.SHARD), "192.0.2.7", "192.0.2.7", 9000));
+    assertThat(config.voters()).extracting(Member::domain).containsExactly("rack-1");
+    assertThat(config.sharding().shards()).isEqualTo(8);
+    assertThat(config.data()).isEqualTo(moved.resolve("data")).isEmptyDirectory();
+    assertThat(config.secrets().resolve("node.key")).exists().startsWith(moved);
+    assertThat(config.secrets().resolve("ca.key")).doesNotExist();
+  }
+
+  @Test
+  void httpsIsTheDefaultOnlyBeyondLoopback() throws IOException {
+    configure(HOSTS);
+    assertThat(NodeFile.load(node("a.example")).https()).isTrue();
+    assertThat(dir().resolve("cluster.json")).content().contains("https://a.example:7400");
+
+    Files.move(dir(), temp.resolve("first"));
+    configure("127.0.0.1 catalog,log,shard,gateway");
+    assertThat(NodeFile.load(node("127.0.0.1")))
+        .extracting(NodeConfig::https, NodeConfig::bind)
+        .containsExactly(false, "127.0.0.1");
+  }
+
+  @Test
+  void onlyTheOwnerCanReadAnything() throws IOException {
+    Files.createDirectory(dir());
+    Outcome outcome = configure(HOSTS);
+
+    try (Stream<Path> files = Files.walk(dir())) {
+      for (Path file : files.filter(path -> !path.endsWith("lock")).toList()) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+            .as(file.toString())
+            .isEqualTo(Files.isDirectory(file) ? "rwx------" : "rw-------");
+      }
+    }
+    assertThat(outcome.toString()).doesNotContain(Files.readString(dir().resolve("token")).strip());
+  }
+
+  @Test
+  void addedHostIsSignedByTheSameAuthorityAndOthersStayUntouched() throws Exception {
+    configure(HOSTS);
+    String key = Files.readString(node("a.example").resolve("secrets/node.key"));
+
+    configure("new.example shard rack-2\n" + HOSTS).succeeded();
+
+    NodeConfig added = NodeFile.load(node("new.example"));
+    assertThat(added.founders()).isEqualTo(NodeFile.load(node("a.example")).founders()).hasSize(2);
+    assertThat(node("a.example").resolve("secrets/node.key")).hasContent(key);
+    X509Certificate certificate = certificate(added.secrets().resolve("node.pem"));
+    certificate.verify(certificate(node("a.example").resolve("secrets/ca.pem")).getPublicKey());
+    assertThat(certificate.getSubjectAlternativeNames()).contains(List.of(2, "new.example"));
+  }
+
+  @Test
+  void whatIsFixedCannotChange() throws IOException {
+    configure(HOSTS);
+
+    assertThat(configure(HOSTS, "--shards", 9).err()).contains("made with --shards 600");
+    assertThat(configure(HOSTS + "b.example catalog").err()).contains("cannot be one");
+    assertThat(configure(HOSTS.replace("rack-1", "rack-9")).err()).contains("cannot change");
+    assertThat(Outcome.of("up", "--dir", dir()).err()).contains("made by `configure`");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "b.example | line 4: expected",
+        "b.example solver | line 4: 'solver' is not a role",
+        "../b shard | line 4: ../b is not a host name",
+        "b.example:70000 shard | line 4: a port must be",
+        "a.example:7402 shard | line 4: a.example:7402 is taken",
+        "b.example catalog | 1, 3, 5 or 7 nodes",
+      })
+  void badLineIsRefusedAndMakesNoCluster(String line, String message) throws IOException {
+    Outcome outcome = configure(HOSTS + line);
+
+    assertThat(outcome.exit()).isEqualTo(1);
+    assertThat(outcome.err()).contains(message);
+    assertThat(dir().resolve("token")).doesNotExist();
+  }
+
+  @Test
+  void someoneElsesTokenFileIsNotReplaced() throws IOException {
+    Path token = Files.writeString(Files.createDirectory(dir()).resolve("token"), "mine");
+
+    assertThat(configure(HOSTS).err()).contains("would replace");
+    assertThat(token).hasContent("mine");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "\"version\" : 1 | \"version\" : 2 | has version 2; this build reads 1",
+        "\"bind\" | \"bnid\" | node.json",
+        "\"dead_seconds\" : 60 | \"dead_seconds\" : 0 | dead_seconds must be at least 1",
+      })
+  void badEditOfNodeFileIsRefused(String from, String to, String message) throws IOException {
+    configure(HOSTS);
+    Path file = node("a.example").resolve(NodeFile.NAME);
+    Files.writeString(file, Files.readString(file).replace(from, to));
+
+    assertThatThrownBy(() -> NodeFile.load(node("a.example"))).hasMessageContaining(message);
+  }
+
+  private Outcome configure(String hosts, Object... options) throws IOException {
+    Path list = Files.writeString(temp.resolve("hosts"), hosts);
+    return Outcome.of(
+        Stream.concat(
+                Stream.<Object>of("configure", "--hosts", list, "--dir", dir()), Stream.of(options))
+            .toArray());
+  }
+
+  private Path dir() {
+    return temp.resolve("cluster");
+  }
+
+  private Path node(String name) {
+    return dir().resolve("nodes").resolve(name);
+  }
+
+  private static X509Certificate certificate(Path pem) throws Exception {
+    try (InputStream in = Files.newInputStream(pem)) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+    }
+  }
+}

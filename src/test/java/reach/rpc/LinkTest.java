@@ -1,0 +1,97 @@
+package reach.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Size;
+import org.junit.jupiter.api.Test;
+import reach.rpc.Frame.Kind;
+
+/// The bytes on a link, below TLS.
+class LinkTest {
+  private static final byte[] HELLO = bytes(new Frame(Kind.HELLO, Frame.VERSION, 0, 0, "c"));
+
+  /// A request of 3 bytes for a method that nobody serves, in two frames.
+  private static final byte[] REQUEST =
+      HexFormat.of()
+          .parseHex(
+              "15000000 01 0700000000000000 03000000 e8030000 01 6d 0102".replace(" ", "")
+                  + "13000000 04 0700000000000000 00000000 00000000 00 03".replace(" ", ""));
+
+  @Test
+  void framesKeepTheirLayout() {
+    ByteBuf written =
+        Unpooled.wrappedBuffer(
+            bytes(new Frame(Kind.REQUEST, 7, 3, 1_000, "m"), (byte) 1, (byte) 2),
+            bytes(Frame.signal(Kind.MORE, 7), (byte) 3));
+
+    assertThat(ByteBufUtil.getBytes(written)).isEqualTo(REQUEST);
+    assertThat(HexFormat.of().formatHex(HELLO))
+        .isEqualTo("13000000 00 0100000000000000 00000000 00000000 01 63".replace(" ", ""));
+    assertThat(answersTo(HELLO, REQUEST)).containsExactly(Kind.HELLO, Kind.REFUSAL);
+  }
+
+  @Test
+  void peerOfAnotherVersionOrWithNoGreetingIsNotAnswered() {
+    byte[] newer = bytes(new Frame(Kind.HELLO, Frame.VERSION + 1, 0, 0, "c"));
+
+    assertThat(answersTo(newer, REQUEST)).containsExactly(Kind.HELLO);
+    assertThat(answersTo(REQUEST)).containsExactly(Kind.HELLO);
+  }
+
+  @Test
+  void damageToAnyByteEscapesNowhereAndLeaksNothing() {
+    for (int at = 0; at < REQUEST.length; at++) {
+      for (int bit = 0; bit < 8; bit++) {
+        byte[] damaged = REQUEST.clone();
+        damaged[at] ^= (byte) (1 << bit);
+        assertThat(answersTo(HELLO, damaged)).doesNotContain(Kind.REPLY);
+      }
+    }
+  }
+
+  @Property(seed = "1", tries = 300)
+  void randomFramesEscapeNowhereAndLeakNothing(@ForAll @Size(max = 64) byte[] frame) {
+    ByteBuf framed = Unpooled.buffer().writeIntLE(frame.length).writeBytes(frame);
+
+    assertThat(answersTo(HELLO, ByteBufUtil.getBytes(framed))).doesNotContain(Kind.REPLY);
+  }
+
+  /// Feeds a serving link, closes it, and checks that it gave back all that it held.
+  private static List<Kind> answersTo(byte[]... input) {
+    Link.Shared shared = new Link.Shared("c", new Budget(1 << 20), new Budget(1 << 20), 60_000);
+    EmbeddedChannel channel = new EmbeddedChannel();
+    channel
+        .pipeline()
+        .addLast(Frame.splitter(), new ServingLink(channel.eventLoop(), shared, new Handlers()))
+        .fireChannelActive();
+    channel.runPendingTasks();
+    channel.writeInbound(Unpooled.wrappedBuffer(input));
+    channel.runPendingTasks();
+    List<Kind> answers = new ArrayList<>();
+    for (ByteBuf out = channel.readOutbound(); out != null; out = channel.readOutbound()) {
+      answers.add(Frame.read(out.skipBytes(4)).kind());
+      out.release();
+    }
+    channel.finishAndReleaseAll();
+    assertThat(shared.incoming().heldBytes()).isZero();
+    assertThat(shared.outgoing().heldBytes()).isZero();
+    return answers;
+  }
+
+  private static byte[] bytes(Frame frame, byte... piece) {
+    ByteBuf out = frame.write(UnpooledByteBufAllocator.DEFAULT, piece, 0, piece.length);
+    byte[] bytes = ByteBufUtil.getBytes(out);
+    out.release();
+    return bytes;
+  }
+}
