@@ -25,24 +25,24 @@ public final class CatalogServer implements AutoCloseable {
   private final Thread thread;
   private final Semaphore nameBytes = new Semaphore(NAME_BYTES_IN_FLIGHT, true);
 
-  private CatalogServer(Peers peers, Machine machine, CheckpointPolicy policy) {
+  private CatalogServer(Peers peers, Machine machine, Tuning tuning) {
     this.peers = peers;
-    supervisor = new Supervisor(peers, machine, policy);
+    supervisor = new Supervisor(peers, machine, tuning);
     thread = Thread.ofPlatform().daemon().name("catalog-supervisor").unstarted(supervisor);
   }
 
   /// Returns at once; see [#ready]. The machine must not have applied any command. It is restored
   /// to an earlier state, and replays from there, whenever the voter starts over.
   public static CatalogServer start(NodeConfig config, Machine machine, Transport transport) {
-    return start(config, machine, transport, CheckpointPolicy.DEFAULT);
+    return start(config, machine, transport, Tuning.DEFAULT);
   }
 
   static CatalogServer start(
-      NodeConfig config, Machine machine, Transport transport, CheckpointPolicy policy) {
+      NodeConfig config, Machine machine, Transport transport, Tuning tuning) {
     int voters = config.voters().size();
     require(voters == 1 || voters == 3 || voters == 5, "voters must be 1, 3 or 5, got " + voters);
     require(config.voters().contains(config.self()), config.self().name() + " is not a voter");
-    CatalogServer server = new CatalogServer(new Peers(config, transport), machine, policy);
+    CatalogServer server = new CatalogServer(new Peers(config, transport), machine, tuning);
     transport.serve(Protocol.COMMIT, server::commit);
     transport.serve(Protocol.RELAY, server::relay);
     transport.serve(Protocol.NAMES, (request, _) -> server.names(request));
@@ -50,6 +50,11 @@ public final class CatalogServer implements AutoCloseable {
     transport.serve(Protocol.POLL, (request, _) -> server.poll(request));
     server.thread.start();
     return server;
+  }
+
+  /// Checks a stopped voter's files and changes nothing. Refuses as `DAMAGED`, naming the file.
+  public static void verify(NodeConfig config) throws IOException {
+    VoterDisk.verify(VoterDisk.folder(config), config.clusterId());
   }
 
   /// Whether this voter believes that it leads. A deposed leader may, for a moment.
@@ -113,9 +118,9 @@ public final class CatalogServer implements AutoCloseable {
   private byte[] names(byte[] request) {
     long from = Protocol.decodeNumber(request);
     Replica replica = running();
-    if (replica.leader().isEmpty() && from >= replica.disk().names().length()) {
-      // Cut off or gated, it could lag for ever. A refusal sends the reader to another voter.
-      throw new Refusal(Reason.UNAVAILABLE, "the voter knows no leader");
+    if (!replica.ready() && from >= replica.disk().names().length()) {
+      // Cut off or catching up, it could lag for long. A refusal sends the reader to another voter.
+      throw new Refusal(Reason.UNAVAILABLE, "the voter has not caught up with a leader");
     }
     return fromDisk(replica, disk -> Protocol.encodeNames(disk.names().read(from)));
   }
@@ -125,8 +130,8 @@ public final class CatalogServer implements AutoCloseable {
         running(),
         disk ->
             disk.checkpoint()
-                .orElseThrow(() -> new IOException("the checkpoint is missing"))
-                .encode(peers.config().clusterId()));
+                .map(stored -> stored.encode(peers.config().clusterId()))
+                .orElse(new byte[0]));
   }
 
   private interface DiskRead {

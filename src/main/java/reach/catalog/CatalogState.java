@@ -3,6 +3,7 @@ package reach.catalog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,7 +27,7 @@ import reach.catalog.Protocol.Entry;
 final class CatalogState extends BaseStateMachine {
   private final Machine machine;
   private final VoterDisk disk;
-  private final Function<String, CompletableFuture<Checkpoint>> fetchFrom;
+  private final Function<String, CompletableFuture<Optional<Checkpoint>>> fetchFrom;
   private final Consumer<Throwable> onFailure;
 
   private long names;
@@ -43,7 +44,7 @@ final class CatalogState extends BaseStateMachine {
   CatalogState(
       Machine machine,
       VoterDisk disk,
-      Function<String, CompletableFuture<Checkpoint>> fetchFrom,
+      Function<String, CompletableFuture<Optional<Checkpoint>>> fetchFrom,
       Consumer<Throwable> onFailure) {
     this.machine = machine;
     this.disk = disk;
@@ -70,9 +71,9 @@ final class CatalogState extends BaseStateMachine {
     return announced;
   }
 
-  synchronized boolean checkpointDue(CheckpointPolicy policy) {
-    return applied().index() - indexAtCapture >= policy.entries()
-        || bytesSinceCapture >= policy.bytes();
+  synchronized boolean checkpointDue(Tuning tuning) {
+    return applied().index() - indexAtCapture >= tuning.checkpointEntries()
+        || bytesSinceCapture >= tuning.checkpointBytes();
   }
 
   /// Writes a checkpoint. Ratis purges its log when it next calls [#takeSnapshot].
@@ -133,10 +134,10 @@ final class CatalogState extends BaseStateMachine {
   }
 
   @Override
-  public CompletableFuture<TermIndex> notifyInstallSnapshotFromLeader(
+  public CompletableFuture<@Nullable TermIndex> notifyInstallSnapshotFromLeader(
       RoleInfoProto role, TermIndex firstInLeadersLog) {
     String leader = role.getFollowerInfo().getLeaderInfo().getId().getId().toStringUtf8();
-    return fetchFrom.apply(leader).thenApply(this::stage);
+    return fetchFrom.apply(leader).thenApply(copy -> copy.map(this::stage).orElse(null));
   }
 
   /// Ratis calls this just before it drops its log for the fetched checkpoint.

@@ -13,6 +13,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
@@ -45,16 +46,20 @@ final class Doorman {
       return;
     }
     // Ratis has no call for this, but takes the term of a candidate even when its log loses.
-    server.requestVote(
-        RequestVoteRequestProto.newBuilder()
-            .setServerRequest(
-                RaftRpcRequestProto.newBuilder()
-                    .setRequestorId(server.getId().toByteString())
-                    .setReplyId(server.getId().toByteString())
-                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group)))
-            .setCandidateTerm(term)
-            .setCandidateLastEntry(TermIndexProto.getDefaultInstance())
-            .build());
+    server.requestVote(voteRequest(server, server.getId(), term, new Position(0, 0)).build());
+  }
+
+  RequestVoteRequestProto.Builder voteRequest(
+      RaftServer from, RaftPeerId to, long term, Position last) {
+    return RequestVoteRequestProto.newBuilder()
+        .setServerRequest(
+            RaftRpcRequestProto.newBuilder()
+                .setRequestorId(from.getId().toByteString())
+                .setReplyId(to.toByteString())
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group)))
+        .setCandidateTerm(term)
+        .setCandidateLastEntry(
+            TermIndexProto.newBuilder().setTerm(last.term()).setIndex(last.index()));
   }
 
   /// Throws unless this voter may support the candidate, which may be itself.

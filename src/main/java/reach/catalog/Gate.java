@@ -6,12 +6,9 @@ import reach.catalog.Report.Standing;
 /// Decides from one poll whether a voter that has just started may take part. Reads no clock, disk
 /// or network. Every report must have been made after the voter started, and its own is among them.
 ///
-/// A poll is *enough* when it must include a voter that remembers each commit. What remains is the
-/// voter that did not answer, which may still be counting a forgotten vote or acknowledgement:
-///
-///     everyone answered            nobody holds anything unseen           enter
-///     the newest leader answered   its log bounds what was acknowledged   enter
-///     otherwise                    end the term on all who answered       fence, then enter
+/// A poll is *enough* when it must include a voter that remembers each commit. If everyone
+/// answered, that is all. A voter that did not may still be counting a forgotten vote or
+/// acknowledgement, so the others are first *fenced*: moved to a term in which it cannot use them.
 ///
 /// @param voters how many voters the cluster has
 /// @param acceptLoss the operator's override: any majority is enough
@@ -26,7 +23,7 @@ record Gate(int voters, boolean acceptLoss) {
 
   record Enter(Floor floor) implements Verdict {}
 
-  /// @param patient whether to hold out for a poll that is safe with more than one old disk
+  /// @param patient whether to hold out for every voter, which needs no election
   Verdict decide(List<Report> reports, boolean patient) {
     if (!enough(reports)) {
       return new Wait();
@@ -35,13 +32,9 @@ record Gate(int voters, boolean acceptLoss) {
     if (reports.size() == voters) {
       return enter(reports, term);
     }
-    boolean led = reports.stream().anyMatch(report -> report.leader() && report.term() == term);
-    if (patient && !(led && count(reports, Standing.OPEN) > voters / 2)) {
-      return new Wait();
-    }
     // A pre-vote brings a majority to within one term of the candidate, so a vote that nobody
     // here has seen can be at most one term ahead.
-    return led ? enter(reports, term + 1) : new Fence(term + 1);
+    return patient ? new Wait() : new Fence(term + 1);
   }
 
   Verdict afterFence(Fence fence, List<Report> reports) {

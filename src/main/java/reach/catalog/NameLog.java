@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,22 +49,34 @@ final class NameLog implements Closeable {
   private long length;
   private long endOffset = HEADER.length;
 
-  private NameLog(Path path, String clusterId) throws IOException {
+  private NameLog(Path path, String clusterId, String mode) throws IOException {
     this.path = path;
     this.clusterId = clusterId.getBytes(UTF_8);
-    file = new RandomAccessFile(path.toFile(), "rw");
+    file = new RandomAccessFile(path.toFile(), mode);
   }
 
   /// Verifies every entry and drops a torn tail. Refuses as `DAMAGED`, and changes nothing, if
   /// fewer than `synced` entries are whole.
   static NameLog open(Path path, String clusterId, long synced) throws IOException {
-    NameLog log = new NameLog(path, clusterId);
+    NameLog log = new NameLog(path, clusterId, "rw");
     try {
-      log.recover(synced);
+      log.scan(synced);
+      log.dropTornTail();
       return log;
     } catch (IOException | RuntimeException e) {
       log.close();
       throw e;
+    }
+  }
+
+  /// Changes nothing, and refuses as [#open] would.
+  static void verify(Path path, String clusterId, long synced) throws IOException {
+    if (Files.exists(path)) {
+      try (NameLog log = new NameLog(path, clusterId, "r")) {
+        log.scan(synced);
+      }
+    } else if (synced > 0) {
+      throw new Refusal(Reason.DAMAGED, path + " is missing");
     }
   }
 
@@ -121,7 +134,7 @@ final class NameLog implements Closeable {
     file.close();
   }
 
-  private synchronized void recover(long synced) throws IOException {
+  private synchronized void scan(long synced) throws IOException {
     try (InputStream in = stream()) {
       if (Arrays.equals(in.readNBytes(HEADER.length), HEADER)) {
         for (byte[] entry = readEntry(in, 0); entry != null; entry = readEntry(in, length)) {
@@ -132,6 +145,9 @@ final class NameLog implements Closeable {
     if (length < synced) {
       throw damaged(length);
     }
+  }
+
+  private synchronized void dropTornTail() throws IOException {
     if (length == 0) {
       file.write(HEADER);
     }
@@ -180,7 +196,7 @@ final class NameLog implements Closeable {
     return ByteBuffer.allocate(FRAME_BYTES).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  private static Refusal damaged(long index) {
-    return new Refusal(Reason.DAMAGED, "entry %d of the name log is damaged".formatted(index));
+  private Refusal damaged(long index) {
+    return new Refusal(Reason.DAMAGED, "entry %d of %s is damaged".formatted(index, path));
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import reach.base.Deadline;
 import reach.base.Reason;
@@ -41,8 +42,11 @@ record Peers(NodeConfig config, Transport transport) {
   }
 
   /// Gets a voter's checkpoint, and adds the names that it counts and `names` lacks.
-  Checkpoint fetch(String voter, NameLog names) throws IOException {
+  Optional<Checkpoint> fetch(String voter, NameLog names) throws IOException {
     byte[] file = call(voter, Protocol.CHECKPOINT, new byte[0], Deadline.after(FETCH_TIMEOUT));
+    if (file.length == 0) {
+      return Optional.empty();
+    }
     Checkpoint checkpoint = Checkpoint.decode(file, config.clusterId());
     for (long next = names.length(); next < checkpoint.names(); next = names.length()) {
       byte[] request = Protocol.encodeNumber(next);
@@ -55,7 +59,7 @@ record Peers(NodeConfig config, Transport transport) {
         names.put(next++, entry);
       }
     }
-    return checkpoint;
+    return Optional.of(checkpoint);
   }
 
   byte[] call(String voter, String method, byte[] request, Deadline deadline) {

@@ -26,7 +26,7 @@ final class Protocol {
   /// A term to move to (or 0) in, a [Report] out.
   static final String POLL = "catalog.poll";
 
-  /// Nothing in, the newest [Checkpoint] out.
+  /// Nothing in, the newest [Checkpoint] out, or nothing if there is none.
   static final String CHECKPOINT = "catalog.checkpoint";
 
   /// The largest command for the [Machine].

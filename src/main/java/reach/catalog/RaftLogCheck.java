@@ -2,165 +2,131 @@ package reach.catalog;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
 
-/// Cuts Ratis's files back to a log that is whole and continues the checkpoint. Ratis itself will
-/// not start on a torn entry, and does not notice a missing segment.
-///
-/// A segment is "RaftLog1", then entries (a varint length, a protobuf message and a big-endian
-/// CRC32C of both), then zeros. Cutting is safe only because the gate treats every disk as old.
+/// Finds the part of Ratis's log that is whole and continues the checkpoint, and cuts the files
+/// back to it. Ratis itself will not start on a torn entry. Cutting is safe only because the gate
+/// treats every disk as possibly old.
 final class RaftLogCheck {
-  private static final byte[] HEADER = "RaftLog1".getBytes(UTF_8);
-  private static final Pattern SEGMENT =
-      Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
   private static final Pattern TERM = Pattern.compile("(?m)^term=(\\d{1,15})$");
 
-  /// Marks the disk as damaged, and gives a folder for the files at fault.
-  @FunctionalInterface
-  interface Quarantine {
-    Path open(String cause) throws IOException;
-  }
-
-  /// @param end the last index that the file's name promises, or -1 while it is being written
-  private record Segment(Path path, long start, long end) {}
-
-  /// @param wholeBytes where the last whole entry ends
-  /// @param damaged whether more is wrong than a crash during a write explains
-  private record Scan(int wholeBytes, boolean damaged) {}
+  private record Kept(RaftSegment segment, int bytes, long lastIndex) {}
 
   private final Path raftDir;
-  private final Path current;
   private final Path groupDir;
+  private final Path current;
   private final Position checkpoint;
+  private final List<RaftSegment> segments;
+  private final List<Kept> kept = new ArrayList<>();
+  private List<RaftSegment> broken = List.of();
+  private @Nullable String damage;
   private Position last = Position.NONE;
-  private boolean forked;
 
-  RaftLogCheck(Path raftDir, RaftGroupId group, Position checkpoint) {
+  /// Changes nothing. Refuses as `DAMAGED` if the log and the checkpoint do not belong together.
+  RaftLogCheck(Path raftDir, String clusterId, Position checkpoint) throws IOException {
     this.raftDir = raftDir;
-    this.groupDir = raftDir.resolve(group.getUuid().toString());
-    this.current = groupDir.resolve("current");
     this.checkpoint = checkpoint;
-  }
-
-  /// Refuses as `DAMAGED` if nothing can be kept.
-  void repair(Quarantine quarantine) throws IOException {
-    Files.createDirectories(current);
-    if (list(raftDir).size() > 1) {
+    groupDir = raftDir.resolve(RaftSettings.groupId(clusterId).getUuid().toString());
+    current = groupDir.resolve("current");
+    if (list(raftDir).stream()
+        .anyMatch(path -> Files.isDirectory(path) && !path.equals(groupDir))) {
       throw new Refusal(Reason.DAMAGED, raftDir + " holds another cluster's log");
     }
-    List<Segment> segments = segments();
+    segments =
+        list(current).stream()
+            .flatMap(path -> RaftSegment.named(path).stream())
+            .sorted(Comparator.comparingLong(RaftSegment::start))
+            .toList();
     if (!segments.isEmpty() && segments.getFirst().start() > checkpoint.index() + 1) {
-      throw new Refusal(Reason.DAMAGED, "the Raft log does not continue the checkpoint");
+      throw new Refusal(Reason.DAMAGED, segments.getFirst().path() + " follows no checkpoint");
     }
-    keepWholePrefix(segments, quarantine);
+    boolean forked = scan();
     if (forked || last.index() <= checkpoint.index()) {
-      // The checkpoint has overtaken this log. Newest first, so that a crash leaves no gap.
-      for (Segment segment : segments().reversed()) {
+      // A fetched checkpoint has overtaken this log.
+      kept.clear();
+    }
+  }
+
+  /// What is wrong, beyond what a crash explains.
+  Optional<String> damage() {
+    return Optional.ofNullable(damage);
+  }
+
+  /// Copies the segment that is damaged, and all after it, into a folder.
+  void copyBrokenTo(Path aside) throws IOException {
+    for (RaftSegment segment : broken) {
+      Files.copy(segment.path(), aside.resolve(segment.path().getFileName()));
+    }
+  }
+
+  void repair() throws IOException {
+    Files.createDirectories(current);
+    // Newest first, so that a crash leaves no gap.
+    for (RaftSegment segment : segments.reversed()) {
+      if (kept.stream().noneMatch(keep -> keep.segment().equals(segment))) {
         Files.delete(segment.path());
       }
     }
+    for (Kept keep : kept) {
+      Path path = keep.segment().path();
+      try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+        file.setLength(keep.bytes());
+        // Ratis takes what it finds for synced, but a killed process may have only written it.
+        file.getFD().sync();
+      }
+      Files.move(
+          path, keep.segment().pathEndingAt(keep.equals(kept.getLast()) ? -1 : keep.lastIndex()));
+    }
     repairMetadata();
-    for (Path folder : List.of(current, groupDir, raftDir)) {
-      VoterDisk.syncFolder(folder);
-    }
+    VoterDisk.syncFolder(groupDir);
+    VoterDisk.syncFolder(raftDir);
   }
 
-  private void keepWholePrefix(List<Segment> segments, Quarantine quarantine) throws IOException {
-    for (int i = 0; i < segments.size(); i++) {
-      Segment segment = segments.get(i);
-      if (i > 0 && segment.start() != last.index() + 1) {
-        if (segment.start() > checkpoint.index() + 1 || segment.start() <= last.index()) {
-          setAside(segments.subList(i, segments.size()), quarantine.open(gapBefore(segment)));
-          return;
-        }
-        // A purge was interrupted. The checkpoint covers the gap and all before it.
-        for (Segment purged : segments.subList(0, i)) {
-          Files.deleteIfExists(purged.path());
-        }
+  /// Returns whether the log has another entry in the place of the checkpoint's last.
+  private boolean scan() throws IOException {
+    boolean forked = false;
+    for (int i = 0; i < segments.size() && damage == null; i++) {
+      RaftSegment segment = segments.get(i);
+      boolean joins = segment.start() == last.index() + 1;
+      if (!joins && segment.start() > last.index() && segment.start() <= checkpoint.index() + 1) {
+        // The checkpoint covers the gap, which an interrupted purge can leave, and all before it.
+        kept.clear();
+      } else if (!joins) {
+        breakAt(i, " does not continue the log");
+        break;
       }
-      byte[] bytes = Files.readAllBytes(segment.path());
-      Scan scan = scan(segment, bytes);
-      if (scan.damaged()) {
-        Path aside = quarantine.open(segment.path().getFileName() + " is damaged");
-        setAside(segments.subList(i, segments.size()), aside);
+      RaftSegment.Scan scan = segment.scan(Files.readAllBytes(segment.path()));
+      for (Position entry : scan.entries()) {
+        forked |= entry.index() == checkpoint.index() && entry.term() != checkpoint.term();
+        last = entry;
       }
-      if (scan.damaged() || segment.end() < 0) {
-        rewrite(
-            segment,
-            Arrays.copyOf(bytes, scan.wholeBytes()),
-            i == segments.size() - 1 || scan.damaged());
+      if (!scan.entries().isEmpty()) {
+        kept.add(new Kept(segment, scan.wholeBytes(), last.index()));
       }
       if (scan.damaged()) {
-        return;
+        breakAt(i, " is damaged after byte " + scan.wholeBytes());
       }
     }
+    return forked;
   }
 
-  /// Replaces a segment with its whole entries, which also syncs what a killed process wrote.
-  private void rewrite(Segment segment, byte[] whole, boolean newest) throws IOException {
-    if (whole.length <= HEADER.length) {
-      Files.deleteIfExists(segment.path());
-      return;
-    }
-    Path open = current.resolve("log_inprogress_" + segment.start());
-    Path staged = raftDir.resolveSibling("segment");
-    VoterDisk.replace(staged, whole);
-    Files.move(staged, open, ATOMIC_MOVE);
-    if (!newest) {
-      Files.move(open, current.resolve("log_%d-%d".formatted(segment.start(), last.index())));
-    }
-  }
-
-  private Scan scan(Segment segment, byte[] bytes) {
-    boolean open = segment.end() < 0;
-    int at = Arrays.mismatch(HEADER, bytes);
-    if (at >= 0 && at < HEADER.length) {
-      return new Scan(0, !open || !zerosFrom(bytes, at));
-    }
-    at = HEADER.length;
-    long next = segment.start();
-    long claimedEnd = at;
-    while (at < bytes.length && bytes[at] != 0) {
-      try {
-        CodedInputStream in = CodedInputStream.newInstance(bytes, at, bytes.length - at);
-        long size = Integer.toUnsignedLong(in.readRawVarint32());
-        int body = at + in.getTotalBytesRead();
-        claimedEnd = size > RaftSettings.MAX_ENTRY_BYTES ? body : body + size + 4;
-        if (size > RaftSettings.MAX_ENTRY_BYTES || !checksumHolds(bytes, at, claimedEnd)) {
-          break;
-        }
-        LogEntryProto entry = LogEntryProto.parser().parseFrom(bytes, body, (int) size);
-        if (entry.getIndex() != next || entry.getTerm() < last.term()) {
-          return new Scan(at, true);
-        }
-        last = new Position(entry.getTerm(), next++);
-        forked |= last.index() == checkpoint.index() && last.term() != checkpoint.term();
-        at = (int) claimedEnd;
-      } catch (IOException e) {
-        // A length that the file's end cuts short is a torn write.
-        return new Scan(at, !open || bytes.length - at > 4);
-      }
-    }
-    boolean whole =
-        open ? zerosFrom(bytes, claimedEnd) : next - 1 == segment.end() && zerosFrom(bytes, at);
-    return new Scan(at, !whole);
+  private void breakAt(int segment, String cause) {
+    broken = segments.subList(segment, segments.size());
+    damage = segments.get(segment).path() + cause;
   }
 
   /// The term and vote have no checksum, and the gate does not rely on them. The voters are fixed,
@@ -171,55 +137,13 @@ final class RaftLogCheck {
     Matcher stored = TERM.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
     long term =
         Math.max(last.max(checkpoint).term(), stored.find() ? Long.parseLong(stored.group(1)) : 0);
-    VoterDisk.replace(file, "term=%d\nvotedFor=\n".formatted(term).getBytes(UTF_8));
-  }
-
-  private List<Segment> segments() throws IOException {
-    return list(current).stream()
-        .<Segment>mapMulti(
-            (path, found) -> {
-              Matcher name = SEGMENT.matcher(path.getFileName().toString());
-              if (name.matches()) {
-                found.accept(
-                    name.group(1) != null
-                        ? new Segment(path, Long.parseLong(name.group(1)), -1)
-                        : new Segment(
-                            path, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
-              }
-            })
-        .sorted(Comparator.comparingLong(Segment::start))
-        .toList();
-  }
-
-  private static String gapBefore(Segment segment) {
-    return "the Raft log breaks before entry " + segment.start();
-  }
-
-  private static void setAside(List<Segment> segments, Path aside) throws IOException {
-    for (Segment segment : segments.reversed()) {
-      Files.move(segment.path(), aside.resolve(segment.path().getFileName()));
-    }
-  }
-
-  private static boolean checksumHolds(byte[] bytes, int start, long end) {
-    if (end > bytes.length) {
-      return false;
-    }
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, start, (int) end - 4 - start);
-    return (int) crc.getValue() == ByteBuffer.wrap(bytes).getInt((int) end - 4);
-  }
-
-  private static boolean zerosFrom(byte[] bytes, long start) {
-    for (long i = start; i < bytes.length; i++) {
-      if (bytes[(int) i] != 0) {
-        return false;
-      }
-    }
-    return true;
+    VoterDisk.replace(file, ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
   }
 
   private static List<Path> list(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return List.of();
+    }
     try (Stream<Path> paths = Files.list(folder)) {
       return paths.toList();
     }

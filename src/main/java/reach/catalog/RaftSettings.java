@@ -43,6 +43,9 @@ final class RaftSettings {
   static {
     // Ratis warns of every failed heartbeat. The supervisor logs what an operator needs.
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.ratis", "error");
+    System.getProperties()
+        .putIfAbsent(
+            "org.slf4j.simpleLogger.log.org.apache.ratis.server.RaftServer$Division", "off");
     GRPC_LOG.setLevel(Level.SEVERE);
     // Otherwise a port that is briefly taken ends the process, with all its other roles.
     ExitUtils.disableSystemExit();

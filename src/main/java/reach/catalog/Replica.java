@@ -1,19 +1,24 @@
 package reach.catalog;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
@@ -22,12 +27,12 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.Protocol.Outcome;
-import reach.catalog.Report.Standing;
 import reach.cluster.NodeConfig;
 
 /// One run of a Ratis server on a checked disk. After any failure it is closed, never reused.
@@ -107,11 +112,7 @@ final class Replica implements Closeable {
   /// Moves to `fenceTerm` if it is later, and then describes this voter.
   Report report(long fenceTerm) throws IOException {
     doorman.raiseTerm(server, fenceTerm);
-    Standing standing = open ? Standing.OPEN : disk.standing();
-    // Ratis changes its term and role under this lock.
-    synchronized (division) {
-      return new Report(standing, info().getCurrentTerm(), lastEntry(), info().isLeader());
-    }
+    return new Report(disk.standing(), info().getCurrentTerm(), lastEntry());
   }
 
   void enter(Floor floor) throws IOException {
@@ -128,6 +129,25 @@ final class Replica implements Closeable {
     if (floor != null && state.applied().atLeast(floor.last())) {
       disk.markCaughtUp();
       open = true;
+    }
+  }
+
+  /// Asks every other voter for a pre-vote and ignores the answers, so that the first election does
+  /// not have to load classes and shake hands.
+  void warmUpElections() {
+    Position last = lastEntry();
+    for (RaftPeer peer : division.getGroup().getPeers()) {
+      if (!peer.getId().equals(server.getId())) {
+        var request = doorman.voteRequest(server, peer.getId(), 0, last).setPreVote(true).build();
+        Thread.startVirtualThread(
+            () -> {
+              try {
+                server.getServerRpc().requestVote(request);
+              } catch (IOException | RuntimeException _) {
+                // A real election dials again.
+              }
+            });
+      }
     }
   }
 
@@ -156,8 +176,8 @@ final class Replica implements Closeable {
     }
   }
 
-  boolean checkpointDue(CheckpointPolicy policy) {
-    return state.checkpointDue(policy);
+  boolean checkpointDue(Tuning tuning) {
+    return state.checkpointDue(tuning);
   }
 
   /// Writes a checkpoint and has Ratis purge its log.
@@ -218,6 +238,13 @@ final class Replica implements Closeable {
   public void close() throws IOException {
     open = false;
     server.close();
+    // If Ratis began to close itself, that call returned at once, and it may still be writing.
+    Deadline deadline = Deadline.after(Duration.ofMillis(ADMIN_TIMEOUT_MILLIS));
+    while (info().getLifeCycleState() != LifeCycle.State.CLOSED && !deadline.passed()) {
+      LockSupport.parkNanos(MILLISECONDS.toNanos(10));
+    }
+    // A log writer that closes its own server waits for itself, and never releases the lock.
+    division.getRaftStorage().close();
   }
 
   private DivisionInfo info() {
@@ -231,12 +258,16 @@ final class Replica implements Closeable {
         .max(last == null ? Position.NONE : new Position(last.getTerm(), last.getIndex()));
   }
 
-  private CompletableFuture<Checkpoint> fetchFrom(String voter) {
-    CompletableFuture<Checkpoint> done = new CompletableFuture<>();
+  private CompletableFuture<Optional<Checkpoint>> fetchFrom(String voter) {
+    CompletableFuture<Optional<Checkpoint>> done = new CompletableFuture<>();
     Thread.startVirtualThread(
         () -> {
           try {
-            done.complete(install(peers.fetch(voter, disk.names())));
+            Optional<Checkpoint> fetched = peers.fetch(voter, disk.names());
+            if (fetched.isPresent()) {
+              install(fetched.get());
+            }
+            done.complete(fetched);
           } catch (IOException e) {
             fail(e);
             done.completeExceptionally(e);
@@ -248,12 +279,11 @@ final class Replica implements Closeable {
     return done;
   }
 
-  private Checkpoint install(Checkpoint checkpoint) throws IOException {
+  private void install(Checkpoint checkpoint) throws IOException {
     disk.save(checkpoint);
     if (lastEntry().index() >= checkpoint.position().index()) {
       // Ratis cannot install under a log that reaches this far. The disk check can.
       throw new IOException("the fetched checkpoint overlaps the log");
     }
-    return checkpoint;
   }
 }

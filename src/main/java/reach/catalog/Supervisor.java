@@ -20,25 +20,23 @@ final class Supervisor implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
   private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration RESTART_PAUSE = Duration.ofMillis(500);
+  private static final Duration SCRUB_GAP = Duration.ofSeconds(5);
   private static final Duration COMPLAINT_GAP = Duration.ofSeconds(15);
-
-  /// How long to hold out for a silent voter before settling for a poll without it.
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   private final Peers peers;
   private final Machine machine;
   private final byte[] initial;
-  private final CheckpointPolicy policy;
+  private final Tuning tuning;
   private final String name;
   private final CountDownLatch stopped = new CountDownLatch(1);
   private volatile @Nullable Replica current;
   private Deadline quietUntil = Deadline.after(Duration.ZERO);
 
-  Supervisor(Peers peers, Machine machine, CheckpointPolicy policy) {
+  Supervisor(Peers peers, Machine machine, Tuning tuning) {
     this.peers = peers;
     this.machine = machine;
     this.initial = machine.save();
-    this.policy = policy;
+    this.tuning = tuning;
     this.name = peers.config().self().name();
   }
 
@@ -52,7 +50,7 @@ final class Supervisor implements Runnable {
 
   @Override
   public void run() {
-    Path dir = peers.config().data().resolve("catalog");
+    Path dir = VoterDisk.folder(peers.config());
     do {
       try (VoterDisk disk = VoterDisk.open(dir, peers.config().clusterId());
           Replica replica = new Replica(peers, disk, machine, initial)) {
@@ -70,16 +68,16 @@ final class Supervisor implements Runnable {
   }
 
   private void passGate(Replica replica) throws IOException {
-    Deadline patience = Deadline.after(PATIENCE);
+    Deadline patience = Deadline.after(tuning.patience());
     do {
       if (!replica.hasFloor()) {
         if (tryToEnter(replica, !patience.passed())) {
-          patience = Deadline.after(PATIENCE);
+          patience = Deadline.after(tuning.patience());
         }
       } else if (patience.passed() && replica.leader().isEmpty()) {
         // The only voter whose log reaches the floor may have died since the poll.
         tryToEnter(replica, false);
-        patience = Deadline.after(PATIENCE);
+        patience = Deadline.after(tuning.patience());
       }
       replica.openIfCaughtUp();
       tend(replica);
@@ -87,9 +85,15 @@ final class Supervisor implements Runnable {
   }
 
   private void serve(Replica replica) throws IOException {
+    replica.warmUpElections();
     String leader = "";
+    Deadline scrub = Deadline.after(SCRUB_GAP);
     while (rest(TICK)) {
       tend(replica);
+      if (scrub.passed()) {
+        replica.disk().scrub();
+        scrub = Deadline.after(SCRUB_GAP);
+      }
       String now = replica.leader();
       if (!now.isEmpty() && !now.equals(leader)) {
         leader = now;
@@ -101,7 +105,7 @@ final class Supervisor implements Runnable {
   private void tend(Replica replica) throws IOException {
     replica.checkHealth();
     replica.stepDownIfUnheard();
-    if (replica.checkpointDue(policy)) {
+    if (replica.checkpointDue(tuning)) {
       replica.checkpoint();
     }
   }

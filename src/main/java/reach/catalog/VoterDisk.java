@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.Report.Standing;
+import reach.cluster.NodeConfig;
 
 /// A voter's folder, checked so that Ratis can start on it.
 ///
@@ -40,17 +41,26 @@ final class VoterDisk implements Closeable {
   private final String clusterId;
   private final NameLog names;
   private Position saved;
+  private long scrubbed;
   private boolean closed;
 
   private VoterDisk(Path dir, String clusterId) throws IOException {
     this.dir = dir;
     this.clusterId = clusterId;
-    Optional<Checkpoint> checkpoint = checkpoint();
+    Optional<Checkpoint> checkpoint = readCheckpoint(dir, clusterId);
     saved = checkpoint.map(Checkpoint::position).orElse(Position.NONE);
-    new RaftLogCheck(raftDir(), RaftSettings.groupId(clusterId), saved)
-        .repair(cause -> quarantine(dir, cause));
+    RaftLogCheck log = new RaftLogCheck(dir.resolve(RAFT), clusterId, saved);
+    Optional<String> damage = log.damage();
+    if (damage.isPresent()) {
+      log.copyBrokenTo(quarantine(dir, damage.get()));
+    }
+    log.repair();
     names =
         NameLog.open(dir.resolve(NAMES), clusterId, checkpoint.map(Checkpoint::names).orElse(0L));
+  }
+
+  static Path folder(NodeConfig config) {
+    return config.data().resolve("catalog");
   }
 
   /// Keeps what passes its checks, and sets the rest aside.
@@ -77,6 +87,17 @@ final class VoterDisk implements Closeable {
     }
   }
 
+  /// Changes nothing, and refuses as `DAMAGED` whatever [#open] would set aside.
+  static void verify(Path dir, String clusterId) throws IOException {
+    Optional<Checkpoint> checkpoint = readCheckpoint(dir, clusterId);
+    Position position = checkpoint.map(Checkpoint::position).orElse(Position.NONE);
+    Optional<String> damage = new RaftLogCheck(dir.resolve(RAFT), clusterId, position).damage();
+    if (damage.isPresent()) {
+      throw new Refusal(Reason.DAMAGED, damage.get());
+    }
+    NameLog.verify(dir.resolve(NAMES), clusterId, checkpoint.map(Checkpoint::names).orElse(0L));
+  }
+
   Path raftDir() {
     return dir.resolve(RAFT);
   }
@@ -85,12 +106,11 @@ final class VoterDisk implements Closeable {
     return names;
   }
 
-  /// What the disk alone says of a voter that has not caught up.
   Standing standing() {
     if (Files.exists(dir.resolve(DAMAGED))) {
       return Standing.DAMAGED;
     }
-    return Files.exists(dir.resolve(JOINED)) ? Standing.RESTARTED : Standing.BLANK;
+    return Files.exists(dir.resolve(JOINED)) ? Standing.WHOLE : Standing.BLANK;
   }
 
   boolean acceptsLoss() {
@@ -109,11 +129,21 @@ final class VoterDisk implements Closeable {
     syncFolder(dir.resolve(".."));
   }
 
-  Optional<Checkpoint> checkpoint() throws IOException {
-    Path path = dir.resolve(CHECKPOINT);
-    return Files.exists(path)
-        ? Optional.of(Checkpoint.decode(Files.readAllBytes(path), clusterId))
-        : Optional.empty();
+  synchronized Optional<Checkpoint> checkpoint() throws IOException {
+    Optional<Checkpoint> stored = readCheckpoint(dir, clusterId);
+    if (!stored.map(Checkpoint::position).orElse(Position.NONE).atLeast(saved)) {
+      throw new Refusal(Reason.DAMAGED, dir.resolve(CHECKPOINT) + " is missing or old");
+    }
+    return stored;
+  }
+
+  /// Checks the next few megabytes of names, and the checkpoint after the last of them.
+  void scrub() throws IOException {
+    int checked = names.read(scrubbed).size();
+    scrubbed = checked == 0 ? 0 : scrubbed + checked;
+    if (checked == 0) {
+      var _ = checkpoint();
+    }
   }
 
   /// Durably replaces the checkpoint, unless the stored one is as new.
@@ -150,6 +180,14 @@ final class VoterDisk implements Closeable {
     try (FileChannel channel = FileChannel.open(folder)) {
       channel.force(true);
     }
+  }
+
+  private static Optional<Checkpoint> readCheckpoint(Path dir, String clusterId)
+      throws IOException {
+    Path path = dir.resolve(CHECKPOINT);
+    return Files.exists(path)
+        ? Optional.of(Checkpoint.decode(Files.readAllBytes(path), clusterId))
+        : Optional.empty();
   }
 
   /// Durably marks the disk as damaged, and returns a new folder for the files at fault.

@@ -36,7 +36,7 @@ import reach.rpc.LocalNetwork;
 final class Voters implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(60);
   static final Address CLIENT = new Address("client", 1);
-  private static final CheckpointPolicy OFTEN = new CheckpointPolicy(200, 4 << 20);
+  private static final Tuning BRISK = new Tuning(200, 4 << 20, Duration.ofMillis(500));
 
   /// Pairs of voter names, sender first, whose Raft requests are refused.
   private static final Set<List<String>> CUTS = ConcurrentHashMap.newKeySet();
@@ -63,6 +63,7 @@ final class Voters implements AutoCloseable {
   private final List<String> words = new ArrayList<>();
   private final List<byte[]> names = new ArrayList<>();
   private final Random random = new Random(7);
+  private int readers;
 
   Voters(Path root, int count) throws IOException {
     this.root = root;
@@ -123,7 +124,7 @@ final class Voters implements AutoCloseable {
               1,
               1);
       machines[i] = new ListMachine();
-      servers[i] = CatalogServer.start(config, machines[i], network.join(self.rpc()), OFTEN);
+      servers[i] = CatalogServer.start(config, machines[i], network.join(self.rpc()), BRISK);
     }
   }
 
@@ -170,6 +171,25 @@ final class Voters implements AutoCloseable {
     network.cut(members.get(from).rpc(), members.get(to).rpc());
   }
 
+  /// Ends the cuts among these voters only.
+  void reconnect(int... voters) {
+    for (int from : voters) {
+      for (int to : voters) {
+        CUTS.remove(List.of(members.get(from).name(), members.get(to).name()));
+      }
+    }
+    network.heal();
+    for (Member from : members) {
+      members.stream()
+          .filter(to -> CUTS.contains(List.of(from.name(), to.name())))
+          .forEach(to -> network.cut(from.rpc(), to.rpc()));
+    }
+  }
+
+  synchronized int nextReader() {
+    return ++readers;
+  }
+
   void heal() {
     members.forEach(member -> CUTS.removeIf(cut -> cut.contains(member.name())));
     network.heal();
@@ -195,10 +215,6 @@ final class Voters implements AutoCloseable {
     }
   }
 
-  List<String> words() {
-    return words;
-  }
-
   void assertNothingLost() {
     assertThat(ListMachine.parse(client.submit(new byte[0], soon()))).isEqualTo(words);
     assertThat(client.nameLogLength(soon())).isGreaterThanOrEqualTo(names.size());
@@ -217,7 +233,7 @@ final class Voters implements AutoCloseable {
 
   /// Outlasts the gate's patience and several elections.
   void assertHalted() {
-    assertThatThrownBy(() -> client.submit(new byte[0], Deadline.after(Duration.ofSeconds(5))))
+    assertThatThrownBy(() -> client.submit(new byte[0], Deadline.after(Duration.ofSeconds(3))))
         .isInstanceOfSatisfying(
             Refusal.class, refusal -> assertThat(refusal.reason()).isEqualTo(Reason.UNAVAILABLE));
   }
@@ -226,7 +242,7 @@ final class Voters implements AutoCloseable {
     FileUtils.deleteFully(dir(voter));
   }
 
-  /// Copies a stopped voter's disk.
+  /// Copies an idle voter's disk.
   Path backUp(int voter) throws IOException {
     Path copy = Files.createTempDirectory(root, "backup").resolve("catalog");
     try (Stream<Path> paths = Files.walk(dir(voter))) {

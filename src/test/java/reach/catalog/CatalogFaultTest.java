@@ -1,0 +1,214 @@
+package reach.catalog;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static reach.catalog.Voters.soon;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import reach.base.Deadline;
+import reach.base.Refusal;
+import reach.cluster.Address;
+
+final class CatalogFaultTest {
+  @TempDir Path root;
+
+  enum Loss {
+    EMPTY_DISK,
+    OLD_DISK,
+    SHORTENED_LOG,
+    FLIPPED_LOG
+  }
+
+  /// A and B commit. B loses the write, A is cut off, and B and C could elect each other.
+  @ParameterizedTest
+  @EnumSource
+  void aVoterThatLostItsPromisesCannotHelpEraseThem(Loss loss) throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.write(5);
+      voters.assertRepaired(voters.all());
+      int a = voters.leader();
+      int b = voters.allBut(a)[0];
+      Path backup = voters.backUp(b);
+      voters.isolate(voters.allBut(a)[1]);
+      voters.write(20);
+      voters.stop(b);
+      switch (loss) {
+        case EMPTY_DISK -> voters.wipe(b);
+        case OLD_DISK -> voters.restore(b, backup);
+        case SHORTENED_LOG -> shorten(voters.file(b, "log_inprogress"), "w4");
+        case FLIPPED_LOG -> flip(voters.file(b, "log_inprogress"), "w3");
+      }
+      voters.isolate(a);
+      voters.reconnect(voters.allBut(a));
+      voters.start(b);
+      assertThatThrownBy(() -> readFrom(voters, Duration.ofSeconds(3), voters.allBut(a)))
+          .isInstanceOf(Refusal.class);
+      voters.heal();
+      voters.assertRepaired(voters.all());
+      voters.assertNothingLost();
+    }
+  }
+
+  @Test
+  void aSittingLeaderRepairsEachKindOfDamage() throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.writeNames(20, 1_000_000);
+      voters.write(450);
+      voters.assertRepaired(voters.all());
+      int victim = voters.allBut(voters.leader())[0];
+      List<Damage> damages =
+          List.of(
+              () -> flip(voters.file(victim, "checkpoint"), "w1"),
+              () -> flip(voters.file(victim, "names"), "RNAM"),
+              () -> flip(voters.files(victim, "raft-meta").getFirst(), "term="),
+              () -> Files.delete(voters.file(victim, "checkpoint")),
+              () -> voters.wipe(victim));
+      for (Damage damage : damages) {
+        voters.stop(victim);
+        damage.apply();
+        voters.start(victim);
+        voters.write(1);
+        voters.assertRepaired(victim);
+      }
+      voters.assertNothingLost();
+    }
+  }
+
+  @Test
+  void aRunningVoterRecoversFromAClosedServerABadReadAndAFailedWrite() throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.writeNames(3, 1000);
+      voters.write(250);
+      voters.assertRepaired(voters.all());
+      int victim = voters.leader();
+      voters.server(victim).replica().orElseThrow().division().close();
+      voters.write(1);
+      voters.assertRepaired(voters.all());
+
+      flip(voters.file(victim, "names"), 20);
+      Catalog only = clientOf(voters, victim);
+      assertThat(only.readNames(0, soon())).isNotEmpty();
+      voters.assertRepaired(voters.all());
+
+      // A folder in the way fails every write of a checkpoint, as a full disk would.
+      Replica before = voters.server(victim).replica().orElseThrow();
+      Path obstacle = Files.createDirectory(voters.dir(victim).resolve("checkpoint.tmp"));
+      voters.write(250);
+      Voters.until(() -> voters.server(victim).replica().filter(before::equals).isEmpty());
+      Files.delete(obstacle);
+      voters.assertRepaired(voters.all());
+      voters.assertNothingLost();
+    }
+  }
+
+  /// Every log ends in a torn write, and the stalest voters come back first.
+  @Test
+  void fourOfFiveRecoverFromPowerLossThoughTheLeaderNeverReturns() throws IOException {
+    try (Voters voters = new Voters(root, 5)) {
+      voters.writeNames(2, 1000);
+      voters.assertRepaired(voters.all());
+      int leader = voters.leader();
+      int[] rest = voters.allBut(leader);
+      voters.stop(rest[0], rest[1]);
+      voters.write(20);
+      voters.writeNames(2, 1000);
+      voters.stop(voters.all());
+      for (int i : rest) {
+        Path log = voters.file(i, "log_inprogress");
+        Files.write(log, new byte[] {100, 8, 1, 16}, APPEND);
+        Files.write(voters.file(i, "names"), new byte[0]);
+      }
+      voters.start(rest[0], rest[1], rest[2]);
+      voters.assertHalted();
+      voters.start(rest[3]);
+      voters.assertNothingLost();
+      voters.assertRepaired(rest);
+    }
+  }
+
+  @Test
+  void aDeposedLeaderNeverAnswersFromItsOldState() throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.write(1);
+      voters.assertRepaired(voters.all());
+      int old = voters.leader();
+      CompletableFuture<List<String>> read;
+      // Ratis needs this lock to change role or append, so holding it freezes the leader in office.
+      synchronized (voters.server(old).replica().orElseThrow().division()) {
+        voters.isolate(old);
+        voters.write(5);
+        assertThat(voters.server(old).isLeader()).isTrue();
+        read = CompletableFuture.supplyAsync(() -> readFrom(voters, Duration.ofSeconds(2), old));
+      }
+      assertThatThrownBy(read::join).hasCauseInstanceOf(Refusal.class);
+      voters.heal();
+      voters.assertNothingLost();
+      voters.assertRepaired(old);
+    }
+  }
+
+  @Test
+  void aLostMajorityHaltsUntilTheOperatorAcceptsTheLoss() throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.write(10);
+      voters.assertRepaired(voters.all());
+      voters.stop(voters.all());
+      voters.wipe(0);
+      voters.wipe(1);
+      voters.start(voters.all());
+      voters.assertHalted();
+      for (int i : voters.all()) {
+        Files.createFile(voters.dir(i).resolve("accept-loss"));
+      }
+      voters.assertRepaired(voters.all());
+      voters.assertNothingLost();
+      assertThat(voters.dir(0).resolve("accept-loss")).doesNotExist();
+    }
+  }
+
+  private interface Damage {
+    void apply() throws IOException;
+  }
+
+  private static Catalog clientOf(Voters voters, int... asked) {
+    return new CatalogClient(
+        Arrays.stream(asked).mapToObj(voters.members::get).toList(),
+        voters.network.join(new Address("reader", voters.nextReader())));
+  }
+
+  private static List<String> readFrom(Voters voters, Duration timeout, int... asked) {
+    return ListMachine.parse(clientOf(voters, asked).submit(new byte[0], Deadline.after(timeout)));
+  }
+
+  private static int find(Path file, String text) throws IOException {
+    int at = Files.readString(file, ISO_8859_1).indexOf(text);
+    assertThat(at).as("%s in %s", text, file).isNotNegative();
+    return at;
+  }
+
+  private static void shorten(Path file, String inside) throws IOException {
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), find(file, inside) + 1));
+  }
+
+  private static void flip(Path file, String at) throws IOException {
+    flip(file, find(file, at));
+  }
+
+  private static void flip(Path file, int offset) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[offset] ^= 1;
+    Files.write(file, bytes);
+  }
+}

@@ -1,0 +1,370 @@
+package reach.catalog;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import reach.catalog.Report.Standing;
+
+/// Explores every run of a small Raft group in which voters restart behind the real [Gate].
+///
+/// Each leader appends one entry, so a log is a set of terms. A message takes effect in one step,
+/// but candidates and leaders keep counting the votes and acknowledgements of a voter that has
+/// since forgotten them. A poll reads any subset of the voters in one step, and a fence is a
+/// second.
+final class GateModel {
+  /// What a voter does with a poll. The product's is `gate.decide(reports, false)`.
+  interface Rule extends BiFunction<Gate, List<Report>, Gate.Verdict> {}
+
+  /// @param violation the broken promise, or null
+  /// @param run the shortest run that leads to the violation, a state to a line
+  /// @param recoveries states in which a voter that had lost its memory has caught up again
+  record Result(String violation, String run, int states, int recoveries) {}
+
+  private enum Role {
+    FOLLOWER,
+    CANDIDATE,
+    LEADER
+  }
+
+  /// One voter. Sets of terms and of voters are bit masks. Never changed once it is in a [World].
+  private static final class Voter {
+    int term;
+    boolean voted;
+    int log;
+    Role role = Role.FOLLOWER;
+
+    /// The voters whose vote (for a candidate) or acknowledgement (for a leader) it holds.
+    int backers;
+
+    Standing standing = Standing.WHOLE;
+    boolean open = true;
+    Floor floor = new Floor(0, 0, Position.NONE);
+    int fence;
+    boolean forgot;
+
+    Voter copy() {
+      Voter copy = new Voter();
+      copy.term = term;
+      copy.voted = voted;
+      copy.log = log;
+      copy.role = role;
+      copy.backers = backers;
+      copy.standing = standing;
+      copy.open = open;
+      copy.floor = floor;
+      copy.fence = fence;
+      copy.forgot = forgot;
+      return copy;
+    }
+
+    Position last() {
+      return log == 0
+          ? Position.NONE
+          : new Position(31 - Integer.numberOfLeadingZeros(log), Integer.bitCount(log) - 1);
+    }
+
+    void raise(long newTerm) {
+      if (newTerm > term) {
+        term = (int) newTerm;
+        voted = false;
+        follow();
+      }
+    }
+
+    void follow() {
+      role = Role.FOLLOWER;
+      backers = 0;
+    }
+
+    @Override
+    public String toString() {
+      return "%s t%d log%d by%d%s"
+          .formatted(role, term, log, backers, open ? "" : " fence" + fence + " " + floor);
+    }
+
+    Report report() {
+      return new Report(standing, term, last());
+    }
+
+    /// Everything but `backers`, without the parts of the floor that can no longer matter.
+    @SuppressWarnings("EnumOrdinal")
+    long key() {
+      long bound = 0;
+      if (floor != null) {
+        Position last = last().atLeast(floor.last()) && open ? Position.NONE : floor.last();
+        long spent = floor.spentTerm() < term || floor.spentTerm() == 0 ? 0 : floor.spentTerm();
+        bound = 1 | spent << 1 | last.term() << 4 | (last.index() + 1) << 7;
+      }
+      long flags =
+          (voted ? 1 : 0)
+              | (forgot ? 2 : 0)
+              | role.ordinal() << 2
+              | standing.ordinal() << 4
+              | (open ? 32 : 0);
+      return flags | (long) term << 6 | (long) log << 9 | (long) fence << 14 | bound << 17;
+    }
+  }
+
+  private static final class World {
+    World parent;
+    Voter[] voters;
+
+    /// The terms whose leaders committed. A log with such an entry has all before it too.
+    int committed;
+
+    int termsLed;
+    int restarts;
+
+    World copy() {
+      World copy = new World();
+      copy.parent = this;
+      copy.voters = voters.clone();
+      copy.committed = committed;
+      copy.termsLed = termsLed;
+      copy.restarts = restarts;
+      return copy;
+    }
+
+    String run() {
+      return (parent == null ? "" : parent.run())
+          + "\n"
+          + Arrays.toString(voters)
+          + " committed "
+          + committed;
+    }
+
+    Voter edit(int i) {
+      voters[i] = voters[i].copy();
+      return voters[i];
+    }
+  }
+
+  /// Three words that are equal only for worlds that differ in their voters' names at most.
+  private record Key(long a, long b, long c) {}
+
+  private final int size;
+  private final int maxTerm;
+  private final int maxRestarts;
+  private final Rule rule;
+  private final Gate gate;
+  private final Set<Key> seen = new HashSet<>();
+  private final Deque<World> queue = new ArrayDeque<>();
+  private String violation;
+  private String run = "";
+  private int recoveries;
+
+  /// @param maxRestarts how many restarts a run has; in one of them, at most, the disk goes back
+  GateModel(int size, int maxTerm, int maxRestarts, Rule rule) {
+    this.size = size;
+    this.maxTerm = maxTerm;
+    this.maxRestarts = maxRestarts;
+    this.rule = rule;
+    gate = new Gate(size, false);
+  }
+
+  Result explore() {
+    World start = new World();
+    start.voters = IntStream.range(0, size).mapToObj(_ -> new Voter()).toArray(Voter[]::new);
+    visit(start);
+    while (violation == null && !queue.isEmpty()) {
+      World world = queue.remove();
+      for (int i = 0; i < size; i++) {
+        restart(world, i);
+        if (world.voters[i].floor == null) {
+          poll(world, i);
+        } else {
+          takePart(world, i);
+        }
+      }
+    }
+    return new Result(violation, run, seen.size(), recoveries);
+  }
+
+  private void takePart(World world, int i) {
+    Voter voter = world.voters[i];
+    stand(world, i);
+    if (!voter.open
+        && (Integer.highestOneBit(voter.log) & ~world.committed) == 0
+        && voter.last().atLeast(voter.floor.last())) {
+      World next = world.copy();
+      next.edit(i).standing = Standing.WHOLE;
+      next.voters[i].open = true;
+      recoveries += voter.forgot ? 1 : 0;
+      visit(next);
+    }
+    for (int j = 0; j < size; j++) {
+      Voter other = world.voters[j];
+      if (j == i || other.term < voter.term) {
+        continue;
+      }
+      if (other.role == Role.LEADER) {
+        append(world, j, i);
+      } else if (other.role == Role.CANDIDATE) {
+        vote(world, j, i);
+      }
+      if (other.term > voter.term) {
+        World next = world.copy();
+        next.edit(i).raise(other.term);
+        visit(next);
+      }
+    }
+  }
+
+  /// Needs a pre-vote, which leaves a majority in the candidate's term. One may have forgotten it.
+  private void stand(World world, int i) {
+    Voter voter = world.voters[i];
+    long near = Arrays.stream(world.voters).filter(v -> v.forgot || v.term >= voter.term).count();
+    if (voter.term < maxTerm && near > size / 2 && voter.floor.allowsLog(voter.last())) {
+      World next = world.copy();
+      Voter candidate = next.edit(i);
+      candidate.raise(voter.term + 1L);
+      candidate.voted = true;
+      if (voter.floor.allowsVote(candidate.term, voter.last())) {
+        candidate.role = Role.CANDIDATE;
+        candidate.backers = 1 << i;
+      }
+      visit(next);
+    }
+  }
+
+  private void vote(World world, int c, int i) {
+    Voter asking = world.voters[c];
+    Voter voter = world.voters[i];
+    if ((voter.voted && voter.term == asking.term)
+        || !asking.last().atLeast(voter.last())
+        || !voter.floor.allowsVote(asking.term, asking.last())) {
+      return;
+    }
+    World next = world.copy();
+    next.edit(i).raise(asking.term);
+    next.voters[i].voted = true;
+    Voter candidate = next.edit(c);
+    candidate.backers |= 1 << i;
+    if (Integer.bitCount(candidate.backers) > size / 2) {
+      int entry = 1 << candidate.term;
+      check(next, (next.termsLed & entry) == 0, "two leaders in one term");
+      check(next, (next.committed & (entry - 1) & ~candidate.log) == 0, "a commit was lost");
+      next.termsLed |= entry;
+      candidate.role = Role.LEADER;
+      candidate.log |= entry;
+      candidate.backers = 1 << c;
+    }
+    visit(next);
+  }
+
+  private void append(World world, int l, int i) {
+    World next = world.copy();
+    Voter leader = next.edit(l);
+    Voter follower = next.edit(i);
+    follower.raise(leader.term);
+    follower.follow();
+    follower.log = leader.log;
+    leader.backers |= 1 << i;
+    if (Integer.bitCount(leader.backers) > size / 2) {
+      next.committed |= 1 << leader.term;
+      leader.backers = (1 << size) - 1;
+      for (Voter later : next.voters) {
+        boolean overwrites = later.last().term() > leader.term && (leader.log & ~later.log) != 0;
+        check(next, !overwrites, "a commit was lost");
+      }
+    }
+    visit(next);
+  }
+
+  private void restart(World world, int i) {
+    if (world.restarts == maxRestarts) {
+      return;
+    }
+    Voter voter = world.voters[i];
+    boolean mayForget = Arrays.stream(world.voters).noneMatch(v -> v.forgot);
+    if (!mayForget || world.restarts + 1 < maxRestarts) {
+
+      visit(rebooted(world, i, voter.standing, voter.term, voter.log, voter.forgot));
+    }
+    if (mayForget) {
+      visit(rebooted(world, i, Standing.BLANK, 0, 0, true));
+      for (int term = 0; term <= voter.term; term++) {
+        for (int kept = 0; kept <= term; kept++) {
+          visit(rebooted(world, i, Standing.WHOLE, term, voter.log & ((2 << kept) - 1), true));
+        }
+      }
+    }
+  }
+
+  /// No restart keeps the vote, because the disk check drops it.
+  private static World rebooted(
+      World world, int i, Standing standing, int term, int log, boolean forgot) {
+    World next = world.copy();
+    next.restarts++;
+    Voter voter = new Voter();
+    voter.standing = standing;
+    voter.term = term;
+    voter.log = log;
+    voter.forgot = forgot;
+    voter.floor = null;
+    voter.open = false;
+    next.voters[i] = voter;
+    return next;
+  }
+
+  private void poll(World world, int i) {
+    int fence = world.voters[i].fence;
+    for (int answering = 0; answering < 1 << size; answering++) {
+      if ((answering >> i & 1) == 0) {
+        continue;
+      }
+      World next = world.copy();
+      List<Report> reports = new ArrayList<>();
+      for (int j = 0; j < size; j++) {
+        if ((answering >> j & 1) != 0) {
+          next.edit(j).raise(fence);
+          reports.add(next.voters[j].report());
+        }
+      }
+      Voter voter = next.voters[i];
+      voter.fence = 0;
+      switch (fence == 0
+          ? rule.apply(gate, reports)
+          : gate.afterFence(new Gate.Fence(fence), reports)) {
+        case Gate.Wait() -> {}
+        case Gate.Fence(long term) -> voter.fence = term <= maxTerm ? (int) term : 0;
+        case Gate.Enter(Floor floor) -> {
+          voter.raise(floor.term());
+          voter.floor = floor;
+        }
+      }
+      visit(next);
+    }
+  }
+
+  private void check(World world, boolean promise, String broken) {
+    if (!promise && violation == null) {
+      violation = broken;
+      run = world.run();
+    }
+  }
+
+  private void visit(World world) {
+    long[] keys = Arrays.stream(world.voters).mapToLong(Voter::key).toArray();
+    Integer[] order = IntStream.range(0, size).boxed().toArray(Integer[]::new);
+    Arrays.sort(order, Comparator.comparingLong(i -> keys[i]));
+    long[] words = {0, 0, world.committed | world.termsLed << 5 | world.restarts << 10};
+    for (int place = 0; place < size; place++) {
+      long packed = keys[order[place]];
+      for (int other : order) {
+        packed = packed << 1 | (world.voters[order[place]].backers >> other & 1);
+      }
+      words[place / 2] = words[place / 2] << 32 | packed;
+    }
+    if (seen.add(new Key(words[0], words[1], words[2]))) {
+      queue.add(world);
+    }
+  }
+}
