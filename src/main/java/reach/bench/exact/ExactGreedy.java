@@ -4,8 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
 import reach.api.PlanRequest;
 import reach.api.Target;
 
@@ -13,6 +11,8 @@ import reach.api.Target;
 public final class ExactGreedy {
   /// Segment numbers in pick order, and their true reach.
   public record Plan(IntList picks, long reach) {}
+
+  private static final int SMALL_TARGET_DIVISOR = 50;
 
   private final PairIndex loaded;
   private final LivePairs live;
@@ -55,9 +55,17 @@ public final class ExactGreedy {
     Audience audience = audience(request.target());
     IntArrayList picks = included(request);
     long[] reach = {audience.coverAll(picks.toIntArray())};
-    long most = reach[0] + audience.openHouseholds().cardinality();
-    fill(
-        request,
+    int open = audience.openHouseholds().cardinality();
+    long most = reach[0] + open;
+    BitSet pool = Pool.of(loaded.source(), request);
+    // Sizes bound gains in a small target so loosely that all get counted, and one pass in memory
+    // order does that faster than the queue would.
+    Contenders contenders =
+        open < live.households() / SMALL_TARGET_DIVISOR
+            ? new Contenders(pool.stream(), audience::gain)
+            : new Contenders(bySize, pool, this::sizeBound);
+    contenders.pick(
+        request.k(),
         picks,
         audience::gain,
         pick -> {
@@ -70,18 +78,13 @@ public final class ExactGreedy {
   /// The shortcut that plans must beat: the largest candidates, by their size in all households.
   public Plan largest(PlanRequest request) {
     IntArrayList picks = included(request);
-    fill(request, picks, audience(Target.EVERYONE)::gain, _ -> true);
+    new Contenders(bySize, Pool.of(loaded.source(), request), this::sizeBound)
+        .pick(request.k(), picks, audience(Target.EVERYONE)::gain, _ -> true);
     return new Plan(picks, reach(picks.toIntArray(), request.target()));
   }
 
   private IntArrayList included(PlanRequest request) {
     return new IntArrayList(Pool.known(loaded.source(), request.include()));
-  }
-
-  private void fill(
-      PlanRequest request, IntArrayList picks, IntUnaryOperator gain, IntPredicate onPick) {
-    new Contenders(bySize, Pool.of(loaded.source(), request), this::sizeBound)
-        .pick(request.k(), picks, gain, onPick);
   }
 
   /// The distinct target households in these segments.
