@@ -42,7 +42,7 @@ public final class Connection {
   @Option(
       names = "--ca-file",
       paramLabel = "FILE",
-      description = "The PEM certificate to trust for HTTPS, such as the cluster's ca.pem.")
+      description = "The PEM certificate to trust for HTTPS. Default: D/ca.pem.")
   private @Nullable Path caFile;
 
   record ClusterFile(@Nullable List<URI> urls) {}
@@ -72,9 +72,13 @@ public final class Connection {
     return new String(read(file), StandardCharsets.UTF_8).strip();
   }
 
-  /// The trust that `--ca-file` gives, or null for the JVM's own.
+  /// The trust that `--ca-file` or `D/ca.pem` gives, or null for the JVM's own.
   public @Nullable SSLContext tls() {
-    return caFile == null ? null : trusting(caFile);
+    if (caFile != null) {
+      return trusting(caFile);
+    }
+    Path inDir = dir == null ? null : dir.resolve("ca.pem");
+    return inDir != null && Files.exists(inDir) ? trusting(inDir) : null;
   }
 
   /// A TLS context that trusts only the certificates in a PEM file.

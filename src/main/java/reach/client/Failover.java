@@ -23,6 +23,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
@@ -40,6 +41,7 @@ final class Failover {
   private final HttpClient http;
   private final Gateways gateways;
   private final String token;
+  private final AtomicLong refusalsSeen = new AtomicLong();
 
   Failover(HttpClient http, Gateways gateways, String token) {
     // The HTTP client would quote a bad header value, and so the token, in its exception.
@@ -61,6 +63,10 @@ final class Failover {
     List<URI> order = gateways.next();
     Collections.swap(order, 0, order.indexOf(alive));
     return new Race(call, order, false).run().body();
+  }
+
+  long refusalsSeen() {
+    return refusalsSeen.get();
   }
 
   private record Attempt(CompletableFuture<HttpResponse<byte[]>> response, long startNanos) {}
@@ -156,6 +162,7 @@ final class Failover {
         throw refusal;
       }
       lastRefusal = refusal;
+      refusalsSeen.incrementAndGet();
       resting.put(gateway, Deadline.after(retryAfter(response)));
       return null;
     }

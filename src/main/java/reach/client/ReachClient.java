@@ -110,6 +110,11 @@ public final class ReachClient implements AutoCloseable {
     failover.once(Call.bodiless("DELETE", path, USUAL_TIMEOUT));
   }
 
+  /// How many 429 and 503 responses this client has had, whether or not a retry then succeeded.
+  public long refusalsSeen() {
+    return failover.refusalsSeen();
+  }
+
   /// Escapes text for use as one part of a path or as a query value.
   public static String encode(String text) {
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");

@@ -128,7 +128,9 @@ class ReachClientTest {
     var calls = new AtomicInteger();
     FakeGateway gateway =
         gateway(_ -> calls.getAndIncrement() == 0 ? new Reply(429, "{}") : SNAPSHOT);
-    assertThat(client(gateway).snapshot()).isEqualTo(7);
+    ReachClient client = client(gateway);
+    assertThat(client.snapshot()).isEqualTo(7);
+    assertThat(client.refusalsSeen()).isEqualTo(1);
     List<Request> requests = gateway.requests();
     assertThat(Duration.ofNanos(requests.get(1).nanos() - requests.get(0).nanos()))
         .isGreaterThanOrEqualTo(Duration.ofSeconds(1));

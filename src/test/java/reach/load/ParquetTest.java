@@ -87,6 +87,18 @@ class ParquetTest {
   }
 
   @Test
+  void longListsSpanBatches() throws Exception {
+    Path file =
+        write("SELECT i AS household, range(i, 3 * i) AS segments FROM range(300) t(i)", "");
+    assertThat(Loaded.files(file).saved())
+        .isEqualTo(
+            IntStream.range(0, 300)
+                .boxed()
+                .flatMap(i -> IntStream.range(i, 3 * i).mapToObj(s -> s + ">" + i))
+                .toList());
+  }
+
+  @Test
   void codecThatIsNotShippedIsNamed() throws Exception {
     assertThat(Loaded.files(write(MANY, ", COMPRESSION brotli")).refusal())
         .containsIgnoringCase("brotli");
