@@ -1,0 +1,104 @@
+package reach.plan;
+
+import java.util.List;
+import reach.api.PlanAnswer;
+import reach.api.PlanRequest;
+import reach.api.Selection;
+import reach.api.Target;
+import reach.api.When;
+import reach.sketch.SketchSpec;
+
+/// Builds a plan request a field at a time.
+public final class Ask {
+  private final int k;
+  private Selection candidates;
+  private Selection exclude = Selection.NONE;
+  private List<String> include = List.of();
+  private Target target = Target.EVERYONE;
+  private boolean exact;
+  private boolean compare;
+  private When when = When.NOW;
+
+  private Ask(int k) {
+    this.k = k;
+  }
+
+  public static Ask plan(int k) {
+    return new Ask(k);
+  }
+
+  /// The default spec under another seed.
+  public static SketchSpec seeded(long seed) {
+    SketchSpec usual = SketchSpec.DEFAULT;
+    return new SketchSpec(
+        seed, usual.coveredHouseholds(), usual.degreeCap(), usual.sketchPairs(), usual.solver());
+  }
+
+  /// A spec so small that even a test's data is sampled and capped.
+  public static SketchSpec tiny(long seed) {
+    return new SketchSpec(seed, 200, 2, 1_000, SketchSpec.SOLVER_VERSION);
+  }
+
+  public static List<String> ids(PlanAnswer answer) {
+    return answer.segments().stream().map(PlanAnswer.Pick::id).toList();
+  }
+
+  public Ask from(String... prefixes) {
+    candidates = new Selection(List.of(prefixes), List.of());
+    return this;
+  }
+
+  public Ask among(String... segments) {
+    candidates = new Selection(List.of(), List.of(segments));
+    return this;
+  }
+
+  public Ask excluding(String... segments) {
+    exclude = new Selection(exclude.prefixes(), List.of(segments));
+    return this;
+  }
+
+  public Ask barring(String... prefixes) {
+    exclude = new Selection(List.of(prefixes), exclude.segments());
+    return this;
+  }
+
+  public Ask including(String... segments) {
+    include = List.of(segments);
+    return this;
+  }
+
+  public Ask allOf(String... segments) {
+    target = new Target(List.of(segments), target.anyOf(), target.noneOf());
+    return this;
+  }
+
+  public Ask anyOf(String... segments) {
+    target = new Target(target.allOf(), List.of(segments), target.noneOf());
+    return this;
+  }
+
+  public Ask noneOf(String... segments) {
+    target = new Target(target.allOf(), target.anyOf(), List.of(segments));
+    return this;
+  }
+
+  public Ask exact() {
+    exact = true;
+    return this;
+  }
+
+  public Ask compared() {
+    compare = true;
+    return this;
+  }
+
+  public Ask when(When wanted) {
+    when = wanted;
+    return this;
+  }
+
+  public PlanRequest request() {
+    return new PlanRequest(k, candidates, exclude, include, target, exact, compare, when);
+  }
+}

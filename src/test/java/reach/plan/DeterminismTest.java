@@ -1,0 +1,97 @@
+package reach.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reach.plan.Ask.plan;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reach.api.PlanAnswer;
+import reach.cluster.Sharding;
+import reach.names.NameTable;
+import reach.names.Names;
+import reach.sketch.Household;
+import reach.sketch.SketchSpec;
+import reach.store.PairBatch;
+import reach.study.OneProcess;
+
+/// An answer depends on the pairs, the spec and the question, and on nothing else.
+class DeterminismTest {
+  /// More than a ranking holds, with many ties.
+  private static final int SEGMENTS = 30_000;
+
+  private static final List<Ask> QUESTIONS =
+      List.of(
+          plan(50),
+          plan(300).from("s/1", "s/2"),
+          plan(30).from("s/29"),
+          plan(40).including("s/900", "s/3"),
+          plan(100).allOf("s/0"),
+          plan(500).anyOf("s/5", "s/6").noneOf("s/1"),
+          plan(20).noneOf("s/0", "s/1"));
+  private static final List<SketchSpec> SPECS =
+      List.of(Ask.tiny(0), new SketchSpec(5, 2_000, 3, 40_000, SketchSpec.SOLVER_VERSION));
+
+  private record Pair(Household household, String segment) {}
+
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shardingBatchingOrderAndNumberingChangeNothing(boolean onePlacement) throws IOException {
+    Random random = new Random(1);
+    List<Pair> pairs = new ArrayList<>();
+    for (int i = 0; i < 300_000; i++) {
+      Household household = Household.of("h" + (int) (60_000 * Math.pow(random.nextDouble(), 2)));
+      pairs.add(
+          new Pair(
+              onePlacement ? new Household(household.position(), 12_345) : household,
+              "s/" + (int) (SEGMENTS * Math.pow(random.nextDouble(), 3))));
+    }
+    List<Object> first = answers(pairs, new Sharding(1, 1), 1, random);
+    pairs.addAll(List.copyOf(pairs.subList(0, 50_000)));
+    assertThat(answers(pairs, new Sharding(7, 7), 7, random)).isEqualTo(first);
+    assertThat(answers(pairs, new Sharding(600, 24), 600, random)).isEqualTo(first);
+  }
+
+  private List<Object> answers(List<Pair> pairs, Sharding sharding, int parts, Random random)
+      throws IOException {
+    List<String> numbering =
+        new ArrayList<>(IntStream.range(0, SEGMENTS + parts).mapToObj(i -> "s/" + i).toList());
+    Collections.shuffle(numbering, random);
+    Collections.shuffle(pairs, random);
+    Names names = NameTable.of(numbering);
+    List<PairBatch> batches = Stream.generate(PairBatch::new).limit(parts).toList();
+    for (Pair pair : pairs) {
+      batches.get(random.nextInt(parts)).add(pair.household, names.find(pair.segment));
+    }
+    List<Object> answers = new ArrayList<>();
+    try (OneProcess product = new OneProcess(Files.createTempDirectory(dir, "stores"), sharding)) {
+      product.add(batches.subList(0, parts / 2));
+      product.flush();
+      batches.subList(parts / 2, parts).forEach(batch -> product.add(List.of(batch)));
+      for (SketchSpec spec : SPECS) {
+        for (Ask ask : QUESTIONS) {
+          PlanAnswer answer = product.answer(new PlanQuery(ask.request(), names), spec);
+          answers.add(
+              List.of(
+                  answer.segments(),
+                  answer.reachLow(),
+                  answer.reachHigh(),
+                  answer.sketch().sampledHouseholds(),
+                  answer.sketch().pairs()));
+        }
+      }
+    }
+    return answers;
+  }
+}

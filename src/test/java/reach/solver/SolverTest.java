@@ -1,0 +1,300 @@
+package reach.solver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static reach.plan.Ask.ids;
+import static reach.plan.Ask.plan;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.assertj.core.api.AbstractThrowableAssert;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reach.api.PlanAnswer;
+import reach.api.SegmentList;
+import reach.api.When;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.cluster.Address;
+import reach.cluster.Member;
+import reach.cluster.Role;
+import reach.cluster.Sharding;
+import reach.manifest.Ledger;
+import reach.names.NameTable;
+import reach.names.Names;
+import reach.plan.Ask;
+import reach.question.Question;
+import reach.question.Request;
+import reach.rpc.LocalNetwork;
+import reach.sketch.Arc;
+import reach.sketch.Household;
+import reach.sketch.SketchSpec;
+import reach.store.PairBatch;
+import reach.store.RunStore;
+import reach.store.Store;
+
+/// A solver over three shards, which two nodes both serve. Snapshot `n` adds segment `s/n`, with
+/// 300 new households, and gives `all` the same ones.
+class SolverTest {
+  private static final Sharding SHARDING = new Sharding(3, 3);
+  private static final List<Member> NODES = List.of(node(10), node(20));
+  private static final When BRIEFLY = new When(null, null, 1_500);
+  private static final int ALL = 0;
+  private static final Names NAMES =
+      NameTable.of(IntStream.range(0, 100).mapToObj(i -> i == ALL ? "all" : "s/" + i).toList());
+
+  private final LocalNetwork network = new LocalNetwork();
+  private final List<Store> stores = new ArrayList<>();
+  private volatile BiFunction<Integer, byte[], byte[]> shardOne = this::honestly;
+  private volatile List<Ledger.ActiveSpec> specs =
+      List.of(new Ledger.ActiveSpec(1, 0, SketchSpec.DEFAULT));
+  private volatile long snapshot;
+  private volatile long horizon;
+  private Solver solver;
+
+  @BeforeEach
+  void start(@TempDir Path dir) throws IOException {
+    for (int group = 0; group < SHARDING.groups(); group++) {
+      stores.add(RunStore.open(dir.resolve("group-" + group), "test/" + group));
+    }
+    NODES.forEach(node -> network.join(node.rpc()).serve("shard.query", this::serve));
+    Ledger ledger =
+        new Ledger() {
+          @Override
+          public Head head(Deadline deadline) {
+            return new Head(snapshot, horizon, specs);
+          }
+
+          @Override
+          public List<Member> replicas(int group) {
+            return NODES;
+          }
+        };
+    var transport = network.join(new Address("gateway", 1));
+    solver = new Solver(SHARDING, ledger, transport, NAMES, _ -> {}, new SimpleMeterRegistry());
+  }
+
+  @AfterEach
+  void stop() {
+    solver.close();
+    stores.forEach(Store::close);
+  }
+
+  @Test
+  void emptyClusterGivesAnEmptyPlan() {
+    PlanAnswer answer = solver.plan(plan(5).request());
+    assertThat(answer.segments()).isEmpty();
+    assertThat(answer.reach()).isZero();
+  }
+
+  @Test
+  void pinnedSnapshotKeepsItsAnswerAndItsSpec() {
+    commit();
+    commit();
+    PlanAnswer before = solver.plan(plan(5).from("s/").request());
+    commit();
+    specs = List.of(specs.getFirst(), new Ledger.ActiveSpec(2, 3, Ask.seeded(7)));
+
+    PlanAnswer newest = solver.plan(plan(5).from("s/").request());
+    PlanAnswer pinned = solver.plan(plan(5).from("s/").when(at(2)).request());
+
+    assertThat(ids(newest)).containsExactly("s/1", "s/2", "s/3");
+    assertThat(newest.sketch().spec()).isEqualTo(2);
+    assertThat(pinned.segments()).isEqualTo(before.segments()).hasSize(2);
+    assertThat(pinned.snapshot()).isEqualTo(2);
+    assertThat(pinned.sketch().spec()).isEqualTo(1);
+    refusal(plan(5).including("s/3").when(at(2)), Reason.UNKNOWN_SEGMENTS);
+  }
+
+  @Test
+  void snapshotsOutsideTheKeptRangeAreRefused() {
+    IntStream.range(0, 3).forEach(_ -> commit());
+    horizon = 2;
+    refusal(plan(1).when(at(1)), Reason.SNAPSHOT_EXPIRED);
+    refusal(plan(1).when(at(4)), Reason.FUTURE_SNAPSHOT);
+    refusal(plan(1).when(new When(null, 4L, 30_000)), Reason.FUTURE_SNAPSHOT);
+    assertThat(solver.plan(plan(1).when(new When(null, 1L, 30_000)).request()).snapshot())
+        .isEqualTo(3);
+  }
+
+  @Test
+  void snapshotOfARetiredSolverIsGone() {
+    commit();
+    specs = List.of(new Ledger.ActiveSpec(1, 0, new SketchSpec(0, 1_000, 4, 1_000, 0)));
+    refusal(plan(1), Reason.SNAPSHOT_EXPIRED).hasMessageContaining("solver version 0");
+  }
+
+  @Test
+  void answersStayRightAfterShardsForgetTheSnapshotLastAskedAbout() throws IOException {
+    commit();
+    assertThat(solver.plan(plan(1).request()).reach()).isEqualTo(300);
+    for (int i = 0; i < 8; i++) {
+      commit();
+      for (Store store : stores) {
+        store.flush();
+        store.compact(snapshot);
+      }
+    }
+    horizon = snapshot;
+    assertThat(solver.plan(plan(1).request()).segments())
+        .containsExactly(new PlanAnswer.Pick("all", 2_700, 2_700));
+  }
+
+  @Test
+  void everyAnswerDuringIngestIsOfExactlyItsSnapshot() throws Exception {
+    commit();
+    try (var threads = Executors.newCachedThreadPool()) {
+      List<Future<?>> planners = new ArrayList<>();
+      for (int i = 0; i < 8; i++) {
+        boolean pinning = i % 2 == 0;
+        planners.add(
+            threads.submit(
+                () -> {
+                  for (long seen = snapshot; seen < 60; seen = snapshot) {
+                    PlanAnswer answer =
+                        solver.plan(plan(1).when(pinning ? at(seen) : When.NOW).request());
+                    assertThat(answer.snapshot()).isBetween(seen, pinning ? seen : snapshot);
+                    long size = 300 * answer.snapshot();
+                    assertThat(answer.segments())
+                        .containsExactly(new PlanAnswer.Pick("all", size, size));
+                  }
+                }));
+      }
+      while (snapshot < 60) {
+        commit();
+        Thread.sleep(10);
+      }
+      for (Future<?> planner : planners) {
+        planner.get();
+      }
+    }
+  }
+
+  @Test
+  void deadOrPausedReplicaChangesNothing() {
+    commit();
+    network.pause(NODES.getFirst().rpc());
+    assertThat(solver.plan(plan(1).request()).reach()).isEqualTo(300);
+    network.heal();
+    network.kill(NODES.getLast().rpc());
+    assertThat(solver.plan(plan(1).request()).reach()).isEqualTo(300);
+  }
+
+  @Test
+  void shardThatIsReplayingIsWaitedForAndNeverLeftOut() {
+    byte[][] slices = nextSlices();
+    stores.get(0).apply(List.of(slices[0]));
+    stores.get(2).apply(List.of(slices[2]));
+    snapshot = 1;
+    refusal(plan(1).when(BRIEFLY), Reason.UNAVAILABLE).hasMessageContaining("shard 1");
+    var waiting = CompletableFuture.supplyAsync(() -> solver.plan(plan(1).request()));
+    stores.get(1).apply(List.of(slices[1]));
+    assertThat(waiting.join().reach()).isEqualTo(300);
+  }
+
+  @Test
+  void shardUnderAnotherSeedIsRefusedByNameEvenIfItsSketchIsEmpty() {
+    commit();
+    for (double rate : new double[] {1, 0}) {
+      shardOne =
+          (group, bytes) -> {
+            Request request = Request.read(bytes);
+            List<Question> reseeded =
+                request.questions().stream().map(asked -> reseeded(asked, rate)).toList();
+            return honestly(group, new Request(request.snapshot(), reseeded).toBytes());
+          };
+      refusal(plan(1).when(BRIEFLY), Reason.MISMATCH).hasMessageContainingAll("shard 1", "seed");
+    }
+  }
+
+  @Test
+  void replyFromAnotherShardOrSnapshotIsRefused() {
+    commit();
+    commit();
+    shardOne = (_, request) -> honestly(2, request);
+    refusal(plan(1).when(BRIEFLY), Reason.MISMATCH).hasMessageContaining("shard 1");
+    shardOne =
+        (group, asked) ->
+            honestly(group, new Request(1, Request.read(asked).questions()).toBytes());
+    refusal(plan(1).when(BRIEFLY), Reason.MISMATCH).hasMessageContaining("shard 1");
+    shardOne = this::honestly;
+    assertThat(solver.plan(plan(1).request()).segments())
+        .containsExactly(new PlanAnswer.Pick("all", 600, 600));
+  }
+
+  @Test
+  void shardWithAnotherFormatIsRefusedByNameAndVersion() {
+    commit();
+    shardOne = (group, request) -> ByteBuffer.wrap(honestly(group, request)).put((byte) 99).array();
+    refusal(plan(1).when(BRIEFLY), Reason.MISMATCH)
+        .hasMessageContainingAll("shard 1", "version 99");
+  }
+
+  @Test
+  void searchListsTheLargestMatchesThatHavePairs() {
+    IntStream.range(0, 3).forEach(_ -> commit());
+    var largest = List.of(new SegmentList.Entry("all", 900), new SegmentList.Entry("s/1", 300));
+    assertThat(solver.search("", 2)).isEqualTo(new SegmentList(3, 4, largest));
+  }
+
+  private static Question reseeded(Question question, double rate) {
+    return question instanceof Question.Sample s
+        ? new Question.Sample(
+            s.audience(), s.segments(), Arc.whole(99).atRate(rate), s.cap(), s.budget(), s.share())
+        : question;
+  }
+
+  private AbstractThrowableAssert<?, ?> refusal(Ask ask, Reason reason) {
+    return assertThatThrownBy(() -> solver.plan(ask.request()))
+        .hasFieldOrPropertyWithValue("reason", reason);
+  }
+
+  private byte[] serve(byte[] message, Deadline deadline) {
+    int group = ByteBuffer.wrap(message).order(ByteOrder.LITTLE_ENDIAN).getInt();
+    byte[] request = Arrays.copyOfRange(message, 4, message.length);
+    return group == 1 ? shardOne.apply(group, request) : honestly(group, request);
+  }
+
+  private byte[] honestly(int group, byte[] request) {
+    return stores.get(group).answer(request);
+  }
+
+  private void commit() {
+    byte[][] slices = nextSlices();
+    for (int group = 0; group < slices.length; group++) {
+      stores.get(group).apply(List.of(slices[group]));
+    }
+    snapshot = stores.getFirst().applied();
+  }
+
+  private byte[][] nextSlices() {
+    PairBatch batch = new PairBatch();
+    for (int i = 0; i < 300; i++) {
+      Household household = Household.of(snapshot + "/" + i);
+      batch.add(household, ALL);
+      batch.add(household, (int) snapshot + 1);
+    }
+    return batch.slices(SHARDING);
+  }
+
+  private static When at(long snapshot) {
+    return new When(snapshot, null, 30_000);
+  }
+
+  private static Member node(int port) {
+    return new Member("n" + port, List.of(Role.SHARD), "rack", "node", port);
+  }
+}

@@ -1,0 +1,120 @@
+package reach.store;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.roaringbitmap.RoaringBitmap;
+import reach.question.Audience;
+import reach.question.Question;
+import reach.question.Segments;
+import reach.sketch.Arc;
+import reach.sketch.Household;
+import reach.sketch.Sketch;
+
+/// Seeded pairs and questions, rich in edge cases. For one thread.
+final class Scenario {
+  private final Random random;
+  private final List<Household> households = new ArrayList<>();
+  private final int segments;
+  private final int spacing;
+
+  Scenario(long seed, int householdCount, int segments) {
+    random = new Random(seed);
+    this.segments = segments;
+    spacing = random.nextBoolean() ? 1 : 1 + random.nextInt(40_000_000 / segments);
+    households.add(new Household(0, 0));
+    households.add(new Household(Arc.CIRCLE - 1, Integer.MAX_VALUE));
+    while (households.size() < householdCount) {
+      // Some share a position, and differ only in placement.
+      long position =
+          random.nextInt(20) == 0 ? households.getLast().position() : random.nextLong(Arc.CIRCLE);
+      households.add(new Household(position, random.nextInt(Integer.MAX_VALUE)));
+    }
+  }
+
+  /// A model with this many snapshots of up to `pairs` pairs each.
+  PairModel model(int snapshots, int pairs) {
+    PairModel model = new PairModel();
+    while (model.snapshots() < snapshots) {
+      model.add(batch(1 + random.nextInt(pairs)));
+    }
+    return model;
+  }
+
+  /// Nothing, one long row, one long list, or short rows with repeats; in order or shuffled.
+  private List<PairModel.Pair> batch(int size) {
+    List<PairModel.Pair> pairs = new ArrayList<>();
+    int kind = random.nextInt(8);
+    Household household = household();
+    int segment = segment();
+    while (kind != 0 && pairs.size() < size) {
+      if (kind == 2 || (kind > 2 && random.nextInt(4) == 0)) {
+        household = household();
+      }
+      pairs.add(new PairModel.Pair(household, kind == 2 ? segment : segment()));
+    }
+    if (random.nextBoolean()) {
+      Collections.shuffle(pairs, random);
+    }
+    return pairs;
+  }
+
+  /// A question about `snapshot`, which counts growth from nothing or from `horizon` on.
+  Question question(long horizon, long snapshot) {
+    return switch (random.nextInt(3)) {
+      case 0 -> {
+        int budget = 1 + random.nextInt(random.nextBoolean() ? 200 : 1_000_000);
+        int cap = random.nextBoolean() ? Sketch.UNCAPPED : 1 + random.nextInt(5);
+        yield new Question.Sample(
+            audience(), selection(), arc(), cap, budget, 1 + random.nextInt(budget));
+      }
+      case 1 -> new Question.Count(audience(), selection(), arc());
+      default -> {
+        boolean whole = random.nextBoolean() || snapshot < horizon;
+        yield new Question.Growth(whole ? 0 : random.nextLong(horizon, snapshot + 1), selection());
+      }
+    };
+  }
+
+  private Household household() {
+    return households.get((int) (households.size() * Math.pow(random.nextDouble(), 1.5)));
+  }
+
+  private int segment() {
+    return spacing * (int) (segments * Math.pow(random.nextDouble(), 4));
+  }
+
+  private int[] some(int most) {
+    return random.ints(random.nextInt(most + 1)).map(_ -> segment()).distinct().toArray();
+  }
+
+  private Audience audience() {
+    return random.nextInt(3) == 0
+        ? Audience.EVERYONE
+        : new Audience(
+            some(random.nextInt(4)),
+            some(random.nextBoolean() ? 0 : 30),
+            some(random.nextBoolean() ? 0 : 10));
+  }
+
+  private Segments selection() {
+    int[] numbers = some(random.nextBoolean() ? 6 : 2 * segments);
+    return switch (random.nextInt(5)) {
+      case 0 -> new Segments.All();
+      case 1, 2 -> new Segments.Pool(RoaringBitmap.bitmapOfUnordered(numbers));
+      default -> new Segments.Ranked(numbers);
+    };
+  }
+
+  /// Half of the arcs wrap, and many start or end exactly at a household.
+  private Arc arc() {
+    long start = random.nextBoolean() ? household().position() : random.nextLong(Arc.CIRCLE);
+    Arc whole = new Arc(start, Arc.CIRCLE);
+    return switch (random.nextInt(4)) {
+      case 0 -> whole;
+      case 1 -> whole.withLength(whole.hashOf(household().position()) + random.nextInt(2));
+      default -> whole.atRate(random.nextDouble());
+    };
+  }
+}
