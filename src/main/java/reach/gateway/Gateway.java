@@ -94,8 +94,8 @@ public final class Gateway implements AutoCloseable {
         POST, "/v1/batches", PRODUCE, lanes.batches(), new Ingest(config, backend, meters)::accept);
 
     var queries = new QueryRoutes(backend.queries());
-    router.add(POST, "/v1/plans", PLAN, lanes.queries(), queries::plan);
-    router.add(POST, "/v1/reach", PLAN, lanes.queries(), queries::reach);
+    router.add(POST, "/v1/plans", PLAN, lanes::forQuery, queries::plan);
+    router.add(POST, "/v1/reach", PLAN, lanes::forQuery, queries::reach);
     router.add(GET, "/v1/segments", PLAN, lanes.queries(), queries::search);
 
     var control = new ControlRoutes(backend.manifest());

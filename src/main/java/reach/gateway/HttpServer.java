@@ -30,6 +30,7 @@ final class HttpServer {
   private static final int ACCEPT_QUEUE = 4096;
   private static final int INPUT_BUFFER_BYTES = 64 << 10;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration CROWDED_IDLE_TIMEOUT = Duration.ofSeconds(2);
   private static final Map<String, String> SECURITY_HEADERS =
       Map.of(
           "Content-Security-Policy",
@@ -65,7 +66,9 @@ final class HttpServer {
     javalin.jetty.modifyServer(
         server -> {
           server.setErrorHandler(HttpServer::sendProblem);
-          server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server));
+          var limit = new NetworkConnectionLimit(MAX_CONNECTIONS, server);
+          limit.setEndPointIdleTimeout(CROWDED_IDLE_TIMEOUT.toMillis());
+          server.addBean(limit);
         });
     javalin.jetty.modifyServletContextHandler(
         handler -> handler.setErrorHandler(HttpServer::sendProblem));

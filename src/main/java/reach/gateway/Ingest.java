@@ -73,8 +73,8 @@ final class Ingest {
   }
 
   private Sliced read(Exchange exchange) throws IOException {
-    var turn = new Turn();
-    try (var batch = new Batch(backend.dictionary(), scratch, exchange.ticket()::need)) {
+    var turn = new Turn(exchange.ticket());
+    try (var batch = new Batch(backend.dictionary(), scratch, turn::charge)) {
       int rows;
       try {
         rows = exchange.read(Limits.BATCH_BYTES, turn::over, csv -> BatchCsv.read(csv, batch));
@@ -86,9 +86,26 @@ final class Ingest {
     }
   }
 
-  /// One upload's use of the parsers' cores. It holds one between reads, and never during a read.
+  /// One upload's use of the parsers' cores. It holds one only while it has something to parse, and
+  /// never while it waits for its client or for memory.
   private final class Turn {
+    private final Lane.Ticket ticket;
     private boolean held;
+
+    Turn(Lane.Ticket ticket) {
+      this.ticket = ticket;
+    }
+
+    void charge(long bytes) {
+      if (!ticket.holds(bytes)) {
+        boolean parsing = held;
+        give();
+        ticket.need(bytes + bytes / 8);
+        if (parsing) {
+          take();
+        }
+      }
+    }
 
     InputStream over(InputStream wire) {
       return new BulkInput() {
@@ -96,11 +113,15 @@ final class Ingest {
         public int read(byte[] into, int offset, int length) throws IOException {
           give();
           int count = wire.readNBytes(into, offset, length);
-          parsers.acquireUninterruptibly();
-          held = true;
+          take();
           return count == 0 && length > 0 ? -1 : count;
         }
       };
+    }
+
+    void take() {
+      parsers.acquireUninterruptibly();
+      held = true;
     }
 
     void give() {

@@ -14,7 +14,8 @@ import reach.base.Refusal;
 /// Admits one kind of request, up to a count and a share of the heap. Each kind has its own lane,
 /// so none can starve another.
 ///
-/// - A request that does not fit waits briefly, in order of arrival, and is then refused.
+/// - A request that does not fit waits briefly, in order of arrival, and is then refused. Those
+///   that have begun and need more go first.
 /// - The oldest request may overdraw the budget. So one always finishes, however large it is, and
 ///   the lane holds at most its budget plus one request.
 /// - While anyone waits, clients that keep their own requests waiting are disconnected.
@@ -32,6 +33,7 @@ final class Lane {
   private final ReentrantLock lock = new ReentrantLock();
   private final SequencedSet<Ticket> admitted = new LinkedHashSet<>();
   private final SequencedSet<Ticket> waiting = new LinkedHashSet<>();
+  private int waitingToGrow;
   private volatile long heldBytes;
   private volatile int requests;
 
@@ -84,6 +86,8 @@ final class Lane {
     boolean newcomer = !admitted.contains(ticket);
     if (newcomer) {
       waiting.add(ticket);
+    } else {
+      waitingToGrow++;
     }
     try {
       Deadline deadline = Deadline.after(PATIENCE);
@@ -101,13 +105,16 @@ final class Lane {
       Thread.currentThread().interrupt();
       throw new Refusal(Reason.UNAVAILABLE, "the gateway is stopping");
     } finally {
-      waiting.remove(ticket);
+      if (!waiting.remove(ticket)) {
+        waitingToGrow--;
+      }
       wakeNext();
     }
   }
 
   private boolean mayEnter(Ticket ticket, long bytes) {
     return waiting.getFirst().equals(ticket)
+        && waitingToGrow == 0
         && admitted.size() < maxRequests
         && (admitted.isEmpty() || heldBytes + bytes <= budgetBytes);
   }
@@ -140,9 +147,13 @@ final class Lane {
       this.disconnect = disconnect;
     }
 
+    boolean holds(long total) {
+      return total <= bytes;
+    }
+
     /// Holds at least this much memory from now on, or refuses as `OVERLOADED`.
     void need(long total) {
-      if (total > bytes) {
+      if (!holds(total)) {
         lock.lock();
         try {
           take(this, total);

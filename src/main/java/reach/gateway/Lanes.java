@@ -1,21 +1,33 @@
 package reach.gateway;
 
+import io.javalin.http.Context;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 
 /// A gateway's lanes.
 ///
+/// @param longQueries for those with long lists, so that short ones never queue behind them
 /// @param control for small requests that only the catalog answers
 /// @param refused for reading off the bodies of refused requests, which takes no memory
-record Lanes(Lane queries, Lane batches, Lane control, Lane refused) {
-  /// Shares out three eighths of the heap. The rest is for the solver and the node's other roles.
+record Lanes(Lane queries, Lane longQueries, Lane batches, Lane control, Lane refused) {
+  private static final int SHORT_BODY_BYTES = 64 << 10;
+
+  /// Shares out under half of the heap. The rest is for the solver and the node's other roles.
   static Lanes forHeap(long heapBytes) {
     return new Lanes(
-        new Lane("queries", 1024, 256, heapBytes / 8, QueryRoutes::expectedBytes),
+        new Lane("queries", 1024, 256, heapBytes / 16, QueryRoutes::expectedBytes),
+        new Lane("long queries", 512, 128, heapBytes / 8, QueryRoutes::expectedBytes),
         new Lane("batches", 256, 256, heapBytes / 4, Ingest::expectedBytes),
         new Lane("control requests", 256, 256, 0, _ -> 0),
         new Lane("refused uploads", 256, 0, 0, _ -> 0));
+  }
+
+  /// A body whose length cannot be known beforehand counts as long.
+  Lane forQuery(Context context) {
+    long length = context.req().getContentLengthLong();
+    boolean known = length >= 0 && context.header("Content-Encoding") == null;
+    return known && length <= SHORT_BODY_BYTES ? queries : longQueries;
   }
 
   int maxThreads() {
@@ -34,6 +46,6 @@ record Lanes(Lane queries, Lane batches, Lane control, Lane refused) {
   }
 
   private List<Lane> all() {
-    return List.of(queries, batches, control, refused);
+    return List.of(queries, longQueries, batches, control, refused);
   }
 }

@@ -13,8 +13,8 @@ import reach.solver.Queries;
 
 /// Serves the endpoints that the solver answers.
 final class QueryRoutes {
-  private static final int FIXED_BYTES = 64 << 10;
-  private static final int BYTES_PER_PICK = 256;
+  private static final int FIXED_BYTES = 48 << 10;
+  private static final int BYTES_PER_PICK = 192;
   private static final Set<String> SEARCH_PARAMETERS = Set.of("prefix", "limit");
   private static final String DEFAULT_LIMIT = "20";
 

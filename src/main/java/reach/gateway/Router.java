@@ -2,6 +2,7 @@ package reach.gateway;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.MethodNotAllowedResponse;
@@ -9,6 +10,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -45,10 +47,22 @@ final class Router {
 
   /// Adds a route that needs no token. Its reply must be quick and short.
   void open(String path, Supplier<Reply> reply) {
-    routes.get(path, context -> reply.get().sendShort(context));
+    Handler handler = context -> reply.get().sendShort(context);
+    routes.get(path, handler);
+    // Left alone, Javalin answers HEAD with 200 whatever GET would say.
+    routes.head(path, handler);
   }
 
   void add(HandlerType method, String path, Access.Right right, Lane lane, Action action) {
+    add(method, path, right, _ -> lane, action);
+  }
+
+  void add(
+      HandlerType method,
+      String path,
+      Access.Right right,
+      Function<Context, Lane> laneOf,
+      Action action) {
     Timer wait =
         Timer.builder("reach.http.wait")
             .tag("route", method + " " + path)
@@ -59,6 +73,7 @@ final class Router {
         path,
         context -> {
           Timer.Sample sample = Timer.start(meters);
+          Lane lane = laneOf.apply(context);
           access.check(context.header("Authorization"), right, lane);
           serve(context, lane, action);
           sample.stop(wait);

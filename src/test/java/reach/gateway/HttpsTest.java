@@ -21,7 +21,7 @@ class HttpsTest extends WithGateway {
   @Override
   TestGateway open() throws IOException {
     Authority.create("test").issue("n0", "127.0.0.1", dir);
-    return new TestGateway(dir, Lanes.forHeap(256 << 20), true);
+    return new TestGateway(dir, Lanes.forHeap(TestGateway.HEAP_BYTES), true);
   }
 
   @Test

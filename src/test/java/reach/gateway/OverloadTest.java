@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -19,16 +20,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class OverloadTest extends WithGateway {
-  private static final int HEAP_BYTES = 256 << 20;
+
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final String SMALL_BATCH = "segment,household\na,1\n";
 
   private final CompletableFuture<Void> released = new CompletableFuture<>();
-
-  @Override
-  TestGateway open() throws IOException {
-    return new TestGateway(dir, Lanes.forHeap(HEAP_BYTES), false);
-  }
 
   @AfterEach
   void release() {
@@ -59,7 +55,8 @@ class OverloadTest extends WithGateway {
 
     await().atMost(PATIENCE).until(() -> uploads.stream().anyMatch(CompletableFuture::isDone));
     assertThat(server.lanes.batches().heldBytes())
-        .isLessThanOrEqualTo(HEAP_BYTES / 4 + Batch.FIXED_BYTES + 200_000 * Batch.BYTES_PER_ROW);
+        .isLessThanOrEqualTo(
+            TestGateway.HEAP_BYTES / 4 + Batch.FIXED_BYTES + 200_000 * Batch.BYTES_PER_ROW);
     json(plan(), 200);
     release();
     List<HttpResponse<String>> refused =
@@ -78,16 +75,40 @@ class OverloadTest extends WithGateway {
       stalled.add(server.unfinished("/v1/batches", 100_000_000, SMALL_BATCH));
       stalled.add(server.unfinished("/v1/plans", 60_000_000, "{"));
       await()
-          .until(() -> server.lanes.batches().requests() + server.lanes.queries().requests() == 2);
+          .until(
+              () -> server.lanes.batches().requests() + server.lanes.longQueries().requests() == 2);
 
       json(server.upload("segment,household\nb,2\n"), 200);
-      json(plan(), 200);
+      json(longPlan(1000), 200);
       assertThat(server.saved()).containsExactly(TestGateway.Pair.of("b", "2"));
     } finally {
       for (Socket socket : stalled) {
         socket.close();
       }
     }
+  }
+
+  @Test
+  void shortPlansPassLongOnesThatFillTheirLane() {
+    var solving = new CompletableFuture<Void>();
+    server.beforeAnswer =
+        () -> {
+          solving.complete(null);
+          released.join();
+        };
+    var longest = inBackground(1, () -> longPlan(100_000));
+    await().atMost(PATIENCE).until(solving::isDone);
+    server.beforeAnswer = () -> {};
+
+    problem(longPlan(1000), 429);
+    json(plan(), 200);
+    release();
+    json(longest.getFirst().join(), 200);
+  }
+
+  private HttpResponse<String> longPlan(int ids) {
+    String list = String.join(",", Collections.nCopies(ids, '"' + "x".repeat(200) + '"'));
+    return server.post("/v1/plans", "{\"k\": 1, \"exclude\": {\"segments\": [" + list + "]}}");
   }
 
   private HttpResponse<String> plan() {

@@ -131,8 +131,8 @@ class QuestionsTest {
     return Stream.of(EVERY_FIELD.getBytes(UTF_8), excluding(List.of("é")));
   }
 
-  @FuzzTest(maxDuration = "1m")
   @MethodSource("seeds")
+  @FuzzTest(maxDuration = "1m")
   void anyBodyIsReadAsJacksonReadsItOrRefused(byte[] json) throws IOException {
     try {
       PlanRequest request = plan(json);

@@ -145,6 +145,7 @@ class RoutesTest extends WithGateway {
     }
     server.ready.set(false);
     problem(server.send(server.anonymous("/readyz")), 503);
+    assertThat(server.send(server.anonymous("/readyz").HEAD()).statusCode()).isEqualTo(503);
   }
 
   @Test

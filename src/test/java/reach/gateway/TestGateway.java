@@ -47,6 +47,7 @@ import tools.jackson.databind.JsonNode;
 /// Every answer that passes through [#send] is checked against the OpenAPI description.
 final class TestGateway implements AutoCloseable, Queries {
   static final String TOKEN = "founding-token";
+  static final int HEAP_BYTES = 256 << 20;
 
   final MemoryCatalog catalog;
   final Transport transport;
@@ -69,7 +70,7 @@ final class TestGateway implements AutoCloseable, Queries {
   }
 
   TestGateway(Path dir) throws IOException {
-    this(dir, Lanes.forHeap(256 << 20), false);
+    this(dir, Lanes.forHeap(HEAP_BYTES), false);
   }
 
   TestGateway(Path dir, Lanes lanes, boolean https) throws IOException {
