@@ -7,7 +7,8 @@ import java.util.List;
 /// The file operations that replication needs. A power loss may undo any write until [#sync] of its
 /// file, and any creation, rename or deletion until [#sync] of its folder.
 public interface Disk {
-  /// Creates a folder and its missing parents, durably.
+  /// Creates a folder and its missing parents. It syncs the two above it even if it exists, as
+  /// whoever made it may have died, or may not have got that far.
   void createFolder(Path folder) throws IOException;
 
   /// The names in a folder, sorted; none if it is absent.

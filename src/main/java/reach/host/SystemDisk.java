@@ -12,7 +12,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.Objects;
 
 /// The real file system.
 public final class SystemDisk implements Disk {
@@ -23,12 +22,9 @@ public final class SystemDisk implements Disk {
 
   @Override
   public void createFolder(Path folder) throws IOException {
-    if (!Files.isDirectory(folder)) {
-      Path parent = Objects.requireNonNull(folder.toAbsolutePath().getParent());
-      createFolder(parent);
-      Files.createDirectories(folder);
-      sync(parent);
-    }
+    Files.createDirectories(folder);
+    sync(folder.resolve(".."));
+    sync(folder.resolve("../.."));
   }
 
   @Override

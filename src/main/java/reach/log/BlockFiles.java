@@ -37,6 +37,7 @@ final class BlockFiles {
   private final Map<BlockId, Integer> sizes = new ConcurrentHashMap<>();
   private final Set<String> beingWritten = ConcurrentHashMap.newKeySet();
   private final AtomicLong writes = new AtomicLong();
+  private volatile boolean folderIsDurable;
 
   /// @param data the node's data folder
   BlockFiles(Disk disk, Path data, int groups) {
@@ -55,7 +56,7 @@ final class BlockFiles {
       }
       return;
     }
-    disk.createFolder(folder);
+    createFolder();
     if (disk.spareBytes(folder) < bytes.length) {
       throw new Refusal(Reason.OVERLOADED, "a log node's disk is nearly full");
     }
@@ -135,8 +136,12 @@ final class BlockFiles {
   Audit.Request inventory(String node) throws IOException {
     var known = new HashSet<>(sizes.keySet());
     known.addAll(damaged);
-    disk.createFolder(folder);
-    for (String name : disk.list(folder)) {
+    List<String> names = disk.list(folder);
+    if (names.isEmpty()) {
+      // The folder itself may have been removed.
+      folderIsDurable = false;
+    }
+    for (String name : names) {
       if (name.endsWith(TEMPORARY) && !beingWritten.contains(name)) {
         disk.delete(folder.resolve(name));
       }
@@ -146,6 +151,7 @@ final class BlockFiles {
     known.forEach(this::forget);
     if (present.stream().anyMatch(this::isUnchecked)) {
       // An earlier boot may have died between a rename and its sync.
+      createFolder();
       disk.sync(folder);
     }
     return new Audit.Request(
@@ -161,6 +167,13 @@ final class BlockFiles {
 
   long bytes() {
     return sizes.values().stream().mapToLong(size -> size).sum();
+  }
+
+  private void createFolder() throws IOException {
+    if (!folderIsDurable) {
+      disk.createFolder(folder);
+      folderIsDurable = true;
+    }
   }
 
   private void forget(BlockId id) {

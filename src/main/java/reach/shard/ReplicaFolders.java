@@ -34,9 +34,17 @@ public final class ReplicaFolders {
     return folders;
   }
 
+  /// Makes a folder as durable as it looks. An earlier boot may have died between a rename and its
+  /// sync, and what is visible now will be claimed as flushed.
+  void settle(Path folder) throws IOException {
+    disk.sync(folder);
+    disk.sync(root);
+  }
+
   /// An empty folder to fill and then [#install].
   Path stage() throws IOException {
     clearStage();
+    disk.createFolder(root);
     disk.createFolder(staging());
     return staging();
   }

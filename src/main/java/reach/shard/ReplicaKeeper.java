@@ -112,6 +112,7 @@ final class ReplicaKeeper {
   }
 
   private void open(int group, Path folder) throws IOException {
+    folders.settle(folder);
     try {
       var store = opener.open(folder, ReplicaFolders.identity(host.config().clusterId(), group));
       replicas.add(group, Replica.start(node, group, store));

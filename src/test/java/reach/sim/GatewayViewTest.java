@@ -1,0 +1,102 @@
+package reach.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.log.BlockWriter;
+import reach.manifest.Command;
+import reach.manifest.Token;
+
+/// The block writer and the manifest's client, as a gateway uses them.
+class GatewayViewTest {
+  private static void play(Consumer<Cluster> script) {
+    Cluster.simulate(
+        1,
+        new Cluster.Shape(4, 3, 4, 3, 2, 1, 4),
+        PlantedBug.NONE,
+        cluster -> {
+          cluster.clients.busy = false;
+          cluster.awaitHealthy();
+          script.accept(cluster);
+        });
+  }
+
+  private static Deadline soon(SimNode node) {
+    return node.process.after(Duration.ofSeconds(2));
+  }
+
+  /// Sends batches at once, and collects for each its snapshot or the reason for its refusal.
+  private static List<Object> flood(Cluster cluster, int batches, byte[] slice) {
+    SimNode gateway = cluster.nodes.getFirst();
+    var outcomes = new ArrayList<>();
+    for (int batch = 0; batch < batches; batch++) {
+      gateway.process.spawn(
+          () -> {
+            try {
+              outcomes.add(gateway.writer.append(new byte[][] {slice}, soon(gateway)));
+            } catch (Refusal refusal) {
+              outcomes.add(refusal.reason());
+            }
+          });
+    }
+    cluster.await("every outcome", () -> outcomes.size() == batches);
+    return outcomes;
+  }
+
+  @Test
+  void concurrentBatchesShareABlock() {
+    play(cluster -> assertThat(flood(cluster, 200, FakeStore.slice(1))).containsOnly(1L, 2L));
+  }
+
+  @Test
+  void aStalledLogRefusesBatchesInBoundedMemoryAndRecovers() {
+    play(
+        cluster -> {
+          cluster.raft.holding = command -> command instanceof Command.Commit;
+          assertThat(flood(cluster, 200, new byte[2 << 20]))
+              .containsOnly(Reason.OVERLOADED, Reason.UNAVAILABLE);
+          assertThat(flood(cluster, 1, new byte[BlockWriter.MAX_BATCH_BYTES + 1]))
+              .containsExactly(Reason.TOO_LARGE);
+          cluster.raft.holding = _ -> false;
+          cluster.demandProgress();
+        });
+  }
+
+  @Test
+  void aTokenWorksEverywhereAtOnceAndStopsWithinASecondOfRevocation() {
+    play(
+        cluster -> {
+          SimNode one = cluster.node("n0");
+          SimNode other = cluster.node("n1");
+          String secret =
+              cluster.on(one, n -> n.manifest.createToken("ann", Token.Role.PLANNER, soon(n)));
+          assertThat(authenticate(cluster, other, secret).map(Token::name)).contains("ann");
+          assertThat(authenticate(cluster, other, secret + "x")).isEmpty();
+          cluster.on(
+              one,
+              n -> {
+                n.manifest.revokeToken("ann", soon(n));
+                return n;
+              });
+          cluster.nodes.forEach(node -> cluster.network.cut("" + node, "n1"));
+          cluster.passSeconds(1);
+          assertThatThrownBy(() -> authenticate(cluster, other, secret))
+              .isInstanceOf(Refusal.class);
+          cluster.network.heal();
+          assertThat(authenticate(cluster, other, secret)).isEmpty();
+        });
+  }
+
+  private static Optional<Token> authenticate(Cluster cluster, SimNode gateway, String secret) {
+    return cluster.on(gateway, node -> node.manifest.authenticate(secret, soon(node)));
+  }
+}

@@ -1,0 +1,33 @@
+package reach.sim;
+
+import java.time.Duration;
+import reach.manifest.Ledger;
+import reach.sketch.SketchSpec;
+
+/// An operator's requests.
+final class Operator {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private Operator() {}
+
+  static void drain(Cluster cluster, SimNode node) {
+    cluster.onGateway(
+        gateway -> {
+          gateway.manifest.drain(node.member.name(), gateway.process.after(TIMEOUT));
+          return node;
+        });
+  }
+
+  static Ledger.ActiveSpec rollOut(Cluster cluster, long seed) {
+    var usual = SketchSpec.DEFAULT;
+    var spec =
+        new SketchSpec(
+            seed,
+            usual.coveredHouseholds(),
+            usual.degreeCap(),
+            usual.sketchPairs(),
+            usual.solver());
+    return cluster.onGateway(
+        gateway -> gateway.manifest.activate(spec, gateway.process.after(TIMEOUT)));
+  }
+}

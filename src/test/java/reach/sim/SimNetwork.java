@@ -1,0 +1,140 @@
+package reach.sim;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.Address;
+import reach.host.Scheduler;
+import reach.rpc.Transport;
+
+/// Delays, reorders, repeats and drops messages, and cuts links one way or both. A node's host name
+/// is its name.
+final class SimNetwork {
+  private final World world;
+  private final Map<String, Endpoint> endpoints = new HashMap<>();
+  private final Set<List<String>> cuts = new HashSet<>();
+  private final Map<String, Integer> calls = new HashMap<>();
+
+  /// The chance that a message is lost, and also that it stalls for seconds or arrives twice.
+  double hostility;
+
+  /// Sees each request's method and bytes, and may replace the reply's.
+  BiFunction<String, byte[], byte[]> forgery = (_, _) -> null;
+
+  SimNetwork(World world) {
+    this.world = world;
+  }
+
+  Transport attach(String node, SimProcess process) {
+    var endpoint = new Endpoint(node, process);
+    endpoints.put(node, endpoint);
+    endpoint.serve(Transport.PING, (_, _) -> new byte[0]);
+    return endpoint;
+  }
+
+  void cut(String from, String to) {
+    cuts.add(List.of(from, to));
+  }
+
+  boolean isCut(String from, String to) {
+    return cuts.contains(List.of(from, to));
+  }
+
+  void heal() {
+    cuts.clear();
+  }
+
+  /// How often a method has been called.
+  int calls(String method) {
+    return calls.getOrDefault(method, 0);
+  }
+
+  private void send(String from, String to, Runnable arrive) {
+    if (isCut(from, to) || world.chance(hostility)) {
+      return;
+    }
+    world.schedule(world.upToMillis(world.chance(hostility) ? 4_000 : 2), arrive);
+    if (world.chance(hostility)) {
+      world.schedule(world.upToMillis(20_000), arrive);
+    }
+  }
+
+  private final class Endpoint implements Transport {
+    private final String name;
+    private final SimProcess process;
+    private final Map<String, Handler> handlers = new HashMap<>();
+
+    Endpoint(String name, SimProcess process) {
+      this.name = name;
+      this.process = process;
+    }
+
+    @Override
+    public void serve(String method, Handler handler) {
+      handlers.put(method, handler);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> call(
+        Address to, String method, byte[] request, Deadline deadline) {
+      process.checkAlive();
+      calls.merge(method, 1, Integer::sum);
+      var reply = new CompletableFuture<byte[]>();
+      Duration timeout = deadline.remaining();
+      process.later(
+          timeout,
+          () -> {
+            if (!reply.isDone()) {
+              reply.completeExceptionally(unavailable(method + " to " + to + " timed out"));
+            }
+          });
+      send(name, to.host(), () -> deliver(to.host(), method, request, timeout, reply));
+      return reply;
+    }
+
+    private void deliver(
+        String to,
+        String method,
+        byte[] request,
+        Duration timeout,
+        CompletableFuture<byte[]> reply) {
+      Endpoint server = endpoints.get(to);
+      if (server == null || !server.process.isAlive() || !server.handlers.containsKey(method)) {
+        answer(to, () -> reply.completeExceptionally(unavailable(to + " refused the connection")));
+        return;
+      }
+      server.process.spawn(
+          () -> {
+            try {
+              byte[] forged = forgery.apply(method, request);
+              byte[] bytes =
+                  forged != null
+                      ? forged
+                      : server.handlers.get(method).handle(request, server.process.after(timeout));
+              answer(to, () -> reply.complete(bytes));
+            } catch (Refusal | IOException failure) {
+              answer(to, () -> reply.completeExceptionally(Scheduler.asRefusal(failure)));
+            } catch (Exception bug) {
+              world.fail(bug);
+            }
+          });
+    }
+
+    private void answer(String from, Runnable complete) {
+      send(from, name, () -> process.later(Duration.ZERO, complete));
+    }
+  }
+
+  private static Refusal unavailable(String detail) {
+    return new Refusal(Reason.UNAVAILABLE, detail);
+  }
+}

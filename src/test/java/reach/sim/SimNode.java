@@ -1,0 +1,169 @@
+package reach.sim;
+
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import reach.base.Refusal;
+import reach.cluster.Member;
+import reach.cluster.NodeConfig;
+import reach.cluster.Role;
+import reach.control.Controller;
+import reach.control.DataPlane;
+import reach.host.Host;
+import reach.log.BlockWriter;
+import reach.manifest.ManifestClient;
+import reach.manifest.ManifestMachine;
+import reach.shard.ReplicaFolders;
+
+/// One machine: a disk, and the process that is running on it, if any.
+final class SimNode {
+  static final Path DATA = Path.of("/data");
+  static final Path LOG = DATA.resolve("log");
+  static final Path SHARDS = DATA.resolve("shards");
+
+  private final World world;
+  private final Cluster cluster;
+  private final NodeConfig config;
+  final Member member;
+  final Volume volume = new Volume();
+
+  /// The files that a fault, and not the node, has removed or changed.
+  final Set<Path> harmedFiles = new HashSet<>();
+
+  SimProcess process;
+  Host host;
+  ManifestClient manifest;
+  BlockWriter writer;
+  ManifestMachine machine;
+  long leadsUntilNanos;
+  long diedAtNanos;
+
+  /// Whether the disk has been harmed since the process last started.
+  boolean harmedSinceStart;
+
+  /// Whether the disk has been harmed since the catalog last heard that the node had started.
+  boolean harmUnannounced;
+
+  SimNode(World world, Cluster cluster, NodeConfig config) {
+    this.world = world;
+    this.cluster = cluster;
+    this.config = config;
+    member = config.self();
+  }
+
+  boolean isAlive() {
+    return process != null && process.isAlive();
+  }
+
+  boolean isRunning() {
+    return process != null && process.isRunning();
+  }
+
+  void start() {
+    world.note(this + " starts");
+    var booted = new SimProcess(world);
+    process = booted;
+    harmedSinceStart = false;
+    var transport = cluster.network.attach(member.name(), booted);
+    var disk =
+        cluster.bug.disk(
+            volume,
+            () -> booted.pause(world.upToMillis(world.chance(0.02) ? 80 : 2)),
+            path -> cluster.deleting(this, path));
+    host = new Host(config, transport, new CompositeMeterRegistry(), booted, disk);
+    manifest = new ManifestClient(config, cluster.raft.client(host), transport, booted);
+    DataPlane.start(
+        host,
+        manifest,
+        (folder, identity) -> cluster.bug.store(disk, folder, identity),
+        () -> true);
+    if (member.has(Role.CATALOG)) {
+      machine = new ManifestMachine(config);
+      leadsUntilNanos = 0;
+      cluster.raft.serve(this, host);
+      Controller.start(host, manifest, machine, () -> world.nanos() < leadsUntilNanos);
+    }
+    if (member.has(Role.GATEWAY)) {
+      writer = new BlockWriter(host, manifest);
+      cluster.clients.startOn(this);
+    }
+  }
+
+  /// Ends the process; unsynced writes survive.
+  void kill() {
+    if (isAlive()) {
+      world.note(this + " is killed");
+      diedAtNanos = world.nanos();
+      process.kill();
+    }
+  }
+
+  void losePower() {
+    kill();
+    world.note(this + " loses power");
+    volume.losePower(world.random);
+  }
+
+  /// Kills the node and gives it another disk, such as an empty one or a backup.
+  void replaceDisk(Volume other) {
+    kill();
+    harm("gets another disk", List.copyOf(volume.files(DATA).keySet()));
+    volume.root = other.root;
+  }
+
+  /// Flips a bit in a file, or cuts it short.
+  void corrupt(Path path) {
+    harm("has " + path + " corrupted", List.of(path));
+    var file = (Volume.File) volume.find(path);
+    byte[] bytes = file.bytes.clone();
+    if (bytes.length > 0) {
+      int at = world.random.nextInt(bytes.length);
+      bytes[at] ^= (byte) (1 << world.random.nextInt(8));
+      overwrite(file, world.chance(0.3) ? Arrays.copyOf(bytes, at) : bytes);
+    }
+  }
+
+  /// Exchanges the contents of two valid files.
+  void swap(Path first, Path second) {
+    harm("has " + first + " swapped with " + second, List.of(first, second));
+    var one = (Volume.File) volume.find(first);
+    var other = (Volume.File) volume.find(second);
+    byte[] bytes = one.bytes;
+    overwrite(one, other.bytes);
+    overwrite(other, bytes);
+  }
+
+  private static void overwrite(Volume.File file, byte[] bytes) {
+    file.corrupted = true;
+    file.bytes = bytes;
+    file.synced = Math.min(file.synced, bytes.length);
+  }
+
+  private void harm(String what, List<Path> files) {
+    world.note(this + " " + what);
+    harmedFiles.addAll(files);
+    harmedSinceStart = true;
+    harmUnannounced = true;
+  }
+
+  /// The snapshot at which a group's replica would open after a power loss, or -1.
+  long durableSnapshot(int group) {
+    var disk = SimDisk.inspecting(volume.durablePart());
+    try {
+      Path folder = new ReplicaFolders(disk, DATA).current().get(group);
+      String identity = ReplicaFolders.identity(config.clusterId(), group);
+      return folder == null ? -1 : new FakeStore(disk, folder, identity).flushed();
+    } catch (IOException | Refusal damaged) {
+      return -1;
+    }
+  }
+
+  @Override
+  public String toString() {
+    return member.name();
+  }
+}

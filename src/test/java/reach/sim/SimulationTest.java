@@ -1,0 +1,63 @@
+package reach.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// Random faults. `-Dsim.seeds=1000` runs more, and `-Dsim.first=N -Dsim.seeds=1` replays one.
+class SimulationTest {
+  private static long run(long seed, PlantedBug bug) {
+    return Cluster.simulate(seed, Cluster.Shape.SMALL, bug, Nemesis::run);
+  }
+
+  @Test
+  void randomFaultsBreakNoPromiseAndTheClusterRecovers() {
+    long first = Long.getLong("sim.first", 0);
+    List<AssertionError> failures =
+        LongStream.range(first, first + Long.getLong("sim.seeds", 50))
+            .parallel()
+            .boxed()
+            .flatMap(SimulationTest::failureOf)
+            .toList();
+    if (!failures.isEmpty()) {
+      var summary = failures.stream().map(f -> f.getMessage().lines().findFirst().orElseThrow());
+      throw new AssertionError(String.join("\n", summary.toList()), failures.getFirst());
+    }
+  }
+
+  private static Stream<AssertionError> failureOf(long seed) {
+    try {
+      run(seed, PlantedBug.NONE);
+      return Stream.empty();
+    } catch (AssertionError failure) {
+      return Stream.of(failure);
+    }
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    assertThat(run(7, PlantedBug.NONE))
+        .isEqualTo(run(7, PlantedBug.NONE))
+        .isNotEqualTo(run(8, PlantedBug.NONE));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UNSYNCED_BLOCKS, CommitsFollowThreeSyncs",
+    "POSITION_OUTRUNS_DATA, TruncationLeavesThreeCopies",
+    "COLLECTION_RACES_COMMIT, CommitsFollowThreeSyncs|NamedBlocksAreNeverDeleted",
+    "ANSWERS_WITHOUT_WAITING, AcknowledgedBatchesSurvive|SnapshotsNeverChange"
+  })
+  void aPlantedBugIsNoticed(PlantedBug bug, String invariant) {
+    assertThatThrownBy(() -> LongStream.range(0, 20).forEach(seed -> run(seed, bug)))
+        .cause()
+        .isInstanceOf(Invariant.Broken.class)
+        .hasMessageFindingMatch(invariant);
+  }
+}
