@@ -17,6 +17,7 @@ import reach.cli.CountCommand;
 import reach.cli.LoadCommand;
 import reach.cli.PlanCommand;
 import reach.generate.GenerateCommand;
+import reach.ops.CheckCommand;
 import reach.ops.ConfigureCommand;
 import reach.ops.DemoCommand;
 import reach.ops.DownCommand;
@@ -49,6 +50,7 @@ import reach.ops.UpCommand;
       DrainCommand.class,
       ConfigureCommand.class,
       NodeCommand.class,
+      CheckCommand.class,
       GenerateCommand.class,
       BenchCommand.class,
       CommandLine.HelpCommand.class,

@@ -1,6 +1,7 @@
 package reach;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -11,6 +12,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.NullMarked;
@@ -35,14 +37,17 @@ class ArchitectureTest {
 
   @Test
   void theMethodIsFreeOfInputAndOutput() {
+    // RoaringBitmap reports a garbled buffer with an IOException, though it reads only memory.
+    var inputAndOutput =
+        resideInAnyPackage(
+                "java.io..", "java.net..", "java.nio.file..", "java.nio.channels..", "io.netty..")
+            .and(not(equivalentTo(IOException.class)));
     confine(List.of("sketch", "question", "plan"), "base", "api", "names");
     noClasses()
         .that()
         .resideInAnyPackage("reach.sketch", "reach.question", "reach.plan")
         .should()
-        .dependOnClassesThat()
-        .resideInAnyPackage(
-            "java.io..", "java.net..", "java.nio.file..", "java.nio.channels..", "io.netty..")
+        .dependOnClassesThat(inputAndOutput)
         .check(PRODUCT);
   }
 

@@ -28,7 +28,7 @@ final class Delays {
     return Math.max(MIN_SLOW_NANOS, (long) (2 * p95CallNanos));
   }
 
-  /// How long a call may take before an idle replica is asked, whatever the budget.
+  /// How long a call may take before a far less loaded replica is asked, whatever the budget.
   long stuckNanos() {
     return STUCK_NANOS;
   }

@@ -16,9 +16,10 @@ import reach.cluster.Address;
 /// - **refused:** no attempt is left open. Once all have refused, it starts over after a pause.
 /// - **silent:** no replica asked so far answers pings.
 /// - **slow:** they answer pings, but the wait is far over the usual one, a healthy replica has
-///   less to do, and the budget of hedges allows it. A heavy request looks the same, hence the
-///   budget.
-/// - **stuck:** the wait is over a second, and a healthy replica has nothing to do.
+///   under half the load, and the budget of hedges allows it. A heavy request looks the same, hence
+///   the budget.
+/// - **stuck:** the replica has answered no call for a second, and another has under an eighth of
+///   its load.
 ///
 /// The first attempt starts on the caller's thread and an answer is passed on where it arrives.
 /// Every other step runs on the timer thread, so steps never overlap.
@@ -69,12 +70,10 @@ final class HedgedCall {
   }
 
   private void ask(Peer peer) {
-    peer.callStarted();
+    long now = System.nanoTime();
+    peer.callStarted(now);
     Attempt attempt =
-        new Attempt(
-            peer,
-            System.nanoTime(),
-            hedger.transport.call(peer.address, method, request, deadline));
+        new Attempt(peer, now, hedger.transport.call(peer.address, method, request, deadline));
     synchronized (this) {
       open.add(attempt);
     }
@@ -85,7 +84,7 @@ final class HedgedCall {
   }
 
   private void ended(Attempt attempt, byte[] reply, @Nullable Throwable failure) {
-    attempt.peer().callEnded();
+    attempt.peer().callEnded(attempt.startedAt());
     if (failure == null) {
       learnFrom(attempt);
       result.complete(reply);
@@ -177,12 +176,13 @@ final class HedgedCall {
     waited >>= 2 * (waiting.size() - 1);
     if (waited > hedger.delays.stuckNanos()
         && next.health() != Peer.Health.SILENT
-        && next.outstanding() == 0) {
+        && latest.peer().nanosSinceAnswer() > hedger.delays.stuckNanos()
+        && 8 * next.load() < latest.peer().load()) {
       return "stuck";
     }
     return waited > hedger.delays.slowNanos()
             && next.health() == Peer.Health.GOOD
-            && next.outstanding() < latest.peer().outstanding()
+            && 2 * next.load() < latest.peer().load()
             && hedger.delays.spendHedge(waited)
         ? "slow"
         : null;

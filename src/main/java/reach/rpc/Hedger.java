@@ -45,7 +45,7 @@ public final class Hedger {
     replicas.forEach(address -> peer(address).ping());
   }
 
-  /// The healthiest replica with the fewest calls outstanding. Equals take turns.
+  /// The healthiest replica with the least load. Equals take turns.
   @Nullable Peer choose(List<Address> replicas, Collection<Peer> except) {
     Peer best = null;
     Peer.Health bestHealth = Peer.Health.SILENT;
@@ -59,9 +59,7 @@ public final class Hedger {
       }
       int order = health.compareTo(bestHealth);
       if (!except.contains(peer)
-          && (best == null
-              || order < 0
-              || (order == 0 && peer.outstanding() < best.outstanding()))) {
+          && (best == null || order < 0 || (order == 0 && peer.load() < best.load()))) {
         best = peer;
         bestHealth = health;
       }

@@ -9,6 +9,7 @@ final class Peer {
   private static final long PING_GAP_NANOS = Duration.ofMillis(50).toNanos();
   private static final long FIRST_PENALTY_NANOS = Duration.ofMillis(250).toNanos();
   private static final long LAST_PENALTY_NANOS = Duration.ofSeconds(8).toNanos();
+  private static final long NEW_CALL_NANOS = Duration.ofMillis(50).toNanos();
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
 
   /// From best to worst.
@@ -24,6 +25,7 @@ final class Peer {
   private final Transport transport;
   private final Delays delays;
   private int outstanding;
+  private long sumOfStarts; // It may overflow, which cancels out in load().
   private boolean pinging;
   private long pingedAt = System.nanoTime() - PING_GAP_NANOS;
   private long heardAt = pingedAt;
@@ -46,16 +48,24 @@ final class Peer {
     return penalisedUntil - now > 0 ? Health.PENALISED : Health.GOOD;
   }
 
-  synchronized int outstanding() {
-    return outstanding;
+  /// The calls outstanding, each weighted by its age: an old call means a heavy request or a slow
+  /// peer, and either is a reason to ask elsewhere. An idle peer has 0.
+  synchronized long load() {
+    return outstanding * (System.nanoTime() + NEW_CALL_NANOS) - sumOfStarts;
   }
 
-  synchronized void callStarted() {
+  synchronized long nanosSinceAnswer() {
+    return System.nanoTime() - heardAt;
+  }
+
+  synchronized void callStarted(long startedAt) {
     outstanding++;
+    sumOfStarts += startedAt;
   }
 
-  synchronized void callEnded() {
+  synchronized void callEnded(long startedAt) {
     outstanding--;
+    sumOfStarts -= startedAt;
   }
 
   /// Each good answer takes a little off the next penalty, so a peer that is slow now and then is

@@ -11,6 +11,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -93,7 +94,7 @@ class ClusterIT {
     assertThat(listing().at("/nodes/0/roles").toString())
         .isEqualTo("[\"catalog\",\"log\",\"shard\",\"gateway\",\"solver\"]");
     assertThat(run("up", "--shards", 9).err()).contains("made with --shards 8");
-    assertThat(Outcome.of("node", dir.resolve("nodes/n0")).err()).contains("in use by another");
+    assertThat(Outcome.of("check", node(0)).err()).contains("in use by another");
 
     List<Long> before = pids();
     ProcessHandle.of(before.get(1)).orElseThrow().destroyForcibly();
@@ -117,6 +118,7 @@ class ClusterIT {
     for (int node = 0; node < 4; node++) {
       assertThat(node(node).resolve("node.log")).content().isNotEmpty().doesNotContain(token);
     }
+    checkFindsDamage(node(3));
   }
 
   @Test
@@ -129,6 +131,27 @@ class ClusterIT {
       assertThat(outcome.err()).contains("n1 needs port " + (first + 4), "--port");
       assertThat(ClusterFolder.holdsCluster(dir)).isFalse();
     }
+  }
+
+  private static void checkFindsDamage(Path node) throws IOException {
+    assertThat(Outcome.of("check", node).succeeded()).contains("log: ok", "Found no damage");
+    Path largest;
+    try (Stream<Path> files = Files.walk(node.resolve("data"))) {
+      largest =
+          files
+              .filter(Files::isRegularFile)
+              .max(Comparator.comparingLong(file -> file.toFile().length()))
+              .orElseThrow();
+    }
+    byte[] bytes = Files.readAllBytes(largest);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(largest, bytes);
+
+    Outcome outcome = Outcome.of("check", node);
+
+    assertThat(outcome.exit()).isEqualTo(1);
+    assertThat(outcome.out()).contains("Found damage");
+    assertThat(largest).hasBinaryContent(bytes);
   }
 
   private void plannersTokenWorksUntilRevoked() throws IOException {

@@ -1,0 +1,55 @@
+# Hedging
+
+## The problem
+
+A plan needs every shard group, so one paused replica stalls every plan. The usual cure is to ask a second replica after
+a delay. But our requests cost from 0.1 ms to seconds, so no single delay works: a short one repeats exactly the
+expensive requests, and a long one is paid again by every call that lands on the paused replica.
+
+## What was tried
+
+`HedgingStudy` (in the tests of `reach.rpc`) runs three one-core replicas whose work is a sleep: 90% of requests cost
+1 ms, 9% cost 20 ms and 1% cost 250 ms. Two callers leave it mostly idle, and 60 saturate it. Each figure is one run of
+20 s on a busy shared machine; between runs, rates moved by up to a third and tails by more. The fixed delays take the
+replicas in turn and remember nothing. "Extra" is work done beyond what was asked for.
+
+| callers | fault | fixed 10 ms | fixed 300 ms | `Hedger` |
+|---|---|---|---|---|
+| 2 | none | 184/s, 80% extra | 212/s, 0% | 342/s, 10% |
+| 2 | one paused | 150/s, 21% | 18/s, 0% | 331/s, 8% |
+| 2 | one 10× slower | 151/s, 38% | 71/s, 7% | 240/s, 7% |
+| 60 | none | 332/s, 54% | 383/s, 21% | 522/s, 1% |
+| 60 | one paused | 300/s, 15% | 257/s, 11% | 348/s, 1% |
+| 60 | one 10× slower | 281/s, 29% | 247/s, 17% | 355/s, 2% |
+
+Both fixed delays cost a saturated cluster about a third of its throughput, though part of the gap is the `Hedger`
+choosing the least loaded replica. So we ask two separate questions.
+
+**Is the peer silent?** A call that has waited 25 ms sends a ping, which the peer's I/O thread answers however busy its
+workers are. If that goes unanswered for six usual round trips (80 to 400 ms), the peer is silent. The call moves on, no
+budget is needed because no work is being doubled, and the peer gets only pings until it answers one in good time. With
+one replica paused and two callers, the worst wait of the run was 270 ms, and a heavy request alone takes 250.
+
+**Is it slow, or the request heavy?** From outside these look the same, so such hedges come out of a budget.
+
+- The first budget was 2% of calls. That hedged every heavy request, since they are 1% of calls and half of the work:
+  33% extra work with two callers and no fault.
+- Counting the budget in time instead (a twentieth of all waiting) brought that to 11%. It has a price: with one replica
+  10× slower, two callers fell from 334/s to 227/s.
+
+**Which replica?** Fewest outstanding calls was the first rule. Saturated, it gave a replica that was 10× slower as long a
+queue as the others, and the worst wait was 6.1 s. Weighting each outstanding call by its age brought that to 2.1 s.
+
+## Still weak
+
+In that last case the fixed 10 ms delay has the better tail: p99 0.6 s and worst 0.7 s, against our 1.1 s and 2.1 s, at
+80% of our throughput. We kept the throughput, because saturation is when the p99 of a plan is decided.
+
+## Found by tests
+
+- A test counted only `silent` hedges for a paused replica, and saw none. The `slow` hedge fires at 100 ms and silence is
+  declared at 105 ms, so the first call leaves by the other door. The ping is still out, so later calls avoid the peer.
+- In the transport, one byte budget served all messages, so a message of the largest size never fitted while a ping was
+  held. Small messages now have their own.
+- A node of another cluster was closed before our greeting had left, so it could report only "the connection closed".
+  The refusing side now waits 100 ms.
