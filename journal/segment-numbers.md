@@ -27,6 +27,11 @@ near 20 from other work. Reruns differed by up to 2×.
 | one prefix matching 0.01%, likewise | 0.9 ms | 9.5 ms |
 | 5,000 prefixes, likewise | 223 ms | 2,310 ms |
 
+On a real cluster of six processes, with a load average between 60 and 170, `./reach load` took 38.5 s for 40M pairs
+that each brought a new name. A gateway that was also a catalog voter then held 1.9 GB of anonymous memory and 1.2 GB of
+mapped text. After it was killed, `./reach up` had the cluster ready again in 18 s. The first requests with a prefix took 0.5
+to 1.3 s, about what a scan costs.
+
 ## Layout
 
 Text lies end to end in a mapped scratch file, with four bytes a name to locate it. A hash index of 8-byte slots maps
