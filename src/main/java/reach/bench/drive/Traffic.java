@@ -26,9 +26,11 @@ public record Traffic(
     Duration ingestAlone,
     Part part) {
 
+  /// @param planRefusals the 429 and 503 replies that planners got, the warm-up included
   /// @param busyCores the cores that the nodes used during the window
   /// @param ingestCores those that they used for ingest alone; NaN if not measured
-  public record Result(Run run, double busyCores, double ingestCores) {}
+  public record Result(
+      Run run, long planRefusals, long batchRefusals, double busyCores, double ingestCores) {}
 
   /// @param earlier runs whose questions and batches this one must not repeat
   /// @param cpuSeconds what the nodes have used so far
@@ -58,7 +60,7 @@ public record Traffic(
         producers.stop();
       }
       Run run = recorder.finish(recipe, batchRows, windowMicros);
-      return new Result(run, busyCores, ingestCores);
+      return new Result(run, asking.refusalsSeen(), sending.refusalsSeen(), busyCores, ingestCores);
     }
   }
 

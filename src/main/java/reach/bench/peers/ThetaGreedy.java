@@ -1,7 +1,7 @@
 package reach.bench.peers;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -92,11 +92,11 @@ final class ThetaGreedy {
 
   /// The target and the picks so far, below the smallest theta of any sketch involved.
   private final class Coverage {
-    private final LongOpenHashSet covered = new LongOpenHashSet();
-    private final LongOpenHashSet gained = new LongOpenHashSet();
+    private final Hashes covered = new Hashes();
+    private final LongArrayList gained = new LongArrayList();
 
     /// The target's hashes that are not covered, or null if it has no `all_of` or `any_of`.
-    private @Nullable LongOpenHashSet open;
+    private @Nullable Hashes open;
 
     private long theta = Long.MAX_VALUE;
 
@@ -112,7 +112,7 @@ final class ThetaGreedy {
     }
 
     private void keepOnly(List<String> ids) {
-      LongOpenHashSet union = new LongOpenHashSet();
+      Hashes union = new Hashes();
       for (int segment : Pool.known(source, ids)) {
         theta = Math.min(theta, thetaOf(segment));
         long[] hashes = sketches[segment];
@@ -145,7 +145,7 @@ final class ThetaGreedy {
       if (thetaOf(segment) < theta) {
         theta = thetaOf(segment);
         if (open != null) {
-          open.removeIf(hash -> hash >= theta);
+          open.keepBelow(theta);
         }
       }
       for (int i = 0; hashes[i] < theta; i++) {

@@ -55,9 +55,13 @@ public final class Report {
   public void traffic(Traffic traffic, Traffic.Result result) {
     Run run = result.run();
     summary.add(
-        "planners: %d for %d s after %d s of warm-up"
+        "planners: %d for %d s after %d s of warm-up; refusals: %d to plans, %d to batches"
             .formatted(
-                traffic.planners(), traffic.window().toSeconds(), traffic.warmUp().toSeconds()));
+                traffic.planners(),
+                traffic.window().toSeconds(),
+                traffic.warmUp().toSeconds(),
+                result.planRefusals(),
+                result.batchRefusals()));
     waits(List.of(run));
     double plansPerSecond = run.plansInWindow() * 1e6 / run.windowMicros();
     if (Double.isFinite(result.busyCores())) {

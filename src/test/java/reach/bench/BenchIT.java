@@ -1,0 +1,35 @@
+package reach.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reach.ops.Ports;
+
+class BenchIT {
+  @Test
+  void measuresAndChecksAClusterOfItsOwnAndCleansUp(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    String command =
+        "./reach bench --checkout=. --nodes=3 --shards=6 --pairs=200k --planners=2 --ingest=10k"
+            + " --batch-rows=1000 --warmup=2 --seconds=3 --ingest-alone=1"
+            + " --check-answers=24 --check-seconds=0";
+    Path cluster = folder.resolve("cluster");
+    Path log = folder.resolve("log");
+    List<String> words = new ArrayList<>(List.of(command.split(" ", -1)));
+    words.addAll(List.of("--dir=" + cluster, "--port=" + Ports.findFree(3)));
+    Process bench =
+        new ProcessBuilder(words).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    int status = bench.waitFor();
+    assertThat(Files.readString(log))
+        .contains(
+            "largest of 3 nodes", "bytes/pair/replica", "quality worst", "broken promises: 0");
+    assertThat(status).isZero();
+    assertThat(cluster).doesNotExist();
+  }
+}
