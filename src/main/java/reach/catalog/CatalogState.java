@@ -67,10 +67,6 @@ final class CatalogState extends BaseStateMachine {
     return new Position(applied.getTerm(), applied.getIndex());
   }
 
-  Position announced() {
-    return announced;
-  }
-
   synchronized boolean checkpointDue(Tuning tuning) {
     return applied().index() - indexAtCapture >= tuning.checkpointEntries()
         || bytesSinceCapture >= tuning.checkpointBytes();

@@ -8,13 +8,17 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +68,7 @@ final class Doorman {
 
   /// Throws unless this voter may support the candidate, which may be itself.
   void checkVote(RequestVoteRequestProto request) throws IOException {
-    TermIndexProto entry = request.getCandidateLastEntry();
-    Position last = new Position(entry.getTerm(), entry.getIndex());
+    Position last = candidateLast(request);
     Floor bound = entered();
     boolean allowed =
         request.getPreVote()
@@ -80,8 +83,7 @@ final class Doorman {
       throws IOException {
     checkVote(request);
     if (request.getPreVote()) {
-      // Keeps a candidate within one term of a majority, which bounds a forgotten vote.
-      raiseTerm(server, request.getCandidateTerm());
+      return preVote(server, request);
     }
     // Ratis discards the vote of an empty log. Behind the gate, that vote is sound.
     return server.requestVote(request).toBuilder().clearLastEntry().build();
@@ -113,6 +115,45 @@ final class Doorman {
     entered();
     LockSupport.parkNanos(NOTICE_PAUSE.toNanos());
     return server.installSnapshot(request);
+  }
+
+  /// Ratis restarts its election timer for each pre-vote that it grants, so a voter that can send
+  /// but not receive would keep all the others from ever standing. This leaves the timer alone.
+  private RequestVoteReplyProto preVote(RaftServer server, RequestVoteRequestProto request)
+      throws IOException {
+    // Keeps a candidate within one term of a majority, which bounds a forgotten vote.
+    raiseTerm(server, request.getCandidateTerm());
+    RaftServer.Division division = server.getDivision(group);
+    DivisionInfo info = division.getInfo();
+    long silentMillis =
+        info.getRoleInfoProto().getFollowerInfo().getLeaderInfo().getLastRpcElapsedTimeMs();
+    boolean led =
+        info.isLeader()
+            || (info.getLeaderId() != null && silentMillis < RaftSettings.ELECTION_MIN_MILLIS);
+    RaftRpcRequestProto call = request.getServerRequest();
+    return RequestVoteReplyProto.newBuilder()
+        .setServerReply(
+            RaftRpcReplyProto.newBuilder()
+                .setRequestorId(call.getRequestorId())
+                .setReplyId(call.getReplyId())
+                .setRaftGroupId(call.getRaftGroupId())
+                .setCallId(call.getCallId())
+                .setSuccess(!led && candidateLast(request).atLeast(lastEntry(division))))
+        .setTerm(info.getCurrentTerm())
+        .build();
+  }
+
+  /// The end of a voter's log, or its checkpoint if that is later.
+  static Position lastEntry(RaftServer.Division division) {
+    TermIndex logged = division.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo saved = division.getStateMachine().getLatestSnapshot();
+    return (logged == null ? Position.NONE : new Position(logged.getTerm(), logged.getIndex()))
+        .max(saved == null ? Position.NONE : new Position(saved.getTerm(), saved.getIndex()));
+  }
+
+  private static Position candidateLast(RequestVoteRequestProto request) {
+    TermIndexProto entry = request.getCandidateLastEntry();
+    return new Position(entry.getTerm(), entry.getIndex());
   }
 
   private long currentTerm(RaftServer server) throws IOException {

@@ -33,7 +33,7 @@ final class RaftSettings {
 
   /// A follower notices a silent leader after one to two of its timeouts. Heartbeats go out at half
   /// the shortest.
-  private static final int ELECTION_MIN_MILLIS = 400;
+  static final int ELECTION_MIN_MILLIS = 400;
 
   static final int ELECTION_MAX_MILLIS = 600;
 

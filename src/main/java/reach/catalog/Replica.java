@@ -24,7 +24,6 @@ import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
@@ -112,7 +111,7 @@ final class Replica implements Closeable {
   /// Moves to `fenceTerm` if it is later, and then describes this voter.
   Report report(long fenceTerm) throws IOException {
     doorman.raiseTerm(server, fenceTerm);
-    return new Report(disk.standing(), info().getCurrentTerm(), lastEntry());
+    return new Report(disk.standing(), info().getCurrentTerm(), Doorman.lastEntry(division));
   }
 
   void enter(Floor floor) throws IOException {
@@ -135,7 +134,7 @@ final class Replica implements Closeable {
   /// Asks every other voter for a pre-vote and ignores the answers, so that the first election does
   /// not have to load classes and shake hands.
   void warmUpElections() {
-    Position last = lastEntry();
+    Position last = Doorman.lastEntry(division);
     for (RaftPeer peer : division.getGroup().getPeers()) {
       if (!peer.getId().equals(server.getId())) {
         var request = doorman.voteRequest(server, peer.getId(), 0, last).setPreVote(true).build();
@@ -251,13 +250,6 @@ final class Replica implements Closeable {
     return division.getInfo();
   }
 
-  private Position lastEntry() {
-    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
-    return state
-        .announced()
-        .max(last == null ? Position.NONE : new Position(last.getTerm(), last.getIndex()));
-  }
-
   private CompletableFuture<Optional<Checkpoint>> fetchFrom(String voter) {
     CompletableFuture<Optional<Checkpoint>> done = new CompletableFuture<>();
     Thread.startVirtualThread(
@@ -281,7 +273,7 @@ final class Replica implements Closeable {
 
   private void install(Checkpoint checkpoint) throws IOException {
     disk.save(checkpoint);
-    if (lastEntry().index() >= checkpoint.position().index()) {
+    if (Doorman.lastEntry(division).index() >= checkpoint.position().index()) {
       // Ratis cannot install under a log that reaches this far. The disk check can.
       throw new IOException("the fetched checkpoint overlaps the log");
     }

@@ -7,12 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.catalog.Voters.soon;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.ratis.server.RaftServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -175,6 +180,50 @@ final class CatalogFaultTest {
       voters.assertRepaired(voters.all());
       voters.assertNothingLost();
       assertThat(voters.dir(0).resolve("accept-loss")).doesNotExist();
+    }
+  }
+
+  /// A deposed leader that can send but not receive asks for pre-votes for ever.
+  @Test
+  void endlessPreVotesDoNotPreventAnElection() throws Exception {
+    try (Voters voters = new Voters(root, 3);
+        var timer = Executors.newSingleThreadScheduledExecutor()) {
+      voters.write(1);
+      voters.assertRepaired(voters.all());
+      int deaf = voters.leader();
+      RaftServer sender = voters.server(deaf).replica().orElseThrow().division().getRaftServer();
+      Doorman doorman = new Doorman(RaftSettings.groupId("test"));
+
+      AtomicInteger asked = new AtomicInteger();
+      for (int i : voters.allBut(deaf)) {
+        var division = voters.server(i).replica().orElseThrow().division();
+        var request =
+            doorman
+                .voteRequest(sender, division.getId(), 0, new Position(99, 99))
+                .setPreVote(true)
+                .build();
+        // Through another voter's connection, so that it arrives after the sender is stopped.
+        int other = 3 - deaf - i;
+        var rpc =
+            voters.server(other).replica().orElseThrow().division().getRaftServer().getServerRpc();
+        var _ =
+            timer.scheduleWithFixedDelay(
+                () -> {
+                  try {
+                    rpc.requestVote(request);
+                    asked.incrementAndGet();
+                  } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                  }
+                },
+                0,
+                50,
+                TimeUnit.MILLISECONDS);
+      }
+      Voters.until(() -> asked.get() > 4);
+      voters.stop(deaf);
+      voters.write(1);
+      voters.assertNothingLost();
     }
   }
 
