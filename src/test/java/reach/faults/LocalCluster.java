@@ -150,17 +150,11 @@ final class LocalCluster implements AutoCloseable {
     signal("CONT", name);
   }
 
-  /// Posts an operator's request until some gateway accepts it.
+  /// Posts an operator's request until it is accepted.
   void command(String path, Object body) throws InterruptedException {
-    long deadline = System.nanoTime() + UP_LIMIT.toNanos();
-    for (int attempt = 0; ; attempt++) {
-      Reply reply = http.post(urls().get(attempt % urls().size()) + path, body);
-      if (reply.status() / 100 == 2) {
-        return;
-      } else if (!reply.unanswered() || System.nanoTime() - deadline > 0) {
-        throw new NoProgress(path + " gave " + reply);
-      }
-      Thread.sleep(POLL.multipliedBy(10));
+    Reply reply = Recorder.insist(() -> http.post(urls().getFirst() + path, body), each -> each);
+    if (reply.status() / 100 != 2) {
+      throw new NoProgress(path + " gave " + reply);
     }
   }
 
@@ -253,10 +247,14 @@ final class LocalCluster implements AutoCloseable {
         .filter(p -> p.info().commandLine().orElse("").contains(dir.toString()));
   }
 
+  /// A zombie that nobody reaps has let go of its ports and files, yet the JDK calls it alive.
   private static boolean running(ProcessHandle process) {
-    // Counting threads sees through a zombie that nobody reaps, which the JDK calls alive.
-    String[] threads = Path.of("/proc/" + process.pid() + "/task").toFile().list();
-    return threads != null && (threads.length > 1 || process.info().command().isPresent());
+    try {
+      String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
+      return !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+    } catch (IOException gone) {
+      return false;
+    }
   }
 
   private Path commandLog() {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reach.faults.Event.Call;
 import reach.faults.Event.Kind;
@@ -49,15 +50,20 @@ final class Recorder {
 
   /// Repeats a call until it is answered.
   static Call insist(Attempt<Call> attempt) throws InterruptedException {
+    return insist(attempt, Call::reply);
+  }
+
+  static <T> T insist(Attempt<T> attempt, Function<T, Reply> reply) throws InterruptedException {
     long deadline = System.nanoTime() + PERSISTENCE.toNanos();
-    Call call = attempt.make();
-    while (call.reply().unanswered()) {
+    T outcome = attempt.make();
+    while (reply.apply(outcome).unanswered()) {
       if (System.nanoTime() - deadline > 0) {
-        throw new NoProgress("no answer for " + PERSISTENCE + ": " + call);
+        throw new NoProgress("no answer for " + PERSISTENCE + ": " + outcome);
       }
-      call = attempt.make();
+      Thread.sleep(RETRY_PAUSE);
+      outcome = attempt.make();
     }
-    return call;
+    return outcome;
   }
 
   private Call record(
