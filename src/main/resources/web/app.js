@@ -121,7 +121,9 @@ async function run(question, isFromLink = false) {
   } catch (problem) {
     if (thisRun === runs) explain(problem, question, () => run(question, isFromLink));
   }
-  if (thisRun === runs) setBusy(false);
+  if (thisRun !== runs) return;
+  setBusy(false);
+  byId("answer").querySelector(":scope > :not([hidden]) h2").scrollIntoView({ block: "nearest" });
 }
 
 function runForm() {

@@ -7,7 +7,9 @@ const WHOLE_STEPS = [1, 2, 5].flatMap((digit) => Array.from({ length: 11 }, (_, 
   .sort((a, b) => a - b);
 const compact = new Intl.NumberFormat("en-US", { notation: "compact", maximumFractionDigits: 2 });
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
-const readout = (_, value) => (value == null ? "–" : number(Math.round(value)));
+
+/** The legend shows the figures under the pointer, or else the whole plan's. */
+const readout = (plot, value, series) => number(Math.round(value ?? plot.data?.[series].at(-1) ?? 0));
 
 export class Chart {
   #plot;
@@ -18,6 +20,7 @@ export class Chart {
     const options = {
       width: 600,
       height: HEIGHT,
+      pxAlign: false,
       cursor: { y: false },
       scales: { x: { time: false }, y: { range: (_, __, most) => [0, most * 1.06] } },
       axes: [axis, { ...axis, values: (_, ticks) => ticks.map(compact.format) }],
@@ -47,6 +50,6 @@ export class Chart {
       scaledTo(answer.reach_high),
       curve.map(() => answer.comparison.largest_reach),
     ]);
-    this.#plot.setLegend({ idx: rows.length });
+    this.#plot.setLegend({ idx: null });
   }
 }

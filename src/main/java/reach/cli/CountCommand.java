@@ -1,5 +1,6 @@
 package reach.cli;
 
+import static picocli.CommandLine.Help.Visibility.NEVER;
 import static reach.base.Checks.require;
 
 import java.nio.file.Path;
@@ -22,13 +23,17 @@ import reach.client.ReachClient;
 public final class CountCommand implements Callable<Integer> {
   @Mixin private Connection connection;
 
-  @Parameters(paramLabel = "SEGMENT", description = "The segments to count.")
+  @Parameters(
+      paramLabel = "SEGMENT",
+      description = "The segments to count.",
+      showDefaultValue = NEVER)
   private List<String> segments = new ArrayList<>();
 
   @Option(
       names = "--segment-file",
       paramLabel = "FILE",
-      description = "More segments, from a file with one ID a line.")
+      description = "More segments, from a file with one ID a line.",
+      showDefaultValue = NEVER)
   private List<Path> segmentFiles = new ArrayList<>();
 
   @Mixin private QuestionOptions question;

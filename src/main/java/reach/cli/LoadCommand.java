@@ -1,5 +1,6 @@
 package reach.cli;
 
+import static picocli.CommandLine.Help.Visibility.NEVER;
 import static reach.base.Checks.require;
 
 import java.io.Console;
@@ -34,7 +35,8 @@ public final class LoadCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "FILE",
-      description = "CSV or TSV (plain, gzip or zstd), Parquet, a folder, or - for standard input.")
+      description = "CSV or TSV (plain, gzip or zstd), Parquet, a folder, or - for standard input.",
+      showDefaultValue = NEVER)
   private List<Path> paths = new ArrayList<>();
 
   @Option(names = "--check", description = "Read everything and save nothing. Needs no cluster.")

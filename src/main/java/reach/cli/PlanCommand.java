@@ -1,5 +1,6 @@
 package reach.cli;
 
+import static picocli.CommandLine.Help.Visibility.NEVER;
 import static reach.base.Checks.require;
 
 import java.nio.file.Path;
@@ -32,43 +33,57 @@ public final class PlanCommand implements Callable<Integer> {
   @Option(
       names = {"--prefix", "--candidate-prefix"},
       paramLabel = "TEXT",
-      description = "Pick from the segments whose ID starts with this. Default: all.")
+      description = "Pick from the segments whose ID starts with this. Default: all.",
+      showDefaultValue = NEVER)
   private List<String> prefixes = new ArrayList<>();
 
-  @Option(names = "--candidate", paramLabel = "ID", description = "Pick from these segments.")
+  @Option(
+      names = "--candidate",
+      paramLabel = "ID",
+      description = "Pick from these segments.",
+      showDefaultValue = NEVER)
   private List<String> candidate = new ArrayList<>();
 
   @Option(
       names = "--candidate-file",
       paramLabel = "FILE",
-      description = "The same, from a file with one ID a line.")
+      description = "The same, from a file with one ID a line.",
+      showDefaultValue = NEVER)
   private List<Path> candidateFiles = new ArrayList<>();
 
   @Option(
       names = "--exclude-prefix",
       paramLabel = "TEXT",
-      description = "Never pick a segment whose ID starts with this.")
+      description = "Never pick a segment whose ID starts with this.",
+      showDefaultValue = NEVER)
   private List<String> excludedPrefixes = new ArrayList<>();
 
-  @Option(names = "--exclude", paramLabel = "ID", description = "Never pick these segments.")
+  @Option(
+      names = "--exclude",
+      paramLabel = "ID",
+      description = "Never pick these segments.",
+      showDefaultValue = NEVER)
   private List<String> exclude = new ArrayList<>();
 
   @Option(
       names = "--exclude-file",
       paramLabel = "FILE",
-      description = "The same, from a file with one ID a line.")
+      description = "The same, from a file with one ID a line.",
+      showDefaultValue = NEVER)
   private List<Path> excludeFiles = new ArrayList<>();
 
   @Option(
       names = "--include",
       paramLabel = "ID",
-      description = "Start the plan with these segments, in this order.")
+      description = "Start the plan with these segments, in this order.",
+      showDefaultValue = NEVER)
   private List<String> include = new ArrayList<>();
 
   @Option(
       names = "--include-file",
       paramLabel = "FILE",
-      description = "The same, from a file with one ID a line.")
+      description = "The same, from a file with one ID a line.",
+      showDefaultValue = NEVER)
   private List<Path> includeFiles = new ArrayList<>();
 
   @Mixin private QuestionOptions question;

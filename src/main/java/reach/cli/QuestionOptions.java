@@ -1,5 +1,7 @@
 package reach.cli;
 
+import static picocli.CommandLine.Help.Visibility.NEVER;
+
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,37 +15,43 @@ final class QuestionOptions {
   @Option(
       names = "--all-of",
       paramLabel = "ID",
-      description = "Count only households in every one of these segments.")
+      description = "Count only households in every one of these segments.",
+      showDefaultValue = NEVER)
   private List<String> allOf = new ArrayList<>();
 
   @Option(
       names = "--all-of-file",
       paramLabel = "FILE",
-      description = "The same, from a file with one ID a line.")
+      description = "The same, from a file with one ID a line.",
+      showDefaultValue = NEVER)
   private List<Path> allOfFiles = new ArrayList<>();
 
   @Option(
       names = "--any-of",
       paramLabel = "ID",
-      description = "Count only households in at least one of these segments.")
+      description = "Count only households in at least one of these segments.",
+      showDefaultValue = NEVER)
   private List<String> anyOf = new ArrayList<>();
 
   @Option(
       names = "--any-of-file",
       paramLabel = "FILE",
-      description = "The same, from a file with one ID a line.")
+      description = "The same, from a file with one ID a line.",
+      showDefaultValue = NEVER)
   private List<Path> anyOfFiles = new ArrayList<>();
 
   @Option(
       names = {"--none-of", "--bought"},
       paramLabel = "ID",
-      description = "Count no household in these segments, such as those already bought.")
+      description = "Count no household in these segments, such as those already bought.",
+      showDefaultValue = NEVER)
   private List<String> noneOf = new ArrayList<>();
 
   @Option(
       names = {"--none-of-file", "--bought-file"},
       paramLabel = "FILE",
-      description = "The same, from a file with one ID a line.")
+      description = "The same, from a file with one ID a line.",
+      showDefaultValue = NEVER)
   private List<Path> noneOfFiles = new ArrayList<>();
 
   @Option(names = "--snapshot", paramLabel = "N", description = "Answer on exactly this snapshot.")

@@ -1,5 +1,6 @@
 package reach.client;
 
+import static picocli.CommandLine.Help.Visibility.NEVER;
 import static reach.base.Checks.require;
 
 import java.io.ByteArrayInputStream;
@@ -30,7 +31,8 @@ public final class Connection {
       names = "--url",
       paramLabel = "URL",
       split = ",",
-      description = "A gateway's address, in place of --dir. Give several to fail over.")
+      description = "A gateway's address, in place of --dir. Give several to fail over.",
+      showDefaultValue = NEVER)
   private List<URI> urls = new ArrayList<>();
 
   @Option(

@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 /// @param snapshot holds everything that was saved
 /// @param sent false if the inputs were only checked
 /// @param failure why the cluster stopped taking batches, if it did
+/// @param inDoubt whether a batch may have been saved without an acknowledgement
 /// @param notes how unusual input was read
 public record LoadReport(
     List<Outcome> inputs,
     long snapshot,
     boolean sent,
     @Nullable String failure,
+    boolean inDoubt,
     List<String> notes) {
 
   /// @param pairs how many were acknowledged, or in a check how many were read
@@ -68,6 +70,9 @@ public record LoadReport(
   }
 
   private String stopped() {
+    if (pairs() == 0 && !inDoubt) {
+      return failure + ". Nothing was saved.";
+    }
     long whole = inputs.stream().filter(Outcome::whole).count();
     return ("%s. Stopped with %,d pairs acknowledged and %,d of %,d files complete; a batch that"
             + " got no answer may have been saved too. Loading again is safe.")

@@ -77,6 +77,7 @@ public final class Loader {
     List<LoadReport.Outcome> outcomes = readings.stream().map(Reading::outcome).toList();
     List<String> allNotes = new ArrayList<>(notes);
     outcomes.forEach(outcome -> allNotes.addAll(outcome.notes()));
-    return new LoadReport(outcomes, uploader.snapshot(), sent, uploader.failure(), allNotes);
+    return new LoadReport(
+        outcomes, uploader.snapshot(), sent, uploader.failure(), uploader.inDoubt(), allNotes);
   }
 }

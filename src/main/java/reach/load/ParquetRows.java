@@ -1,5 +1,6 @@
 package reach.load;
 
+import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
@@ -14,6 +15,9 @@ import java.util.logging.Logger;
 final class ParquetRows {
   private static final int ROWS_BETWEEN_PROGRESS = 1024;
 
+  /// Each keeps a buffer as large as the largest page that it has unpacked.
+  private static final int DECODING_THREADS = 2;
+
   /// Held here, because a logger that is collected forgets its level.
   private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
 
@@ -26,7 +30,8 @@ final class ParquetRows {
   private ParquetRows() {}
 
   static void read(InputFile input, Layout layout, RowSink sink) throws IOException {
-    try (ParquetFileReader file = ParquetFileReader.open(input)) {
+    try (HardwoodContext decoders = HardwoodContext.create(DECODING_THREADS);
+        ParquetFileReader file = ParquetFileReader.open(input, decoders)) {
       List<SchemaNode> fields = file.getFileSchema().getRootNode().children();
       Columns columns = columns(fields.stream().map(SchemaNode::name).toList(), layout);
       var lists = new SegmentLists(layout);
@@ -51,6 +56,9 @@ final class ParquetRows {
     } catch (BadInput | Uploader.Stopped e) {
       throw e;
     } catch (RuntimeException e) {
+      if (e.getCause() instanceof OutOfMemoryError inDecoder) {
+        throw inDecoder;
+      }
       // The library reports damage with all kinds of exceptions.
       throw new IOException("bad Parquet: " + Objects.requireNonNullElse(e.getMessage(), e), e);
     }

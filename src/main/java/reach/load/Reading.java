@@ -62,6 +62,9 @@ final class Reading {
     } catch (BadInput e) {
       String place = rows.position == 0 ? "" : ", %s %d".formatted(rows.unit, rows.position);
       return input.name() + place + ": " + e.getMessage();
+    } catch (OutOfMemoryError e) {
+      return input.name()
+          + ": a row or Parquet page is too large for the heap; allow more, as with REACH_JAVA_OPTIONS=-Xmx4g";
     } catch (IOException e) {
       return FileErrors.cannotRead(input.name(), e).detail();
     } catch (UncheckedIOException e) {

@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import reach.base.Refusal;
 
 /// Saves a bounded number of batches at once, and stops at the first that cannot be saved.
 final class Uploader {
@@ -18,6 +19,7 @@ final class Uploader {
   private final Semaphore slots;
   private final AtomicLong snapshot = new AtomicLong();
   private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
+  private volatile boolean inDoubt;
 
   /// @param save saves a batch and returns a snapshot that holds it
   Uploader(ToLongFunction<byte[]> save, int parallel) {
@@ -39,6 +41,9 @@ final class Uploader {
             snapshot.accumulateAndGet(save.applyAsLong(csv), Math::max);
             onSaved.run();
           } catch (RuntimeException | OutOfMemoryError e) {
+            if (!(e instanceof Refusal refusal) || refusal.reason().retryable()) {
+              inDoubt = true;
+            }
             failure.compareAndSet(null, e.getMessage() == null ? e.toString() : e.getMessage());
           } finally {
             slots.release();
@@ -55,6 +60,11 @@ final class Uploader {
   /// Holds every batch that has been saved.
   long snapshot() {
     return snapshot.get();
+  }
+
+  /// Whether a batch that was given up on may have been saved all the same.
+  boolean inDoubt() {
+    return inDoubt;
   }
 
   @Nullable String failure() {

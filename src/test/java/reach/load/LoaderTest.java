@@ -126,6 +126,20 @@ class LoaderTest {
   }
 
   @Test
+  void wrongTokenLeavesNoDoubtThatNothingWasSaved() {
+    InputStream pipe = new ByteArrayInputStream((HEADER + "a,1\n").getBytes(UTF_8));
+    var loader = new Loader(List.of(Path.of("-")), pipe, Layout.FROM_HEADER);
+    LoadReport report =
+        loader.load(
+            _ -> {
+              throw new Refusal(Reason.UNAUTHENTICATED, "wrong token");
+            },
+            1,
+            Progress.NONE);
+    assertThat(report.errors()).containsExactly("wrong token. Nothing was saved.");
+  }
+
+  @Test
   void longPipeIsSentInBoundedBatchesBeforeItEnds() {
     var pipe = new ByteArrayInputStream((HEADER + LONG_ROW.repeat(MANY + 1000)).getBytes(UTF_8));
     var loader = new Loader(List.of(Path.of("-")), pipe, Layout.FROM_HEADER);

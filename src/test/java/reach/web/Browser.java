@@ -1,0 +1,110 @@
+package reach.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.awaitility.core.ThrowingRunnable;
+import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+
+/// Headless Chromium. It and its driver come from the `PATH`, so Selenium fetches nothing.
+final class Browser implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private final ChromeDriver driver;
+
+  Browser(Path downloads) {
+    var options =
+        new ChromeOptions()
+            .setBinary(program("chromium", "chromium-browser", "google-chrome"))
+            .addArguments(
+                "--headless",
+                "--window-size=1360,1200",
+                "--disable-gpu",
+                "--disable-quic",
+                "--disable-dev-shm-usage",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync")
+            .setExperimentalOption(
+                "prefs", Map.of("download.default_directory", downloads.toString()));
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox"); // Chromium does not start as root without it
+    }
+    var service = new ChromeDriverService.Builder().usingDriverExecutable(program("chromedriver"));
+    driver = new ChromeDriver(service.build(), options);
+  }
+
+  static void eventually(ThrowingRunnable assertion) {
+    await().atMost(PATIENCE).pollInSameThread().ignoreExceptions().untilAsserted(assertion);
+  }
+
+  /// Loads the page afresh, even if only the fragment differs from the present address.
+  void open(String url) {
+    driver.get("about:blank");
+    driver.get(url);
+  }
+
+  String address() {
+    return driver.getCurrentUrl();
+  }
+
+  WebElement find(String selector) {
+    return driver.findElement(By.cssSelector(selector));
+  }
+
+  /// The visible text of every match.
+  List<String> texts(String selector) {
+    return driver.findElements(By.cssSelector(selector)).stream().map(WebElement::getText).toList();
+  }
+
+  void awaitText(String selector, String text) {
+    eventually(() -> assertThat(find(selector).getText()).contains(text));
+  }
+
+  /// Types into whatever has the focus.
+  void press(CharSequence... keys) {
+    driver.switchTo().activeElement().sendKeys(keys);
+  }
+
+  void script(String source, Object... arguments) {
+    driver.executeScript(source, arguments);
+  }
+
+  /// Script errors and policy violations since the last call. A refused API call is neither.
+  List<String> errors() {
+    return driver.manage().logs().get("browser").getAll().stream()
+        .map(LogEntry::getMessage)
+        .filter(message -> !message.matches(".*/v1/.* Failed to load resource.*"))
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+
+  private static File program(String... names) {
+    Optional<File> found =
+        Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+            .flatMap(folder -> Stream.of(names).map(name -> new File(folder, name)))
+            .filter(File::canExecute)
+            .findFirst();
+    String missing = "the page's tests need " + names[0] + " on the PATH";
+    assumeTrue(found.isPresent() || "true".equals(System.getenv("CI")), missing);
+    return found.orElseThrow(() -> new AssertionError(missing));
+  }
+}
