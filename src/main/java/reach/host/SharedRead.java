@@ -14,6 +14,7 @@ public final class SharedRead<T> {
   private final Supplier<T> read;
   private final Executor reader;
   private @Nullable CompletableFuture<T> notBegun;
+  private volatile CompletableFuture<?> latest = CompletableFuture.completedFuture(null);
 
   /// @param subject what is read, for thread names and refusals
   /// @param read must end in a bounded time
@@ -28,6 +29,13 @@ public final class SharedRead<T> {
     return scheduler.get(join(), deadline, subject);
   }
 
+  /// Waits for the read that is under way, if any, without asking for another.
+  public void awaitRunning(Deadline deadline) {
+    if (!latest.isDone()) {
+      scheduler.await(latest, deadline.remaining());
+    }
+  }
+
   private synchronized CompletableFuture<T> join() {
     if (notBegun == null) {
       var result = new CompletableFuture<T>();
@@ -40,6 +48,7 @@ public final class SharedRead<T> {
   private void run(CompletableFuture<T> result) {
     synchronized (this) {
       notBegun = null;
+      latest = result;
     }
     try {
       result.complete(read.get());

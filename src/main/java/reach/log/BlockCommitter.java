@@ -1,6 +1,9 @@
 package reach.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,12 +35,16 @@ final class BlockCommitter {
   private final ManifestClient manifest;
   private final Peers logs;
   private final Counter committedBytes;
+  private final Timer syncTime;
+  private final Timer commitTime;
 
   BlockCommitter(Host host, ManifestClient manifest) {
     this.host = host;
     this.manifest = manifest;
     logs = new Peers(host.transport(), host.scheduler());
     committedBytes = host.meters().counter("reach.ingest.committed.bytes");
+    syncTime = host.meters().timer("reach.ingest.sync");
+    commitTime = host.meters().timer("reach.ingest.commit");
   }
 
   long commit(byte[][] slices, Deadline deadline) {
@@ -45,9 +52,10 @@ final class BlockCommitter {
       var id = new BlockId(manifest.progress().timeMillis(), host.scheduler().randomLong());
       byte[] bytes = BlockFormat.encode(id, slices);
       int checksum = BlockFormat.header(bytes, slices.length).checksum();
-      var block = new Block(id, checksum, bytes.length, store(bytes, deadline));
+      List<String> holders = requireNonNull(syncTime.record(() -> store(bytes, deadline)));
+      var commit = new Command.Commit(new Block(id, checksum, bytes.length, holders));
       try {
-        long snapshot = manifest.submit(new Command.Commit(block), deadline).number();
+        long snapshot = commitTime.record(() -> manifest.submit(commit, deadline).number());
         committedBytes.increment(bytes.length);
         return snapshot;
       } catch (Refusal refusal) {

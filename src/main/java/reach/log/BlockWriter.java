@@ -3,6 +3,7 @@ package reach.log;
 import static reach.base.Checks.require;
 
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ public final class BlockWriter implements AutoCloseable {
   /// A block this large is worth a commit of its own, and takes no further batch.
   private static final int FULL_BLOCK_BYTES = 4 << 20;
 
-  private static final int MAX_BLOCKS_IN_FLIGHT = 4;
+  private static final int MAX_BLOCKS_IN_FLIGHT = 8;
   private static final int MAX_WAITING_BATCHES = 10_000;
   private static final long MAX_HELD_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 10, MAX_BATCH_BYTES, 256 << 20);
@@ -50,6 +51,7 @@ public final class BlockWriter implements AutoCloseable {
   private final BlockCommitter committer;
   private final Executor writers;
   private final Loop dispatcher;
+  private final Timer appendTime;
   private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
   private long waitingBytes;
   private long heldBytes;
@@ -62,6 +64,7 @@ public final class BlockWriter implements AutoCloseable {
     committer = new BlockCommitter(host, manifest);
     writers = host.scheduler().pool("block-writer", MAX_BLOCKS_IN_FLIGHT);
     nextSmallBlock = host.scheduler().after(Duration.ZERO);
+    appendTime = host.meters().timer("reach.ingest.append");
     Gauge.builder("reach.ingest.held.bytes", this, BlockWriter::heldBytes).register(host.meters());
     dispatcher = new Loop(host.scheduler(), "block-dispatcher");
     dispatcher.start(this::dispatch);
@@ -83,7 +86,8 @@ public final class BlockWriter implements AutoCloseable {
     var batch = new Batch(slices, bytes, deadline, new CompletableFuture<>());
     admit(batch);
     dispatcher.wake();
-    return host.scheduler().get(batch.snapshot(), deadline, "the log to take a batch");
+    return appendTime.record(
+        () -> host.scheduler().get(batch.snapshot(), deadline, "the log to take a batch"));
   }
 
   private synchronized void admit(Batch batch) {

@@ -6,6 +6,7 @@ import java.util.List;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.cluster.Role;
 import reach.host.Scheduler;
 import reach.host.SharedRead;
 import reach.host.Versioned;
@@ -19,8 +20,9 @@ final class Tail {
   private static final int MAX_CACHED = 4 * Page.MAX_BLOCKS;
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  /// With the wait for a reply, this bounds each log node's calls to the catalog.
-  private static final Duration SPACING = Duration.ofMillis(5);
+  /// Each log node rests this long per log node between calls, so the catalog gets 2,500 a second
+  /// at most.
+  private static final Duration SPACING_PER_NODE = Duration.ofNanos(400_000);
 
   private final Scheduler scheduler;
   private final ManifestClient manifest;
@@ -39,6 +41,9 @@ final class Tail {
 
   /// The blocks that directly follow a snapshot, which are some if `wanted` is later.
   Page after(long after, long wanted, Deadline deadline) {
+    if (end() < wanted) {
+      refresh.awaitRunning(deadline);
+    }
     if (end() < wanted) {
       refresh.get(deadline);
     }
@@ -73,7 +78,8 @@ final class Tail {
 
   private Page extend() {
     scheduler.pause(nextRefresh.remaining());
-    nextRefresh = scheduler.after(SPACING);
+    nextRefresh =
+        scheduler.after(SPACING_PER_NODE.multipliedBy(manifest.layout().ring(Role.LOG).size()));
     Page page = fetch(Math.max(end(), manifest.progress().snapshot() - Page.MAX_BLOCKS / 2));
     append(page);
     return page;

@@ -29,6 +29,7 @@ final class Replica {
   private static final int SCRUB_REST = 50;
 
   private static final Duration MIN_SCRUB_PERIOD = Duration.ofSeconds(20);
+  private static final Duration SCRUB_RETRY = Duration.ofSeconds(1);
 
   private final ShardContext node;
   private final Scheduler scheduler;
@@ -159,17 +160,15 @@ final class Replica {
     nextScrub = scheduler.after(Duration.ZERO);
   }
 
-  void scrubIfDue() {
+  void scrubIfDue() throws IOException {
     if (!nextScrub.passed()) {
       return;
     }
     long start = scheduler.clock().nanos();
-    try {
-      store.run(Store::verify);
-      verified = true;
-    } catch (IOException unreadable) {
-      store.condemn(unreadable.toString());
-    }
+    nextScrub = scheduler.after(SCRUB_RETRY);
+    // A check can also fail for want of space, which says nothing against the replica.
+    node.diskHealth().watch(() -> store.run(Store::verify));
+    verified = true;
     long took = scheduler.clock().nanos() - start;
     nextScrub = scheduler.after(MIN_SCRUB_PERIOD.plusNanos(SCRUB_REST * took));
   }

@@ -40,6 +40,10 @@ final class ReplicaKeeper {
   /// The groups whose folder is not to be opened again.
   private final Set<Integer> condemned = new HashSet<>();
 
+  /// Those among them that met a disk fault, which may pass, rather than damage. Opening and
+  /// rebuilding then take turns.
+  private final Set<Integer> mayOpenLater = new HashSet<>();
+
   private int rebuilds;
   private volatile List<Integer> spare = List.of();
   private volatile List<Integer> onDisk = List.of();
@@ -102,6 +106,9 @@ final class ReplicaKeeper {
     }
     // In turn, so that a group without a donor does not hold up the others.
     int group = lacking.get(Math.floorMod(rebuilds++, lacking.size()));
+    if (mayOpenLater.remove(group)) {
+      condemned.remove(group);
+    }
     node.diskHealth().watch(() -> rebuild(group));
     return Duration.ZERO;
   }
@@ -112,11 +119,14 @@ final class ReplicaKeeper {
   }
 
   private void open(int group, Path folder) throws IOException {
-    folders.settle(folder);
     try {
+      folders.settle(folder);
       var store = opener.open(folder, ReplicaFolders.identity(host.config().clusterId(), group));
       replicas.add(group, Replica.start(node, group, store));
     } catch (IOException | RuntimeException unusable) {
+      if (unusable instanceof IOException) {
+        mayOpenLater.add(group);
+      }
       LOG.warn("{} must be rebuilt: {}", folder, unusable.toString());
       condemned.add(group);
       return;

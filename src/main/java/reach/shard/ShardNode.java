@@ -113,9 +113,11 @@ public final class ShardNode implements AutoCloseable {
     return merged ? Duration.ZERO : REST.multipliedBy(4);
   }
 
-  private Duration scrub() {
+  private Duration scrub() throws IOException {
     donor.sweep();
-    replicas.working().forEach(Replica::scrubIfDue);
+    for (Replica replica : replicas.working()) {
+      replica.scrubIfDue();
+    }
     return REST;
   }
 

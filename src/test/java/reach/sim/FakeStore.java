@@ -164,6 +164,8 @@ class FakeStore implements Store {
 
   @Override
   public void verify() throws IOException {
+    // Like the real store, it needs to write in order to check.
+    disk.append(folder.resolve("pin"), new byte[0]);
     for (Path file : files) {
       read(file);
     }

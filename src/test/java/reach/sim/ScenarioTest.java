@@ -229,6 +229,24 @@ class ScenarioTest {
   }
 
   @Test
+  void replicasOutliveAPassingFaultOnAllTheirDisks() {
+    play(
+        Shape.TIGHT,
+        cluster -> {
+          cluster.clients.busy = false;
+          cluster.passSeconds(1);
+          List<SimNode> holders = cluster.holders(0);
+          holders.forEach(node -> node.volume.failing = true);
+          cluster.passSeconds(30);
+          holders.forEach(node -> cluster.query(node, 0, cluster.progress().snapshot()));
+          holders.forEach(SimNode::kill);
+          holders.forEach(SimNode::start);
+          cluster.passSeconds(3);
+          holders.forEach(node -> node.volume.failing = false);
+        });
+  }
+
+  @Test
   void groupsLeaveAFailingDisk() {
     play(
         Shape.SMALL,
