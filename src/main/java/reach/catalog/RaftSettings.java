@@ -90,6 +90,8 @@ final class RaftSettings {
     RaftConfigKeys.Rpc.setType(p, new GatedRpc());
     GrpcConfigKeys.Server.setHost(p, config.bind());
     GrpcConfigKeys.Server.setPort(p, config.self().raft().port());
+    // On a connection of their own, heartbeats keep a leader in office whose entries are stuck.
+    GrpcConfigKeys.Server.setHeartbeatChannel(p, false);
     Log.Appender.setWaitTimeMin(p, TimeDuration.ZERO);
     // By default a leader retries a follower every 5 s, so one that returns would wait that long.
     Log.Appender.setRetryPolicy(p, "1ms,10, 100ms," + Integer.MAX_VALUE / 2);
