@@ -5,7 +5,8 @@ import reach.sketch.Arc;
 
 /// Sampled households by label, and what they say of all households.
 final class Counts {
-  /// With this many, an estimate is over 2% out less than once in a billion times.
+  /// With this many at a low rate, an estimate is over 2% out less than once in a billion times.
+  /// The variance, and so the number needed, falls with the share that is not sampled.
   static final long RELIABLE = 95_000;
 
   /// Standard deviations for 99.9% confidence.
@@ -30,7 +31,7 @@ final class Counts {
   }
 
   boolean reliable() {
-    return exact() || total >= RELIABLE;
+    return exact() || total >= RELIABLE * (1 - arc.rate());
   }
 
   long reach() {

@@ -15,11 +15,13 @@ import reach.sketch.Sketch;
 ///
 /// @param gains each pick's expected gain among all households; inflated by luck in the sample and
 ///   deflated by the cap
+/// @param runnersUp the segments that greedy would take next, as many again
 /// @param sawPool whether the sketch held every candidate, and not a shortlist
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
 record Draft(
     int[] picks,
     double[] gains,
+    int[] runnersUp,
     Arc arc,
     boolean capped,
     boolean sawPool,
@@ -29,7 +31,7 @@ record Draft(
   /// Greedy on a sketch of the whole pool, labelled by number.
   static Draft ofPool(Problem problem, Sketch sketch, Coverage coverage) {
     List<Greedy.Pick> picks = pick(problem, coverage, problem.include(), problem.byName(), _ -> 1);
-    return of(picks, label -> label, sketch, true);
+    return of(problem, picks, label -> label, sketch, true);
   }
 
   /// Greedy on a sketch of a shortlist, which starts with the included segments.
@@ -50,6 +52,7 @@ record Draft(
     Arrays.setAll(included, label -> label);
     IntComparator byName = (a, b) -> problem.byName().compare(shortlist[a], shortlist[b]);
     return of(
+        problem,
         pick(problem, coverage, included, byName, weight),
         label -> shortlist[label],
         sketch,
@@ -67,15 +70,25 @@ record Draft(
       int gain = coverage.take(label);
       picks.add(new Greedy.Pick(label, gain, gain * weight.applyAsDouble(label)));
     }
-    picks.addAll(new Greedy(coverage, tieOrder, weight).take(problem.slots()));
+    picks.addAll(new Greedy(coverage, tieOrder, weight).take(2 * problem.slots()));
     return picks;
   }
 
   private static Draft of(
-      List<Greedy.Pick> picks, IntUnaryOperator segmentOf, Sketch sketch, boolean sawPool) {
+      Problem problem,
+      List<Greedy.Pick> taken,
+      IntUnaryOperator segmentOf,
+      Sketch sketch,
+      boolean sawPool) {
+    int[] segments = taken.stream().mapToInt(Greedy.Pick::label).map(segmentOf).toArray();
+    int count = Math.min(problem.k(), segments.length);
     return new Draft(
-        picks.stream().mapToInt(Greedy.Pick::label).map(segmentOf).toArray(),
-        picks.stream().mapToDouble(pick -> pick.value() / sketch.arc().rate()).toArray(),
+        Arrays.copyOf(segments, count),
+        taken.stream()
+            .limit(count)
+            .mapToDouble(pick -> pick.value() / sketch.arc().rate())
+            .toArray(),
+        Arrays.copyOfRange(segments, count, segments.length),
         sketch.arc(),
         sketch.capped(),
         sawPool,
@@ -106,6 +119,13 @@ record Draft(
   Draft filledWith(int[] more, int k) {
     int[] filled = Shortlist.first(Shortlist.join(picks, more), k);
     return new Draft(
-        filled, Arrays.copyOf(gains, filled.length), arc, capped, sawPool, households, pairs);
+        filled,
+        Arrays.copyOf(gains, filled.length),
+        runnersUp,
+        arc,
+        capped,
+        sawPool,
+        households,
+        pairs);
   }
 }

@@ -1,7 +1,6 @@
 package reach.plan;
 
 import java.util.Arrays;
-import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 import reach.question.Segments;
 import reach.sketch.Coverage;
@@ -24,6 +23,7 @@ final class Picker {
   private double rate;
   private int cap;
   private int budget;
+  private boolean sharpened;
 
   Picker(Problem problem, SketchSpec spec, Samples samples, Shards shards) {
     this.problem = problem;
@@ -39,7 +39,14 @@ final class Picker {
 
   /// The budget of a pilot or a probe.
   int probeBudget() {
-    return budget / 4;
+    return sharpened ? MAX_PAIRS / 3 : budget / 4;
+  }
+
+  /// Gives later probes their largest budget, and says whether they lacked it.
+  boolean sharpenProbes() {
+    boolean changed = !sharpened;
+    sharpened = true;
+    return changed;
   }
 
   Draft first() {
@@ -85,12 +92,9 @@ final class Picker {
     budget = (int) Math.clamp(1.2 * factor * draft.pairs(), budget, MAX_PAIRS);
   }
 
-  /// Puts the probes' contenders on the shortlist, ahead of all but the picks, and loosens the cap.
-  void widen(Draft draft, List<Probe> objections) {
-    int count = problem.ranking().head().length;
-    int[] contenders =
-        Shortlist.join(objections.stream().map(p -> p.contenders(count)).toArray(int[][]::new));
-    shortlist = Shortlist.join(draft.picks(), contenders, shortlist);
+  /// Puts challengers on the shortlist, ahead of all but the picks, and loosens the cap.
+  void widen(Draft draft, int[] challengers) {
+    shortlist = Shortlist.join(draft.picks(), challengers, shortlist);
     cap = draft.capped() ? 2 * cap : cap;
     budget = Math.min(MAX_PAIRS, 2 * budget);
   }

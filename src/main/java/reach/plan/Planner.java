@@ -1,7 +1,6 @@
 package reach.plan;
 
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reach.question.Segments;
 import reach.sketch.SketchSpec;
@@ -63,18 +62,21 @@ final class Planner {
         draft.pairs());
   }
 
-  /// A better draft, or null if this one passes its review.
+  /// The draft to review next, or null if this one has passed.
   private @Nullable Draft improve(Picker picker, Draft draft, Review review) {
-    List<Probe> objections = review.objections();
+    int[] challengers = review.challengers();
     boolean lucky = review.luck() > MAX_LUCK && picker.canDeepen(draft);
     if (lucky) {
       picker.deepen(draft, Math.clamp(Math.pow(review.luck() / AIMED_LUCK, 1.4), 2, 32));
     }
-    if (!objections.isEmpty()) {
-      picker.widen(draft, objections);
+    if (challengers.length > 0) {
+      picker.widen(draft, challengers);
     }
-    if (lucky || !objections.isEmpty()) {
+    if (lucky || challengers.length > 0) {
       return picker.pick();
+    }
+    if (review.blind() && picker.sharpenProbes()) {
+      return draft;
     }
     int[] filling = review.filling();
     return filling.length == 0 ? null : draft.filledWith(filling, problem.k());

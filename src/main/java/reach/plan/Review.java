@@ -4,13 +4,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.question.Audience;
 import reach.question.Segments;
 import reach.sketch.Arc;
 import reach.sketch.Sketch;
 
-/// One round that counts a draft's picks again, uncapped, and probes for better ones.
+/// One round that counts a draft's picks again, uncapped, and looks for better ones.
 final class Review {
   /// The share of its reach that a plan may leave to segments that its sketch did not show.
   private static final double MISSED_SHARE = 0.007;
@@ -18,20 +19,30 @@ final class Review {
   /// The same for a plan with slots to spare, which promises that filling them adds under 0.5%.
   private static final double MISSED_SHARE_UNFILLED = 0.003;
 
+  /// The share of its reach by which rivals or a rematch may outdo what the draft expected.
+  private static final double SURPRISE_SHARE = 0.015;
+
   /// A probe looks as far as it takes the picks to cover this many households for each slot.
   private static final double PROBE_COVERED_PER_SLOT = 50;
 
+  /// A probe in which the picks would cover fewer households than this cannot tell good segments.
+  private static final double BLIND_COVERED = 500;
+
   private final Problem problem;
   private final Draft draft;
+  private final Shards shards;
+  private final Arc probing;
+  private final int budget;
   private final double expectedReach;
 
   /// The picks counted on households that did not choose them.
-  final Counts validated;
+  private final Counts validated;
+
+  private final List<Probe> probes;
+  private final @Nullable Rematch withoutCap;
 
   /// The picks counted on the reporting sample, or exactly.
   final Counts reported;
-
-  final List<Probe> probes;
 
   /// The picks' sizes.
   final long[] sizes;
@@ -40,6 +51,10 @@ final class Review {
   Review(Problem problem, Draft draft, Samples samples, Shards shards, int budget, boolean exact) {
     this.problem = problem;
     this.draft = draft;
+    this.shards = shards;
+    this.budget = budget;
+    double covered = PROBE_COVERED_PER_SLOT * Math.max(300, problem.slots());
+    probing = samples.probing(draft.arc(), covered / draft.reach());
     Round round = new Round(shards);
     Audience audience = problem.audience();
     Segments picks = new Segments.Ranked(draft.picks());
@@ -52,12 +67,17 @@ final class Review {
     Supplier<Counts> recount =
         draft.capped() && !draft.arc().isWhole() ? round.count(audience, picks, draft.arc()) : null;
     Supplier<long[]> pickSizes = sizes(round, problem, draft.picks());
-    List<Supplier<Sketch>> sketches = askProbes(round, samples, budget);
+    List<Supplier<Sketch>> sketches = askProbes(round);
+    Supplier<Rematch> rematch =
+        draft.capped() && draft.runnersUp().length > 0
+            ? askRematch(round, draft.runnersUp(), probing)
+            : null;
 
     validated = validation.get();
     reported = report.get();
     sizes = pickSizes.get();
     probes = sketches.stream().map(sketch -> new Probe(problem, sketch.get())).toList();
+    withoutCap = rematch == null ? null : rematch.get();
     expectedReach = recount == null ? draft.reach() : recount.get().reach();
   }
 
@@ -76,24 +96,36 @@ final class Review {
 
   /// Probes only as far down the ranking as sizes leave room for a better segment. The tier has a
   /// probe of its own because one of a huge pool spends its budget on few households.
-  private List<Supplier<Sketch>> askProbes(Round round, Samples samples, int budget) {
+  private List<Supplier<Sketch>> askProbes(Round round) {
     Ranking ranking = problem.ranking();
     double tolerated = missedShare() * draft.reach();
     List<RoaringBitmap> pools = new ArrayList<>();
     if (!draft.sawPool() && draft.roomFor(ranking.beyondHead(), problem) > tolerated) {
-      pools.add(RoaringBitmap.bitmapOfUnordered(ranking.tier()));
+      pools.add(withRunnersUp(ranking.tier()));
       if (draft.roomFor(ranking.beyondTier(), problem) > tolerated) {
         pools.add(problem.pool());
       }
     } else if (draft.capped() || unfilled()) {
-      pools.add(RoaringBitmap.bitmapOfUnordered(ranking.head()));
+      pools.add(withRunnersUp(ranking.head()));
     }
     Audience uncovered = problem.audience().without(draft.picks());
-    double covered = PROBE_COVERED_PER_SLOT * Math.max(300, problem.slots());
-    Arc arc = samples.probing(draft.arc(), covered / draft.reach());
     return pools.stream()
-        .map(pool -> round.sketch(uncovered, new Segments.Pool(pool), arc, Sketch.UNCAPPED, budget))
+        .map(Segments.Pool::new)
+        .map(pool -> round.sketch(uncovered, pool, probing, Sketch.UNCAPPED, budget))
         .toList();
+  }
+
+  private RoaringBitmap withRunnersUp(int[] segments) {
+    RoaringBitmap pool = RoaringBitmap.bitmapOfUnordered(segments);
+    pool.add(draft.runnersUp());
+    return pool;
+  }
+
+  private Supplier<Rematch> askRematch(Round round, int[] others, Arc arc) {
+    var entrants = new Segments.Ranked(Shortlist.join(draft.picks(), others));
+    Supplier<Sketch> sketch =
+        round.sketch(problem.audience(), entrants, arc, Sketch.UNCAPPED, budget);
+    return () -> new Rematch(problem, draft, entrants.numbers(), sketch.get());
   }
 
   /// The share of the expected reach that may have been luck in the picking sample, at most.
@@ -102,11 +134,63 @@ final class Review {
     return draft.arc().isWhole() ? 0 : 1 - surely / expectedReach;
   }
 
-  /// The probes that found clearly better segments.
-  List<Probe> objections() {
+  /// The segments that deserve a place in another sketch, best first; none if the draft stands. A
+  /// doubtful case takes one more round.
+  int[] challengers() {
+    List<int[]> found = new ArrayList<>();
+    if (withoutCap != null && withoutCap.improvement() > SURPRISE_SHARE) {
+      found.add(withoutCap.winners());
+    }
+    for (Probe probe : probes) {
+      if (objects(probe)) {
+        found.add(contenders(probe));
+      }
+    }
+    return found.isEmpty() ? upsets() : Shortlist.join(found.toArray(int[][]::new));
+  }
+
+  private boolean objects(Probe probe) {
     long[] gains = validated.gains();
-    double tolerated = missedShare() * validated.reach();
-    return probes.stream().filter(probe -> probe.improvement(gains) > tolerated).toList();
+    return probe.improvement(gains) > missedShare() * validated.reach()
+        || (probe.comesClose(gains) && outdoesRunnersUp(probe, 1.1));
+  }
+
+  /// Rivals that add far more than the runners-up are of a kind that the draft never saw. They may
+  /// beat no pick as additions and still be better in a pick's place, which only a rematch shows.
+  private int[] upsets() {
+    double room = draft.roomFor(problem.ranking().beyondHead(), problem);
+    if (room <= 2 * SURPRISE_SHARE * draft.reach()) {
+      return new int[0];
+    }
+    for (Probe probe : probes.reversed()) {
+      if (outdoesRunnersUp(probe, 3)) {
+        Arc arc = probing.withLength(Math.max(probing.length(), draft.arc().length()));
+        Rematch rematch = askRematch(new Round(shards), probe.additions(), arc).get();
+        return rematch.improvement() > SURPRISE_SHARE
+            ? Shortlist.join(rematch.winners(), contenders(probe))
+            : new int[0];
+      }
+    }
+    return new int[0];
+  }
+
+  private boolean outdoesRunnersUp(Probe probe, double factor) {
+    return probe.lead(draft.runnersUp(), factor) > SURPRISE_SHARE * validated.reach();
+  }
+
+  private int[] contenders(Probe probe) {
+    return probe.contenders(problem.ranking().head().length);
+  }
+
+  /// Whether a probe's budget went on so many uncovered households that it could miss anything.
+  boolean blind() {
+    double reach = (double) validated.reach();
+    return probes.stream()
+        .anyMatch(
+            probe ->
+                probe.rate() < 1
+                    && probe.rate() * reach < BLIND_COVERED
+                    && probe.coverable() > 10 * reach);
   }
 
   /// Segments for the spare slots, if filling them might add enough to matter.

@@ -26,8 +26,10 @@ final class Samples {
   }
 
   Arc validating(Arc picking, double reach) {
-    double rate = VALIDATING / reach;
-    return spills(picking) || rate > 0.15 ? whole : whole.turned(Arc.CIRCLE / 4).atRate(rate);
+    double rate = rateFor(VALIDATING, reach);
+    return spills(picking) || rate > PICKING_RATE
+        ? whole
+        : whole.turned(Arc.CIRCLE / 4).atRate(rate);
   }
 
   /// Households on which to look for better segments: next after those that were picked on.
@@ -37,8 +39,13 @@ final class Samples {
 
   /// A sample in which about `reach` households should give a [Counts#reliable] count.
   Arc reporting(double reach) {
-    double rate = 1.2 * Counts.RELIABLE / reach;
+    double rate = rateFor(1.2 * Counts.RELIABLE, reach);
     return rate > 0.5 ? whole : whole.turned(Arc.CIRCLE / 2).atRate(rate);
+  }
+
+  /// The rate that measures `reach` as well as `households` sampled from an endless supply.
+  private static double rateFor(double households, double reach) {
+    return households / (households + reach);
   }
 
   private static boolean spills(Arc picking) {

@@ -132,11 +132,11 @@ public final class Sketch {
     return row;
   }
 
-  /// One of two halves of the households, split by a hash bit that sampling does not use.
+  /// One of two halves of the households, split by the lowest bit of their sampling hash.
   public Sketch half(boolean first) {
     SketchBuilder kept = new SketchBuilder(terms);
     for (int row = 0; row < rows; row++) {
-      if (((placements[row] & 1) == 0) == first) {
+      if (((hashes[row] & 1) == 0) == first) {
         kept.addRow(this, row);
       }
     }

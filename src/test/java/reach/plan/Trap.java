@@ -1,0 +1,212 @@
+package reach.plan;
+
+import static reach.plan.SetSystem.some;
+
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/// Data that is built to mislead one of the planner's short cuts. Each returns its question.
+enum Trap {
+  /// Every piece is in 16 large segments that share a core, and in one smaller segment of 20
+  /// pieces. A cap that keeps the largest hides the smaller ones.
+  SHARED_CORE {
+    @Override
+    Ask build(SetSystem data) {
+      return sharedCore(data, 1);
+    }
+  },
+  SHARED_CORE_SAMPLED {
+    @Override
+    Ask build(SetSystem data) {
+      return sharedCore(data, 6);
+    }
+  },
+  /// Every household is in 40 large segments that may not be picked. Capping before filtering would
+  /// leave no candidate.
+  CANDIDATES_BELOW_THE_CAP {
+    @Override
+    Ask build(SetSystem data) {
+      int[] all = data.fresh(100_000);
+      Random random = new Random(1);
+      IntStream.range(0, 40).forEach(i -> data.add("giant/" + i, all));
+      IntStream.range(0, 3_000).forEach(i -> data.add("small/" + i, some(all, 20 + i / 5, random)));
+      return Ask.plan(100).from("small/");
+    }
+  },
+  /// More copies of one segment than any ranking holds, above small disjoint segments.
+  COPIES_ABOVE_SMALL_SEGMENTS {
+    @Override
+    Ask build(SetSystem data) {
+      int[] core = data.fresh(200);
+      IntStream.range(0, 30_000).forEach(i -> data.add("copy/" + i, core, data.fresh(1)));
+      IntStream.range(0, 2_000).forEach(i -> data.add("small/" + i, data.fresh(20 + i % 150)));
+      return Ask.plan(300);
+    }
+  },
+  /// The same with exact copies, so that the first sketch cannot fill the plan.
+  EXACT_COPIES_ABOVE_SMALL_SEGMENTS {
+    @Override
+    Ask build(SetSystem data) {
+      int[] core = data.fresh(200);
+      IntStream.range(0, 30_000).forEach(i -> data.add("copy/" + i, core));
+      IntStream.range(0, 20_000).forEach(i -> data.add("small/" + i, data.fresh(1 + i % 40)));
+      return Ask.plan(300);
+    }
+  },
+  /// Copies in layers of falling size, so that each widening uncovers only the next few layers.
+  LAYERS_OF_COPIES {
+    @Override
+    Ask build(SetSystem data) {
+      for (int layer = 0; layer < 40; layer++) {
+        int[] members = data.fresh(100 - layer);
+        for (int copy = 0; copy < 2_100; copy++) {
+          data.add("layer/" + layer + "/" + copy, members);
+        }
+      }
+      return Ask.plan(30);
+    }
+  },
+  /// Each hidden segment holds what one pick adds and half as much again. It would be a poor
+  /// addition to the picks, but a far better choice in that pick's place.
+  HIDDEN_SUPERSETS {
+    @Override
+    Ask build(SetSystem data) {
+      hiddenSupersets(data);
+      return Ask.plan(300);
+    }
+  },
+  HIDDEN_SUPERSETS_ON_TOP {
+    @Override
+    Ask build(SetSystem data) {
+      data.add("bought", hiddenSupersets(data));
+      return Ask.plan(300).noneOf("bought");
+    }
+  },
+  /// The same on the shortlist, where the cap does the hiding.
+  CAPPED_SUPERSETS {
+    @Override
+    Ask build(SetSystem data) {
+      int[] core = data.fresh(3_000);
+      for (int i = 0; i < 30; i++) {
+        int[] piece = data.fresh(2_000);
+        for (int copy = 0; copy < 40; copy++) {
+          data.add("large/" + copy + "/" + i, core, piece);
+        }
+        data.add("better/" + i, piece, data.fresh(1_000));
+      }
+      return Ask.plan(30);
+    }
+  },
+  /// The segments that suit a target are the smallest of all, and too many for a pilot to rank.
+  NICHE_TARGET {
+    @Override
+    Ask build(SetSystem data) {
+      Random random = new Random(2);
+      int[] niche = data.fresh(100_000);
+      int[] others = data.fresh(200_000);
+      data.add("niche", niche);
+      for (int i = 0; i < 26_000; i++) {
+        data.add("broad/" + i, some(others, 100, random), some(niche, 5, random));
+      }
+      for (int i = 0; i < 60_000; i++) {
+        data.add("narrow/" + i, some(niche, i % 100 == 0 ? 60 : 30, random));
+      }
+      return Ask.plan(300).allOf("niche");
+    }
+  },
+  /// A few households are in every segment, and each would fill a sketch alone.
+  HOUSEHOLDS_IN_EVERYTHING {
+    @Override
+    Ask build(SetSystem data) {
+      int[] heavy = data.fresh(12);
+      int[] light = data.fresh(60_000);
+      Random random = new Random(3);
+      data.add("target", heavy, some(light, 600, random));
+      for (int i = 0; i < 300_000; i++) {
+        data.add("s/" + i, heavy, some(light, i % 500 == 0 ? 100 : 1, random));
+      }
+      return Ask.plan(50).allOf("target");
+    }
+  },
+  /// Sampling noise is far larger than the differences between segments.
+  NEARLY_EQUAL {
+    @Override
+    Ask build(SetSystem data) {
+      int[] all = data.fresh(1_000_000);
+      Random random = new Random(4);
+      data.add("half", some(all, 700_000, random));
+      for (int i = 0; i < 40_000; i++) {
+        data.add("s/" + i, some(all, 90 + i % 21, random));
+      }
+      return Ask.plan(300).allOf("half");
+    }
+  },
+  /// One pick, among segments whose order in the target is the reverse of their order by size.
+  SINGLE_PICK {
+    @Override
+    Ask build(SetSystem data) {
+      int[] bought = data.fresh(300);
+      int[] rest = data.fresh(500_000);
+      Random random = new Random(5);
+      data.add("bought", bought);
+      for (int i = 0; i < 27_000; i++) {
+        data.add("s/" + i, bought, some(rest, 100, random));
+      }
+      data.add("best", some(rest, 130, random));
+      return Ask.plan(1).noneOf("bought");
+    }
+  },
+  LARGEST_PLAN {
+    @Override
+    Ask build(SetSystem data) {
+      int[] all = data.fresh(600_000);
+      Random random = new Random(6);
+      for (int i = 0; i < 80_000; i++) {
+        data.add("s/" + i, some(all, 25 + 20_000 / (i + 10), random));
+      }
+      return Ask.plan(10_000);
+    }
+  },
+  /// A giant leaves 3% to segments too small to be seen twice in a sample.
+  GIANT_AND_DUST {
+    @Override
+    Ask build(SetSystem data) {
+      int[] giant = data.fresh(600_000);
+      Random random = new Random(7);
+      data.add("giant", giant);
+      IntStream.range(0, 30_000).forEach(i -> data.add("inside/" + i, some(giant, 60, random)));
+      IntStream.range(0, 200_000)
+          .forEach(i -> data.add("dust/" + i, data.fresh(i % 40 == 0 ? 8 : 1)));
+      return Ask.plan(5_000);
+    }
+  };
+
+  abstract Ask build(SetSystem data);
+
+  private static Ask sharedCore(SetSystem data, int scale) {
+    int[] core = data.fresh(500 * scale);
+    for (int small = 0; small < 10; small++) {
+      int[][] pieces = new int[20][];
+      for (int piece = 0; piece < pieces.length; piece++) {
+        pieces[piece] = data.fresh(10 * scale);
+        for (int copy = 0; copy < 16; copy++) {
+          data.add("large/%d/%d/%d".formatted(small, piece, copy), core, pieces[piece]);
+        }
+      }
+      data.add("small/" + small, pieces);
+    }
+    return Ask.plan(11);
+  }
+
+  private static int[] hiddenSupersets(SetSystem data) {
+    int[] core = data.fresh(400);
+    for (int i = 0; i < 300; i++) {
+      int[] piece = data.fresh(300);
+      for (int copy = 0; copy < 8; copy++) {
+        data.add("large/" + copy + "/" + i, core, piece);
+      }
+      data.add("better/" + i, piece, data.fresh(150));
+    }
+    return core;
+  }
+}
