@@ -10,6 +10,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <jvm.flags>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</jvm.flags>
+    <unit.test.forks>1</unit.test.forks>
   </properties>
 
   <dependencyManagement>
@@ -43,7 +44,6 @@
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
     <dependency><groupId>me.tongfei</groupId><artifactId>progressbar</artifactId><version>0.10.2</version></dependency>
     <dependency><groupId>io.micrometer</groupId><artifactId>micrometer-registry-prometheus</artifactId><version>1.18.0</version></dependency>
-    <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId><version>2.2.2</version></dependency>
     <dependency><groupId>org.webjars.npm</groupId><artifactId>uplot</artifactId><version>1.6.30</version></dependency>
     <dependency><groupId>org.apache.datasketches</groupId><artifactId>datasketches-java</artifactId><version>9.1.0</version></dependency>
 
@@ -67,7 +67,12 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
-        <configuration><argLine>${jvm.flags}</argLine></configuration>
+        <configuration>
+          <argLine>${jvm.flags}</argLine>
+          <forkCount>${unit.test.forks}</forkCount>
+          <!-- Forks would share jqwik's file of past failures, and every property is seeded anyway. -->
+          <systemPropertyVariables><jqwik.database/></systemPropertyVariables>
+        </configuration>
       </plugin>
       <plugin>
         <!-- Tests named *IT start real processes through the launcher, so they follow packaging. -->

@@ -4,13 +4,16 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 import reach.base.Refusal;
 import reach.bench.BenchCommand;
 import reach.cli.CountCommand;
@@ -67,11 +70,27 @@ public final class Main {
     return new CommandLine(new Main())
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setParameterExceptionHandler((mistake, _) -> explain(mistake))
         .setExecutionExceptionHandler(
             (failure, command, _) -> {
               command.getErr().println("reach: " + describe(failure));
               return 1;
             });
+  }
+
+  /// Points to the help rather than printing it, which would scroll the cause away.
+  private static int explain(ParameterException mistake) {
+    CommandLine command = mistake.getCommandLine();
+    PrintWriter err = command.getErr();
+    if (!command.getSubcommands().isEmpty()) {
+      command.usage(err);
+    }
+    err.println("reach: " + mistake.getMessage());
+    UnmatchedArgumentException.printSuggestions(mistake, err);
+    if (command.getSubcommands().isEmpty()) {
+      err.printf("See `%s --help`.%n", command.getCommandSpec().qualifiedName());
+    }
+    return CommandLine.ExitCode.USAGE;
   }
 
   private static String describe(Exception failure) throws Exception {

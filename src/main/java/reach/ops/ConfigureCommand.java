@@ -109,8 +109,8 @@ public final class ConfigureCommand implements Callable<Integer> {
     long domains = members.stream().map(Member::domain).distinct().count();
     if (members.size() < nodesWanted || domains < domainsWanted) {
       err.printf(
-          "warning: %s has %d nodes in %d failure domains; riding out a failure takes %d in %d%n",
-          HostList.nameOf(role), members.size(), domains, nodesWanted, domainsWanted);
+          "warning: riding out a failure takes %d %s nodes in %d failure domains; the list has %d in %d%n",
+          nodesWanted, HostList.nameOf(role), domainsWanted, members.size(), domains);
     }
   }
 }

@@ -29,6 +29,10 @@ final class JvmOptions {
                 "-XX:+ExitOnOutOfMemoryError",
                 // A busy disk can stall a write to the mapped counters, and every thread with it.
                 "-XX:+PerfDisableSharedMem"));
+    if (computes && System.getProperty("os.name").equals("Linux")) {
+      // Queries touch large arrays at random, so they miss the TLB less. Other JVMs lack the flag.
+      options.add("-XX:+UseTransparentHugePages");
+    }
     if (blueprint.local()) {
       // Each JVM would otherwise size its own threads as if it had the machine to itself.
       int cores = Runtime.getRuntime().availableProcessors();

@@ -28,6 +28,13 @@ final class HedgedCall {
   private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(20).toNanos();
   private static final long LAST_PAUSE_NANOS = Duration.ofMillis(400).toNanos();
 
+  enum Cause {
+    REFUSED,
+    SILENT,
+    SLOW,
+    STUCK
+  }
+
   private record Attempt(Peer peer, long startedAt, CompletableFuture<byte[]> reply) {}
 
   private final Hedger hedger;
@@ -129,7 +136,7 @@ final class HedgedCall {
     List<Attempt> waiting = attempts();
     waiting.forEach(attempt -> attempt.peer().ping());
     Peer next = result.isDone() ? null : nextReplica(waiting);
-    String cause = next == null ? null : causeToAsk(next, waiting);
+    Cause cause = next == null ? null : causeToAsk(next, waiting);
     if (next != null && cause != null) {
       hedger.countHedge(cause);
       ask(next);
@@ -161,15 +168,15 @@ final class HedgedCall {
     }
   }
 
-  private @Nullable String causeToAsk(Peer next, List<Attempt> waiting) {
+  private @Nullable Cause causeToAsk(Peer next, List<Attempt> waiting) {
     if (waiting.isEmpty()) {
-      return "refused";
+      return Cause.REFUSED;
     }
     Attempt latest = waiting.getLast();
     long waited = System.nanoTime() - latest.startedAt();
     if (waiting.stream().allMatch(attempt -> attempt.peer().health() == Peer.Health.SILENT)) {
       return next.health() != Peer.Health.SILENT || waited > hedger.delays.silenceNanos()
-          ? "silent"
+          ? Cause.SILENT
           : null;
     }
     // A heavy request is slow everywhere, so each further replica waits four times as long.
@@ -178,13 +185,13 @@ final class HedgedCall {
         && next.health() != Peer.Health.SILENT
         && latest.peer().nanosSinceAnswer() > hedger.delays.stuckNanos()
         && 8 * next.load() < latest.peer().load()) {
-      return "stuck";
+      return Cause.STUCK;
     }
     return waited > hedger.delays.slowNanos()
             && next.health() == Peer.Health.GOOD
             && 2 * next.load() < latest.peer().load()
             && hedger.delays.spendHedge(waited)
-        ? "slow"
+        ? Cause.SLOW
         : null;
   }
 

@@ -1,9 +1,14 @@
 package reach.rpc;
 
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,19 +17,23 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.cluster.Address;
+import reach.rpc.HedgedCall.Cause;
 
 /// Gets an answer from any one of several replicas, so that a slow, paused or dead one costs a
 /// short wait and is then avoided. Requests must be safe to run twice. [HedgedCall] has the rules.
 public final class Hedger {
   final Transport transport;
   final Delays delays = new Delays();
-  private final MeterRegistry metrics;
+  private final Map<Cause, Counter> hedges = new EnumMap<>(Cause.class);
   private final Map<Address, Peer> peers = new ConcurrentHashMap<>();
   private final AtomicInteger turn = new AtomicInteger();
 
   public Hedger(Transport transport, MeterRegistry metrics) {
     this.transport = transport;
-    this.metrics = metrics;
+    for (Cause cause : Cause.values()) {
+      String tag = cause.name().toLowerCase(Locale.ROOT);
+      hedges.put(cause, metrics.counter("reach.hedges", "cause", tag));
+    }
     Gauge.builder("reach.replicas.avoided", peers, Hedger::countAvoided)
         .description("Replicas that are passed over because they are slow, silent or refusing")
         .register(metrics);
@@ -38,11 +47,6 @@ public final class Hedger {
   public CompletableFuture<byte[]> call(
       Supplier<List<Address>> replicas, String method, byte[] request, Deadline deadline) {
     return new HedgedCall(this, replicas, method, request, deadline).start();
-  }
-
-  /// Opens connections ahead of use, and learns which replicas are up.
-  public void connect(Collection<Address> replicas) {
-    replicas.forEach(address -> peer(address).ping());
   }
 
   /// The healthiest replica with the least load. Equals take turns.
@@ -68,8 +72,8 @@ public final class Hedger {
   }
 
   /// Counts an attempt after a call's first.
-  void countHedge(String cause) {
-    metrics.counter("reach.hedges", "cause", cause).increment();
+  void countHedge(Cause cause) {
+    requireNonNull(hedges.get(cause)).increment();
   }
 
   private Peer peer(Address address) {

@@ -180,6 +180,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 .group(link.loop)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                // Or the local port that we are dealt could keep a restarting node from its own.
+                .option(ChannelOption.SO_REUSEADDR, true)
                 .handler(pipeline(callingTls, _ -> link))
                 .connect(address)
                 .addListener(

@@ -133,6 +133,22 @@ class ClusterIT {
     }
   }
 
+  @Test
+  void nodeThatRunsOutOfMemoryStopsAndUpSaysWhy() throws Exception {
+    Outcome outcome =
+        launch(
+            "up",
+            "--nodes",
+            1,
+            "--port",
+            Ports.findFree(1),
+            "--java-option=-Xms4m",
+            "--java-option=-Xmx4m");
+
+    assertThat(outcome.exit()).isEqualTo(1);
+    assertThat(outcome.err()).contains("n0 has stopped", "OutOfMemoryError");
+  }
+
   private static void checkFindsDamage(Path node) throws IOException {
     assertThat(Outcome.of("check", node).succeeded()).contains("log: ok", "Found no damage");
     Path largest;

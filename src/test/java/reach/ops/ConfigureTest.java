@@ -122,6 +122,14 @@ class ConfigureTest {
   }
 
   @Test
+  void badUsageGetsItsCauseAndNotTheWholeHelp() throws IOException {
+    Outcome outcome = configure(HOSTS, "--shards", "many");
+
+    assertThat(outcome.exit()).isEqualTo(2);
+    assertThat(outcome.err()).contains("'many'", "reach configure --help").hasLineCount(2);
+  }
+
+  @Test
   void someoneElsesTokenFileIsNotReplaced() throws IOException {
     Path token = Files.writeString(Files.createDirectory(dir()).resolve("token"), "mine");
 
