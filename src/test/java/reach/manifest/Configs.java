@@ -9,7 +9,7 @@ import reach.cluster.Role;
 import reach.cluster.Sharding;
 
 /// Clusters of nodes that keep both blocks and replicas.
-final class Configs {
+public final class Configs {
   private Configs() {}
 
   static Member member(int index, int domains) {
@@ -17,7 +17,7 @@ final class Configs {
         "n" + index, List.of(Role.LOG, Role.SHARD), "rack" + index % domains, "localhost", index);
   }
 
-  static NodeConfig of(int nodes, int domains, int groups) {
+  public static NodeConfig of(int nodes, int domains, int groups) {
     var founders = IntStream.range(0, nodes).mapToObj(index -> member(index, domains)).toList();
     Path unused = Path.of("unused");
     var sharding = new Sharding(600, groups);

@@ -1,0 +1,62 @@
+# From the log to 600 replicas
+
+## The problem
+
+Every block has a slice for every group, and every plan asks for the newest snapshot. At 100 commits a second, 600
+replicas that each hear of every commit and fetch their slice make 60,000 calls a second to the catalog and as many to
+the log. Each would also talk to every log node.
+
+## Options
+
+The first two rows are arithmetic. The last is counted in the simulation, on the real code.
+
+| design, at about 100 commits/s, 50 log nodes, 600 shard nodes | calls/s to the catalog | calls/s for slices | log nodes that a shard node talks to |
+|---|---|---|---|
+| each replica follows the catalog and reads the holders | 60,000 | 60,000 | 50 |
+| a home log node pushes each commit to its replicas | 5,000 | 65,000 | 1 |
+| replicas pull through a home, on demand | 83 | 2,714 | 1, or 3 in a failure |
+
+The count came from a simulated cluster of 650 nodes with 40 gateways and 200 groups, over 6 s. It was repeated with a
+tenth of the shard nodes:
+
+| calls a second | 60 shard nodes | 600 shard nodes |
+|---|---|---|
+| commits | 104 | 102 |
+| commands through Raft, reads included | 160 | 157 |
+| look-ups of the log at the leader | 68 | 83 |
+| audits | 50 | 48 |
+| heartbeats | 210 | 541 |
+| replica to home | 137 | 545 |
+| home to holder | 1,363 | 2,169 |
+| shard queries | 64 | 67 |
+
+That is a light query load. With every group asked after every commit, each log node would look up each commit, 5,000
+a second. So a log node rests 0.4 ms for each log node in the cluster between look-ups, which caps the sum at 2,500. It
+adds up to 20 ms at 50 log nodes and under 2 ms on a laptop.
+
+## Why pull
+
+Pushing would overlap the fetch with the gateway's read of the snapshot, and save perhaps three round trips. But all
+three replicas would apply every commit on its own, and a store applies many slices for much less than the sum. With
+pulling, only the replica that is asked pays for freshness, and a busy replica's batches grow by themselves.
+
+## Smaller choices
+
+- Look-ups come from the leader's memory and not through Raft. A committed prefix never changes, so a stale answer is
+  only a short one.
+- A home fetches its whole band of groups in one read and caches the future, so its dozen replicas share one fetch.
+- Each gateway keeps to its own three log nodes. Rotating would spread one gateway's load, but keeps connections cold,
+  and a gateway cannot fill three disks anyway.
+- Voters that do not lead ping one node every 100 ms, so a new leader has its connections already.
+
+## A wrong guess
+
+Readers of the log's tail first shared look-ups by the rule for linearizable reads: wait for one that begins after you
+arrive. A band's replicas all ask at nearly the same moment, so all but the first would wait for a second look-up that
+they did not need. They now wait for the one under way and check again.
+
+## Not measured
+
+Six real nodes loaded 60M pairs at 3.7M pairs/s with no refusal, on 32 cores with a load average of 75 to 170 from other
+work. At that load a block took a mean of 99 ms to sync and 122 ms to commit. Those figures describe the machine;
+`docs/performance.md` has the ones that count.

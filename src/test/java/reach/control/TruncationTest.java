@@ -1,0 +1,66 @@
+package reach.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import reach.manifest.Block;
+import reach.manifest.BlockId;
+import reach.manifest.Configs;
+import reach.manifest.Layout;
+import reach.manifest.ManifestMachine;
+import reach.manifest.Page;
+import reach.manifest.Progress;
+import reach.shard.ShardReport;
+
+/// One group on n0, n1 and n2, and a log of one-megabyte blocks from snapshot 11 to 110.
+class TruncationTest {
+  private static final long BOOT = 5;
+
+  private final Map<String, Heartbeat.Report> answers = new HashMap<>();
+
+  private void answer(String node, long boot, long position, boolean verified) {
+    var claim = new ShardReport.Claim(0, position, position, verified);
+    var shard = new ShardReport(List.of(claim), List.of(0), false, 0);
+    answers.put(node, new Heartbeat.Report(boot, 0, true, null, shard));
+  }
+
+  private Survey survey() {
+    var block = new Block(new BlockId(0, 1), 0, 1 << 20, List.of("n0"));
+    var state =
+        new ManifestMachine.State(
+            new Progress(110, 0, 10, 0, BOOT),
+            Layout.first(Configs.of(3, 3, 1)),
+            Map.of("n0", BOOT, "n1", BOOT, "n2", BOOT),
+            new Page(10, 110, Collections.nCopies(100, block)));
+    return new Survey(state, answers, 110);
+  }
+
+  @Test
+  void onlyThreeCurrentVerifiedCopiesAllowTruncation() {
+    answer("n0", BOOT, 100, true);
+    answer("n1", BOOT, 90, true);
+    assertThat(Truncation.coveredThrough(survey())).isZero();
+    answer("n2", BOOT - 1, 80, true);
+    assertThat(Truncation.coveredThrough(survey())).isZero();
+    answer("n2", BOOT, 80, false);
+    assertThat(Truncation.coveredThrough(survey())).isZero();
+    answer("n2", BOOT, 80, true);
+    assertThat(Truncation.coveredThrough(survey())).isEqualTo(80);
+  }
+
+  @Test
+  void ingestWaitsForMostOfAGroupButNotForAStragglerOrTheDead() {
+    assertThat(Truncation.isBackedUp(survey())).isFalse();
+    answer("n0", BOOT, 110, true);
+    answer("n1", BOOT, 20, true);
+    assertThat(Truncation.isBackedUp(survey())).isFalse();
+    answer("n2", BOOT, 78, true);
+    assertThat(Truncation.isBackedUp(survey())).isFalse();
+    answer("n2", BOOT, 77, true);
+    assertThat(Truncation.isBackedUp(survey())).isTrue();
+  }
+}
