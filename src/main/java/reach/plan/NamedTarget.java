@@ -17,7 +17,7 @@ record NamedTarget(Named allOf, Named anyOf, Named noneOf) {
   }
 
   RoaringBitmap segments() {
-    RoaringBitmap all = RoaringBitmap.bitmapOfUnordered(allOf.numbers());
+    RoaringBitmap all = RoaringBitmap.bitmapOf(allOf.numbers());
     all.add(anyOf.numbers());
     all.add(noneOf.numbers());
     return all;

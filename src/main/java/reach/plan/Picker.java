@@ -60,7 +60,7 @@ final class Picker {
     }
     // Overall sizes say little about a selective target, and little data may fit whole.
     RoaringBitmap pool =
-        RoaringBitmap.or(problem.pool(), RoaringBitmap.bitmapOfUnordered(problem.include()));
+        RoaringBitmap.or(problem.pool(), RoaringBitmap.bitmapOf(problem.include()));
     Sketch pilot =
         new Round(shards)
             .sketch(

@@ -56,7 +56,7 @@ public final class PlanQuery implements Query<PlanAnswer> {
   }
 
   private RoaringBitmap select(Selection selection, Named segments) {
-    RoaringBitmap selected = RoaringBitmap.bitmapOfUnordered(segments.numbers());
+    RoaringBitmap selected = RoaringBitmap.bitmapOf(segments.numbers());
     if (!selection.prefixes().isEmpty()) {
       selected.or(names.withPrefixes(selection.prefixes()));
     }

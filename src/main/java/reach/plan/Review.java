@@ -116,7 +116,7 @@ final class Review {
   }
 
   private RoaringBitmap withRunnersUp(int[] segments) {
-    RoaringBitmap pool = RoaringBitmap.bitmapOfUnordered(segments);
+    RoaringBitmap pool = RoaringBitmap.bitmapOf(segments);
     pool.add(draft.runnersUp());
     return pool;
   }
