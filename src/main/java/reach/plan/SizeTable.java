@@ -16,7 +16,7 @@ public final class SizeTable {
 
   private int[][] pages = new int[0][];
 
-  /// The largest size in each block of numbers, so that a search can skip most blocks.
+  /// At least the largest size in each block of numbers, so that a search can skip most blocks.
   private int[] blockMax = new int[0];
 
   private int limit;
@@ -26,13 +26,29 @@ public final class SizeTable {
     growth.forEach(this::add);
   }
 
+  /// Takes back growth, to give the sizes as they were before it.
+  public void subtract(Tally growth) {
+    growth.forEach((segment, households) -> add(segment, -households));
+  }
+
+  public SizeTable copy() {
+    SizeTable copy = new SizeTable();
+    copy.pages = Arrays.stream(pages).map(int[]::clone).toArray(int[][]::new);
+    copy.blockMax = blockMax.clone();
+    copy.limit = limit;
+    return copy;
+  }
+
   public void add(int segment, int households) {
     int page = segment >>> PAGE_BITS;
     if (page >= pages.length) {
       int known = pages.length;
       pages = Arrays.copyOf(pages, page + 1);
-      Arrays.setAll(pages, i -> i < known ? pages[i] : new int[1 << PAGE_BITS]);
+      Arrays.fill(pages, known, pages.length, new int[0]);
       blockMax = Arrays.copyOf(blockMax, pages.length << (PAGE_BITS - BLOCK_BITS));
+    }
+    if (pages[page].length == 0) {
+      pages[page] = new int[1 << PAGE_BITS];
     }
     int size = Math.addExact(pages[page][segment & PAGE_MASK], households);
     pages[page][segment & PAGE_MASK] = size;
@@ -40,14 +56,18 @@ public final class SizeTable {
     limit = Math.max(limit, segment + 1);
   }
 
-  /// One more than the highest segment that has a household.
+  /// No segment from this number on has a household.
   public int limit() {
     return limit;
   }
 
   /// A segment's size; 0 for one that is unknown or negative.
   public int sizeOf(int segment) {
-    return segment < 0 || segment >= limit ? 0 : pages[segment >>> PAGE_BITS][segment & PAGE_MASK];
+    if (segment < 0 || segment >= limit) {
+      return 0;
+    }
+    int[] page = pages[segment >>> PAGE_BITS];
+    return page.length == 0 ? 0 : page[segment & PAGE_MASK];
   }
 
   /// A pool's largest segments.

@@ -7,9 +7,16 @@ import reach.base.WireWriter;
 /// different households, so their tallies add up.
 public final class Tally {
   private final byte[] entries;
+  private final int limit;
 
-  private Tally(byte[] entries) {
+  private Tally(byte[] entries, int limit) {
     this.entries = entries;
+    this.limit = limit;
+  }
+
+  /// One more than the highest label.
+  public int limit() {
+    return limit;
   }
 
   /// Receives a tally's entries.
@@ -32,7 +39,7 @@ public final class Tally {
     }
 
     public Tally build() {
-      return new Tally(out.toBytes());
+      return new Tally(out.toBytes(), out.size() == 0 ? 0 : previous + 1);
     }
   }
 
@@ -47,9 +54,10 @@ public final class Tally {
 
   public void write(WireWriter out) {
     out.writeBytes(entries);
+    out.writeInt(limit);
   }
 
   public static Tally read(WireReader in) {
-    return new Tally(in.readBytes());
+    return new Tally(in.readBytes(), in.readInt());
   }
 }

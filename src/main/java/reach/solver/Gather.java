@@ -5,7 +5,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -14,6 +14,8 @@ import reach.plan.Shards;
 import reach.question.Question;
 import reach.question.Reply;
 import reach.question.Request;
+import reach.question.Segments;
+import reach.question.Tally;
 import reach.rpc.Refusals;
 
 /// One query's rounds to every group at one snapshot. A round ends only with each group's reply to
@@ -25,10 +27,14 @@ public final class Gather implements Shards {
     CompletableFuture<byte[]> call(int group, byte[] message, Deadline deadline);
   }
 
+  private static final int GROWTH_WINDOW = 6;
+
   private final Sharding sharding;
   private final Caller caller;
   private final long snapshot;
   private final Deadline deadline;
+  private volatile int awaitedGroup;
+  private Consumer<Question> beforeEach = _ -> {};
   private int rounds;
   private long scannedPairs;
   private long replyBytes;
@@ -40,6 +46,11 @@ public final class Gather implements Shards {
     this.deadline = deadline;
   }
 
+  /// Shows each later question to an observer before it is sent.
+  void beforeEach(Consumer<Question> observer) {
+    beforeEach = observer;
+  }
+
   @Override
   public int groups() {
     return sharding.groups();
@@ -48,12 +59,27 @@ public final class Gather implements Shards {
   @Override
   public List<Reply> ask(List<Question> questions) {
     List<Reply> replies = new ArrayList<>();
-    ask(questions, groups(), (_, reply) -> replies.add(reply));
+    ask(questions, groups(), replies::add);
     return replies;
   }
 
-  /// One round with at most `window` calls under way, which bounds the memory that replies take.
-  public void ask(List<Question> questions, int window, BiConsumer<Integer, Reply> receiver) {
+  /// Passes on each group's growth after a snapshot, from a few groups at a time, because it can be
+  /// large.
+  public void addGrowth(long since, Segments segments, Consumer<Tally> receiver) {
+    ask(
+        List.of(new Question.Growth(since, segments)),
+        GROWTH_WINDOW,
+        reply -> receiver.accept(reply.tallies().getFirst()));
+  }
+
+  /// The shards that the current round is waiting for. Safe to call from any thread.
+  String awaited() {
+    return sharding.describe(awaitedGroup);
+  }
+
+  /// One round, with at most `window` calls under way.
+  private void ask(List<Question> questions, int window, Consumer<Reply> receiver) {
+    questions.forEach(beforeEach);
     rounds++;
     byte[] request = new Request(snapshot, questions).toBytes();
     long digest = Request.digestOf(request);
@@ -65,7 +91,8 @@ public final class Gather implements Shards {
               ByteBuffer.allocate(4 + request.length).order(ByteOrder.LITTLE_ENDIAN);
           calls.add(caller.call(next, message.putInt(next).put(request).array(), deadline));
         }
-        receiver.accept(group, receive(group, calls.removeFirst(), digest));
+        awaitedGroup = group;
+        receiver.accept(receive(group, calls.removeFirst(), digest));
       }
     } finally {
       calls.forEach(call -> call.cancel(false));

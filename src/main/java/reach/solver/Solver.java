@@ -3,11 +3,10 @@ package reach.solver;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.ReachAnswer;
@@ -34,15 +33,22 @@ import reach.sketch.SketchSpec;
 
 /// Answers queries from the shards, a few at a time and in order of arrival.
 public final class Solver implements Queries, AutoCloseable {
-  private static final int SLOTS = 6;
+  /// A sketch of more pairs than this takes enough memory to count as heavy.
+  private static final int HEAVY_PAIRS = 2_500_000;
+
+  /// Counting afresh costs a look-up for each segment, which is cheap for this many.
+  private static final int FEW_SEGMENTS = 200_000;
+
+  /// A query with the sizes read, and the snapshot that they were of.
+  private record Surveyed<A>(Query.Job<A> job, long snapshot, Ledger.ActiveSpec active) {}
 
   private final Sharding sharding;
   private final Ledger ledger;
   private final Gather.Caller caller;
   private final Names names;
-  private final Consumer<Deadline> syncNames;
+  private final StandingSizes sizes;
   private final DistributionSummary rounds;
-  private final Semaphore slots = new Semaphore(SLOTS, true);
+  private final Slots slots = new Slots();
 
   /// @param syncNames brings `names` up to date with every name committed so far
   public Solver(
@@ -55,7 +61,7 @@ public final class Solver implements Queries, AutoCloseable {
     this.sharding = sharding;
     this.ledger = ledger;
     this.names = names;
-    this.syncNames = syncNames;
+
     Hedger hedger = new Hedger(transport, meters);
     caller =
         (group, message, deadline) ->
@@ -64,6 +70,7 @@ public final class Solver implements Queries, AutoCloseable {
                 "shard.query",
                 message,
                 deadline);
+    sizes = new StandingSizes(ledger, this::gatherAt, names, syncNames);
     rounds =
         DistributionSummary.builder("reach.query.rounds")
             .description("Rounds to the shards for one query")
@@ -89,36 +96,86 @@ public final class Solver implements Queries, AutoCloseable {
   private <A> A answer(When when, Supplier<Query<A>> parse) {
     Deadline deadline = Deadline.after(Duration.ofMillis(when.timeoutMs()));
     Ledger.Head head = ledger.head(deadline);
-    long snapshot = snapshotFor(when, head);
-    acquire(slots, deadline);
+    check(when, head);
+    Long pinned = when.snapshot();
+    sizes.want(head);
     try {
-      syncNames.accept(deadline);
+      sizes.await(pinned == null ? head.snapshot() : pinned, deadline);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new Refusal(Reason.UNAVAILABLE, "the gateway is stopping");
+    }
+    try (Slots.Slot slot = slots.take(deadline)) {
       Query<A> query = parse.get();
-      Gather shards = new Gather(sharding, caller, snapshot, deadline);
-      SizeTable sizes = new SizeTable();
-      shards.ask(
-          List.of(new Question.Growth(0, new Segments.Pool(query.segments()))),
-          8,
-          (_, reply) -> sizes.add(reply.tallies().getFirst()));
-      Ledger.ActiveSpec active = head.specAt(snapshot);
-      if (active.spec().solver() != SketchSpec.SOLVER_VERSION) {
-        throw new Refusal(
-            Reason.SNAPSHOT_EXPIRED,
-            "snapshot %d needs solver version %d; this build has version %d"
-                .formatted(snapshot, active.spec().solver(), SketchSpec.SOLVER_VERSION));
-      }
-      A answer =
-          query
-              .survey(sizes)
-              .run(new Query.Setting(snapshot, active.number(), active.spec(), shards));
-      rounds.record(shards.usage().rounds());
-      return answer;
-    } finally {
-      slots.release();
+      Surveyed<A> surveyed =
+          pinned == null
+              ? sizes.read(
+                  (table, at) ->
+                      new Surveyed<>(query.survey(table), at.snapshot(), at.specAt(at.snapshot())))
+              : new Surveyed<>(
+                  surveyAt(pinned, query, slot, deadline), pinned, head.specAt(pinned));
+      return run(surveyed, slot, deadline);
     }
   }
 
-  private static long snapshotFor(When when, Ledger.Head head) {
+  /// Surveys an older snapshot: by taking back the growth since, or by counting afresh if that is
+  /// less work.
+  private <A> Query.Job<A> surveyAt(
+      long snapshot, Query<A> query, Slots.Slot slot, Deadline deadline) {
+    Optional<Query.Job<A>> current =
+        sizes.read(
+            (table, at) ->
+                at.snapshot() == snapshot ? Optional.of(query.survey(table)) : Optional.empty());
+    if (current.isPresent()) {
+      return current.get();
+    }
+    RoaringBitmap segments = query.segments();
+    boolean few = segments.getLongCardinality() <= FEW_SEGMENTS;
+    if (!few) {
+      slot.becomeHeavy();
+    }
+    record Start(SizeTable table, long snapshot) {}
+    Start start =
+        sizes.read(
+            (table, at) ->
+                few || at.snapshot() > 2 * snapshot
+                    ? new Start(new SizeTable(), 0)
+                    : new Start(table.copy(), at.snapshot()));
+    gatherAt(Math.max(snapshot, start.snapshot), deadline)
+        .addGrowth(
+            Math.min(snapshot, start.snapshot),
+            new Segments.Pool(segments),
+            start.snapshot > snapshot ? start.table::subtract : start.table::add);
+    return query.survey(start.table);
+  }
+
+  private <A> A run(Surveyed<A> surveyed, Slots.Slot slot, Deadline deadline) {
+    SketchSpec spec = surveyed.active.spec();
+    if (spec.solver() != SketchSpec.SOLVER_VERSION) {
+      throw new Refusal(
+          Reason.SNAPSHOT_EXPIRED,
+          "snapshot %d needs solver version %d; this build has version %d"
+              .formatted(surveyed.snapshot, spec.solver(), SketchSpec.SOLVER_VERSION));
+    }
+    Gather shards = gatherAt(surveyed.snapshot, deadline);
+    shards.beforeEach(
+        question -> {
+          if (question instanceof Question.Sample sample && sample.budget() > HEAVY_PAIRS) {
+            slot.becomeHeavy();
+          }
+        });
+    A answer =
+        surveyed.job.run(
+            new Query.Setting(surveyed.snapshot, surveyed.active.number(), spec, shards));
+    rounds.record(shards.usage().rounds());
+    return answer;
+  }
+
+  private Gather gatherAt(long snapshot, Deadline deadline) {
+    return new Gather(sharding, caller, snapshot, deadline);
+  }
+
+  private static void check(When when, Ledger.Head head) {
     Long pinned = when.snapshot();
     Long needed = pinned != null ? pinned : when.minSnapshot();
     if (needed != null && needed > head.snapshot()) {
@@ -131,20 +188,10 @@ public final class Solver implements Queries, AutoCloseable {
           Reason.SNAPSHOT_EXPIRED,
           "snapshot %d is no longer kept; the oldest is %d".formatted(pinned, head.horizon()));
     }
-    return pinned != null ? pinned : head.snapshot();
-  }
-
-  private static void acquire(Semaphore permits, Deadline deadline) {
-    try {
-      if (!permits.tryAcquire(deadline.remaining().toNanos(), TimeUnit.NANOSECONDS)) {
-        throw new Refusal(Reason.UNAVAILABLE, "timed out waiting behind other queries");
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new Refusal(Reason.UNAVAILABLE, "the gateway is stopping");
-    }
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    sizes.close();
+  }
 }

@@ -13,7 +13,6 @@ import reach.base.Deadline;
 import reach.cluster.Sharding;
 import reach.plan.Query;
 import reach.plan.SizeTable;
-import reach.question.Question;
 import reach.question.Segments;
 import reach.sketch.SketchSpec;
 import reach.solver.Gather;
@@ -88,11 +87,7 @@ public final class OneProcess implements AutoCloseable {
   }
 
   private void addGrowth(SizeTable table, long since, long through) {
-    shardsAt(through)
-        .ask(
-            List.of(new Question.Growth(since, new Segments.All())),
-            1,
-            (_, reply) -> table.add(reply.tallies().getFirst()));
+    shardsAt(through).addGrowth(since, new Segments.All(), table::add);
   }
 
   private Gather shardsAt(long at) {

@@ -1,0 +1,199 @@
+package reach.solver;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.manifest.Ledger;
+import reach.names.Names;
+import reach.plan.SizeTable;
+import reach.question.Question;
+import reach.question.Segments;
+import reach.question.Tally;
+
+/// Every segment's exact size at a recent snapshot, identical to a fresh count.
+///
+/// One thread advances it by the groups' growth, so a single round serves all waiting queries. It
+/// moves to a snapshot only once every group has reported through it, and once the dictionary has
+/// every segment in it.
+final class StandingSizes implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(StandingSizes.class);
+
+  /// Without queries, it follows the log this often.
+  private static final Duration IDLE = Duration.ofMillis(500);
+
+  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration LEAP_TIMEOUT = Duration.ofMinutes(10);
+
+  /// The growth over more snapshots than this may be too large to hold from all groups at once.
+  private static final int MAX_STEP = 200;
+
+  private final Ledger ledger;
+  private final BiFunction<Long, Deadline, Gather> gatherAt;
+  private final Names names;
+  private final Consumer<Deadline> syncNames;
+  private final Thread follower;
+
+  private final ReadWriteLock tableLock = new ReentrantReadWriteLock();
+  private SizeTable table = new SizeTable();
+  private volatile Ledger.@Nullable Head reached;
+
+  private final ReentrantLock waiting = new ReentrantLock();
+  private final Condition wantedChanged = waiting.newCondition();
+  private final Condition advanced = waiting.newCondition();
+  private Ledger.@Nullable Head wanted;
+  private volatile @Nullable Gather underWay;
+  private volatile boolean closed;
+
+  StandingSizes(
+      Ledger ledger,
+      BiFunction<Long, Deadline, Gather> gatherAt,
+      Names names,
+      Consumer<Deadline> syncNames) {
+    this.ledger = ledger;
+    this.gatherAt = gatherAt;
+    this.names = names;
+    this.syncNames = syncNames;
+    follower = Thread.ofPlatform().name("standing-sizes").daemon().unstarted(this::follow);
+    follower.start();
+  }
+
+  /// Asks for the sizes to reach a snapshot, without waiting.
+  void want(Ledger.Head head) {
+    waiting.lock();
+    try {
+      if (wanted == null || wanted.snapshot() < head.snapshot()) {
+        wanted = head;
+        wantedChanged.signal();
+      }
+    } finally {
+      waiting.unlock();
+    }
+  }
+
+  /// Waits until the sizes have reached a snapshot that was wanted.
+  void await(long snapshot, Deadline deadline) throws InterruptedException {
+    waiting.lock();
+    try {
+      while (reachedSnapshot() < snapshot) {
+        if (!advanced.await(deadline.remaining().toNanos(), TimeUnit.NANOSECONDS)) {
+          Gather gather = underWay;
+          throw new Refusal(
+              Reason.UNAVAILABLE,
+              "timed out waiting for " + (gather == null ? "segment names" : gather.awaited()));
+        }
+      }
+    } finally {
+      waiting.unlock();
+    }
+  }
+
+  /// Reads the sizes, which stand still meanwhile, with the state of the log that they are of. Call
+  /// [#await] first.
+  <T> T read(BiFunction<SizeTable, Ledger.Head, T> reader) {
+    tableLock.readLock().lock();
+    try {
+      return reader.apply(table, Objects.requireNonNull(reached));
+    } finally {
+      tableLock.readLock().unlock();
+    }
+  }
+
+  private long reachedSnapshot() {
+    Ledger.Head head = reached;
+    return head == null ? -1 : head.snapshot();
+  }
+
+  private void follow() {
+    try {
+      while (!closed) {
+        try {
+          advanceTo(nextHead());
+        } catch (Refusal refusal) {
+          LOG.debug("segment sizes are behind: {}", refusal.detail());
+          Thread.sleep(100);
+        }
+      }
+    } catch (InterruptedException _) {
+      LOG.debug("stopped following segment sizes");
+    }
+  }
+
+  private Ledger.Head nextHead() throws InterruptedException {
+    while (true) {
+      waiting.lock();
+      try {
+        long left = IDLE.toNanos();
+        while (left > 0 && (wanted == null || wanted.snapshot() <= reachedSnapshot())) {
+          left = wantedChanged.awaitNanos(left);
+        }
+        if (wanted != null && wanted.snapshot() > reachedSnapshot()) {
+          return wanted;
+        }
+      } finally {
+        waiting.unlock();
+      }
+      want(ledger.head(Deadline.after(IDLE)));
+    }
+  }
+
+  private void advanceTo(Ledger.Head head) {
+    long since = Math.max(0, reachedSnapshot());
+    boolean leap = head.snapshot() - since > MAX_STEP || since < head.horizon();
+    Deadline deadline = Deadline.after(leap ? LEAP_TIMEOUT : STEP_TIMEOUT);
+    Gather gather = gatherAt.apply(head.snapshot(), deadline);
+    underWay = gather;
+    List<Tally> growth = new ArrayList<>();
+    SizeTable next = table;
+    if (leap) {
+      // The shards no longer know what was new since a snapshot that has expired.
+      next = since < head.horizon() ? new SizeTable() : table.copy();
+      gather.addGrowth(since < head.horizon() ? 0 : since, new Segments.All(), next::add);
+    } else {
+      gather
+          .ask(List.of(new Question.Growth(since, new Segments.All())))
+          .forEach(reply -> growth.add(reply.tallies().getFirst()));
+    }
+    underWay = null;
+    if (growth.stream().mapToInt(Tally::limit).reduce(next.limit(), Math::max) > names.size()) {
+      syncNames.accept(deadline);
+    }
+    publish(next, growth, head);
+  }
+
+  private void publish(SizeTable next, List<Tally> growth, Ledger.Head head) {
+    tableLock.writeLock().lock();
+    try {
+      growth.forEach(next::add);
+      table = next;
+      reached = head;
+    } finally {
+      tableLock.writeLock().unlock();
+    }
+    waiting.lock();
+    try {
+      advanced.signalAll();
+    } finally {
+      waiting.unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    follower.interrupt();
+  }
+}
