@@ -11,7 +11,7 @@ import reach.sketch.Arc;
 /// Walks along an arc a piece at a time, and finds an audience's households in each piece. A piece
 /// bounds the memory that a question takes, whatever the size of the store. For one thread.
 final class AudienceScan {
-  private static final int MAX_GROWTH = 128;
+  private static final int MAX_GROWTH = 400;
 
   /// A household must be in at least `needed` of the segments.
   private record Condition(Selector segments, int needed) {}
@@ -64,9 +64,11 @@ final class AudienceScan {
     return runs.stream().mapToLong(run -> run.scannedPairs).sum();
   }
 
-  /// Moves to the next piece: the share `firstRate` of the circle if it is the first, and otherwise
-  /// `growth` times all the pieces before it.
-  void advance(double firstRate, double growth) {
+  /// Moves to the next piece: one of about `firstPairs` stored pairs if it is the first, and
+  /// otherwise `growth` times all the pieces before it.
+  void advance(double firstPairs, double growth) {
+    double firstRate =
+        firstPairs / (double) (1 + runs.stream().mapToLong(scan -> scan.run.pairs).sum());
     double wanted = done == 0 ? firstRate * Arc.CIRCLE : done * Math.min(MAX_GROWTH, growth);
     long start = arc.turned(done).start();
     long left = arc.length() - done;

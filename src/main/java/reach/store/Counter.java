@@ -1,38 +1,42 @@
 package reach.store;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import reach.question.Segments;
 import reach.question.Tally;
 
 /// Counts each of an audience's households once, under the lowest label that it has.
 final class Counter implements RunScan.Sink {
-  /// About this many households are counted in one piece, so that their labels stay in cache.
-  private static final double PIECE_HOUSEHOLDS = 100_000;
+  /// Bounds the pairs that are held at once.
+  private static final double PIECE_PAIRS = 4_000_000;
 
-  private final Int2IntOpenHashMap lowestLabels = new Int2IntOpenHashMap(4096, 0.5f);
+  /// The current piece's households under each label, with repeats.
+  private final IntArrayList[] found;
+
   private final boolean ranked;
   private final int[] counts;
-  private long total;
+  private final long[] counted;
+  private long pairs;
 
-  private Counter(Segments segments) {
+  private Counter(Segments segments, int households) {
     ranked = segments instanceof Segments.Ranked;
     counts = new int[segments instanceof Segments.Ranked(int[] numbers) ? numbers.length : 1];
-    lowestLabels.defaultReturnValue(-1);
+    found = new IntArrayList[counts.length];
+    Arrays.setAll(found, _ -> new IntArrayList());
+    counted = new long[households / 64 + 1];
   }
 
   static Tally count(AudienceScan audience, Segments segments, int households) {
-    Counter counter = new Counter(segments);
+    Counter counter = new Counter(segments, households);
     Selector selector = new Selector(segments);
     while (!audience.finished()) {
-      audience.advance(
-          PIECE_HOUSEHOLDS / (households + 1), PIECE_HOUSEHOLDS / (double) (counter.total + 1));
+      audience.advance(4 * PIECE_PAIRS, PIECE_PAIRS / (double) (counter.pairs + 1));
       if (segments instanceof Segments.All) {
         audience.runs.forEach(run -> run.scanHouseholds(audience.members, counter));
       } else {
         audience.scan(selector, counter);
       }
-      counter.total += counter.lowestLabels.size();
-      counter.lowestLabels.clear();
+      counter.countPiece();
     }
     Tally.Builder tally = new Tally.Builder();
     for (int label = 0; label < counter.counts.length; label++) {
@@ -47,24 +51,33 @@ final class Counter implements RunScan.Sink {
     for (int i = 1; i < count; i++) {
       lowest = Math.min(lowest, labels[i]);
     }
-    add(scan.household(ordinal), ranked ? lowest : 0);
+    found[ranked ? lowest : 0].add(scan.household(ordinal));
   }
 
   @Override
   public void postings(RunScan scan, int label, int[] ordinals, int count) {
+    int[] households = scan.run.index.households();
     for (int i = 0; i < count; i++) {
-      add(scan.household(ordinals[i]), ranked ? label : 0);
+      ordinals[i] = households[ordinals[i]];
     }
+    IntArrayList list = found[ranked ? label : 0];
+    list.addElements(list.size(), ordinals, 0, count);
   }
 
-  private void add(int household, int label) {
-    int previous = lowestLabels.putIfAbsent(household, label);
-    if (previous < 0) {
-      counts[label]++;
-    } else if (label < previous) {
-      lowestLabels.put(household, label);
-      counts[previous]--;
-      counts[label]++;
+  private void countPiece() {
+    for (int label = 0; label < found.length; label++) {
+      int[] households = found[label].elements();
+      int size = found[label].size();
+      int repeats = 0;
+      for (int i = 0; i < size; i++) {
+        int household = households[i];
+        long word = counted[household >>> 6];
+        repeats += (int) (word >>> household) & 1;
+        counted[household >>> 6] = word | 1L << household;
+      }
+      counts[label] += size - repeats;
+      pairs += size;
+      found[label].clear();
     }
   }
 }

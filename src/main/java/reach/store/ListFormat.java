@@ -87,19 +87,32 @@ final class ListFormat {
     return chunks;
   }
 
-  /// The first chunk from `from` on that may hold `value` or more; the last if none does.
-  int chunkOf(int value, int from) {
-    int low = from;
-    int high = chunks - 1;
+  /// The first chunk that may hold `value` or more; the last if none does. The search gallops out
+  /// from a guess, so a good one touches a single page.
+  int chunkOf(int value, int guess) {
+    int low = Math.min(guess, chunks - 1);
+    int high = low;
+    for (int step = 1; low > 0 && lastOf(low - 1) >= value; step *= 2) {
+      high = low - 1;
+      low = Math.max(0, low - step);
+    }
+    for (int step = 1; high < chunks - 1 && lastOf(high) < value; step *= 2) {
+      low = high + 1;
+      high = Math.min(chunks - 1, high + step);
+    }
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (skips.intAt(table + 8L * middle) < value) {
+      if (lastOf(middle) < value) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
     return low;
+  }
+
+  private int lastOf(int chunk) {
+    return skips.intAt(table + 8L * chunk);
   }
 
   /// Positions the cursor at a chunk, and returns the value before it.

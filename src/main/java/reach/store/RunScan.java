@@ -123,7 +123,10 @@ final class RunScan {
     ListFormat list = postings.list;
     for (int i = 0; i < lists.labels().size(); i++) {
       postings.reopen(lists.offsets().getLong(i));
-      int next = from == 0 ? 0 : list.chunkOf(from, 0);
+      int next =
+          from == 0
+              ? 0
+              : list.chunkOf(from, (int) ((long) list.chunks() * from / run.households()));
       for (int previous = list.seek(next); next < list.chunks() && previous < to - 1; next++) {
         int count = list.next(next, previous, chunk, 0);
         previous = chunk[count - 1];
@@ -140,11 +143,15 @@ final class RunScan {
   }
 
   private int keepInRange(int count) {
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      chunk[kept] = chunk[i];
-      kept += chunk[i] >= from && chunk[i] < to ? 1 : 0;
+    int start = 0;
+    while (start < count && chunk[start] < from) {
+      start++;
     }
-    return kept;
+    int end = start;
+    while (end < count && chunk[end] < to) {
+      end++;
+    }
+    System.arraycopy(chunk, start, chunk, 0, end - start);
+    return end - start;
   }
 }

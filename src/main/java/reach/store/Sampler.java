@@ -11,7 +11,7 @@ import reach.sketch.SketchBuilder;
 /// Builds a group's sketch, a piece of the arc at a time, until the arc or its share is used up.
 final class Sampler implements RunScan.Sink {
   /// The first piece holds this many stored pairs. It shows how dense the sketch is.
-  private static final double FIRST_PIECE_PAIRS = 50_000;
+  private static final double FIRST_PIECE_PAIRS = 20_000;
 
   /// Bounds the pairs that a piece holds before the cap.
   private static final double PIECE_PAIRS = 2_000_000;
@@ -29,12 +29,12 @@ final class Sampler implements RunScan.Sink {
     Sketch.Terms terms = new Sketch.Terms(question.arc(), question.cap(), snapshot);
     Sampler sampler = new Sampler(terms);
     Selector selector = new Selector(question.segments());
-    long stored = audience.runs.stream().mapToLong(scan -> scan.run.pairs).sum();
+
     List<Sketch> pieces = new ArrayList<>();
     long cost = 0;
     while (!audience.finished() && cost <= question.share()) {
       audience.advance(
-          FIRST_PIECE_PAIRS / (stored + 1),
+          FIRST_PIECE_PAIRS,
           Math.min(
               PIECE_PAIRS / (sampler.uncappedPairs + 1),
               Math.max(0.1, 1.1 * question.share() / (cost + 1) - 1)));
