@@ -4,6 +4,7 @@ import static reach.base.Checks.require;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.WireReader;
@@ -139,6 +140,15 @@ public final class Sketch {
       if (((hashes[row] & 1) == 0) == first) {
         kept.addRow(this, row);
       }
+    }
+    return kept.buildInOrder();
+  }
+
+  /// This sketch with only some labels. It equals a sketch of those alone if it is uncapped.
+  public Sketch keeping(IntPredicate label) {
+    SketchBuilder kept = new SketchBuilder(terms);
+    for (int row = 0; row < rows; row++) {
+      kept.addRow(this, row, label);
     }
     return kept.buildInOrder();
   }

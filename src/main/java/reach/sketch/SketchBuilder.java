@@ -3,6 +3,7 @@ package reach.sketch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /// Samples, unites and caps pairs that arrive in any order. Not thread-safe.
 public final class SketchBuilder {
@@ -37,6 +38,18 @@ public final class SketchBuilder {
 
   void addRow(Sketch part, int row) {
     append(part.hashes[row], part.placements[row], part.labels, part.starts[row], part.degree(row));
+  }
+
+  void addRow(Sketch part, int row, IntPredicate keep) {
+    int start = labels.size();
+    for (int pair = part.starts[row]; pair < part.starts[row + 1]; pair++) {
+      if (keep.test(part.labels[pair])) {
+        labels.add(part.labels[pair]);
+      }
+    }
+    if (labels.size() > start) {
+      append(part.hashes[row], part.placements[row], part.labels, 0, 0);
+    }
   }
 
   /// Builds from rows that came from sketches, each household once and in order.

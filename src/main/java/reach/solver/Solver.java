@@ -166,7 +166,11 @@ public final class Solver implements Queries, AutoCloseable {
         });
     A answer =
         surveyed.job.run(
-            new Query.Setting(surveyed.snapshot, surveyed.active.number(), spec, shards));
+            new Query.Setting(
+                surveyed.snapshot,
+                surveyed.active.number(),
+                spec,
+                new PoolFilter(shards, names.size())));
     rounds.record(shards.usage().rounds());
     return answer;
   }
