@@ -7,6 +7,9 @@ final class Cursor {
   /// Decoders read eight bytes at a time, so they may look this far past what they use.
   static final int SLACK_BYTES = 16;
 
+  /// How many scattered reads are prefetched together.
+  static final int BATCH = 16;
+
   private static final int MAX_AHEAD_PAGES = 16;
 
   private final Pages pages;
@@ -14,6 +17,10 @@ final class Cursor {
   private long first;
   private long end;
   private int aheadPages;
+
+  /// Keeps the compiler from dropping prefetches.
+  @SuppressWarnings("unused")
+  private int touched;
 
   /// The window. [#at] may replace it.
   byte[] bytes;
@@ -37,6 +44,14 @@ final class Cursor {
       load(from, length);
     }
     return (int) (from - first);
+  }
+
+  /// Starts to bring an offset into the processor's cache. A scattered read mostly waits for
+  /// memory, and the waits of a batch of these overlap.
+  void prefetch(long from) {
+    if (pages instanceof Pages.InFile file) {
+      touched += file.touch(from);
+    }
   }
 
   int intAt(long from) {

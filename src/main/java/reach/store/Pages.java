@@ -59,6 +59,16 @@ sealed interface Pages {
       }
     }
 
+    /// Loads a byte from across the page that holds an offset, and returns their meaningless sum.
+    int touch(long offset) {
+      long page = offset / CONTENT_BYTES * PAGE_BYTES;
+      int sum = 0;
+      for (int line = 0; line < PAGE_BYTES; line += 64) {
+        sum += mapped.get(ValueLayout.JAVA_BYTE, page + line);
+      }
+      return sum;
+    }
+
     Refusal damaged(String how) {
       return new Refusal(Reason.DAMAGED, path.getFileName() + " " + how);
     }

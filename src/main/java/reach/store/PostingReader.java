@@ -38,11 +38,34 @@ final class PostingReader {
     }
   }
 
-  /// Moves forward to a segment, and says whether the run has it.
-  boolean advanceTo(int wanted) {
+  /// The index entry whose postings would hold a segment, or -1. It is not before `from`.
+  int entryOf(int wanted, int from) {
     int[] firsts = run.index.postingSegments();
-    if (entry + 1 < firsts.length && firsts[entry + 1] <= wanted) {
-      enter(run.postingEntryOf(wanted));
+    int found = from;
+    int step = 1;
+    for (; found + step < firsts.length && firsts[found + step] <= wanted; step *= 2) {
+      found += step;
+    }
+    for (step /= 2; step > 0; step /= 2) {
+      found += found + step < firsts.length && firsts[found + step] <= wanted ? step : 0;
+    }
+    return found;
+  }
+
+  void prefetchEntry(int ahead) {
+    if (ahead > entry) {
+      cursor.prefetch(run.index.postingOffsets()[ahead]);
+    }
+  }
+
+  void prefetchList(long offset) {
+    cursor.prefetch(offset);
+  }
+
+  /// Moves forward to a segment in its [#entryOf], and says whether the run has it.
+  boolean advanceTo(int wanted, int wantedEntry) {
+    if (wantedEntry > entry) {
+      enter(wantedEntry);
     }
     while (segment < wanted) {
       next();

@@ -100,6 +100,28 @@ final class RowReader {
     return false;
   }
 
+  /// Prefetches the entries and then the rows of the batch of ordinals that starts at `from`.
+  void prefetch(int[] ordinals, int from, int end) {
+    int to = Math.min(end, from + Cursor.BATCH);
+    if (ordinals[to - 1] - ordinals[from] < 2 * Cursor.BATCH) {
+      return;
+    }
+    for (int i = from; i < to; i++) {
+      moveTo(ordinals[i]);
+      table.prefetch(entry);
+
+      rows.prefetch(guessRowOffset());
+    }
+  }
+
+  /// Where the current row would be if the rows of its block were equally long.
+  private long guessRowOffset() {
+    long[] tables = run.index.blockOffsets();
+    int block = ordinal / Run.BLOCK;
+    long first = block == 0 ? 0 : tables[block - 1] + Run.BLOCK * Run.ENTRY_BYTES;
+    return first + (tables[block] - first) * (ordinal % Run.BLOCK) / Run.BLOCK;
+  }
+
   /// Opens the current household's row.
   void open() {
     rows.offset = run.index.blockOffsets()[ordinal / Run.BLOCK] - table.intAt(entry + 12);

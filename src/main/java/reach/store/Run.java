@@ -1,7 +1,6 @@
 package reach.store;
 
 import java.io.IOException;
-import java.util.Arrays;
 import reach.base.Reason;
 import reach.base.Refusal;
 
@@ -97,11 +96,5 @@ final class Run {
 
   boolean inMemory() {
     return pages instanceof Pages.InMemory;
-  }
-
-  /// The index entry whose postings would hold a segment, or -1.
-  int postingEntryOf(int segment) {
-    int found = Arrays.binarySearch(index.postingSegments, segment);
-    return found >= 0 ? found : -found - 2;
   }
 }

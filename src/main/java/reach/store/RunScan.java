@@ -98,6 +98,9 @@ final class RunScan {
   private void scanRows(Members members, Selector selector, Sink sink) {
     IntArrayList ordinals = select(members);
     for (int i = 0; i < ordinals.size(); i++) {
+      if (i % Cursor.BATCH == 0) {
+        rows.prefetch(ordinals.elements(), i, ordinals.size());
+      }
       int ordinal = ordinals.getInt(i);
       rows.moveTo(ordinal);
       rows.open();
@@ -122,6 +125,11 @@ final class RunScan {
   private void scanPostings(Members members, Selector.Lists lists, Sink sink) {
     ListFormat list = postings.list;
     for (int i = 0; i < lists.labels().size(); i++) {
+      if (i % Cursor.BATCH == 0) {
+        for (int ahead = i; ahead < Math.min(lists.labels().size(), i + Cursor.BATCH); ahead++) {
+          postings.prefetchList(lists.offsets().getLong(ahead));
+        }
+      }
       postings.reopen(lists.offsets().getLong(i));
       int next =
           from == 0

@@ -110,10 +110,20 @@ final class Selector {
     IntArrayList counts = new IntArrayList();
     long pairs = 0;
     PostingReader reader = new PostingReader(run);
-    for (long entry : ascending()) {
-      if (reader.advanceTo((int) (entry >>> 32))) {
+    long[] wanted = ascending();
+    int[] entries = new int[wanted.length];
+    for (int i = 0; i < wanted.length; i++) {
+      entries[i] = reader.entryOf((int) (wanted[i] >>> 32), i == 0 ? -1 : entries[i - 1]);
+    }
+    for (int i = 0; i < wanted.length; i++) {
+      if (i % Cursor.BATCH == 0) {
+        for (int ahead = i; ahead < Math.min(wanted.length, i + Cursor.BATCH); ahead++) {
+          reader.prefetchEntry(entries[ahead]);
+        }
+      }
+      if (reader.advanceTo((int) (wanted[i] >>> 32), entries[i])) {
         offsets.add(reader.listOffset());
-        labels.add((int) entry);
+        labels.add((int) wanted[i]);
         counts.add(reader.list.count);
         pairs += reader.list.count;
       }
