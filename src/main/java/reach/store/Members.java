@@ -74,12 +74,23 @@ final class Members {
     IntArrayList ordinals = new IntArrayList();
     int[] batch = new int[BATCH];
     for (int start = from; start < to; start += BATCH) {
-      int length = Math.min(BATCH, to - start);
-      for (int i = 0; i < length; i++) {
-        batch[i] = start + i;
-      }
-      ordinals.addElements(ordinals.size(), batch, 0, retain(households, batch, length));
+      int end = Math.min(to, start + BATCH);
+      ordinals.addElements(ordinals.size(), batch, 0, collect(households, start, end, batch));
     }
     return ordinals;
+  }
+
+  private int collect(int[] households, int from, int to, int[] into) {
+    if (bits == null) {
+      Arrays.setAll(into, i -> from + i);
+      return to - from;
+    }
+    int kept = 0;
+    for (int ordinal = from; ordinal < to; ordinal++) {
+      int household = households[ordinal];
+      into[kept] = ordinal;
+      kept += (int) (bits[household >>> 6] >>> household) & 1;
+    }
+    return kept;
   }
 }

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /// the same. For one thread.
 final class RunScan {
   // Rough costs in nanoseconds.
-  private static final double FIND_LIST = 150;
-  private static final double OPEN_LIST = 120;
+  private static final double FIND_LIST = 400;
+  private static final double OPEN_LIST = 500;
   private static final double POSTING = 2.5;
   private static final double NEAR_ROW = 40;
   private static final double FAR_ROW = 300;
@@ -124,6 +124,10 @@ final class RunScan {
 
   private void scanPostings(Members members, Selector.Lists lists, Sink sink) {
     ListFormat list = postings.list;
+    // Testing an ordinal here is much cheaper than fetching and testing its household.
+    boolean many =
+        lists.pairs() > (selected == null ? 2L * run.households() : run.households() / 2);
+    long[] marks = many && members.share() < 1 ? marks(select(members)) : null;
     for (int i = 0; i < lists.labels().size(); i++) {
       if (i % Cursor.BATCH == 0) {
         for (int ahead = i; ahead < Math.min(lists.labels().size(), i + Cursor.BATCH); ahead++) {
@@ -142,12 +146,34 @@ final class RunScan {
         if (chunk[0] < from || previous >= to) {
           count = keepInRange(count);
         }
-        count = members.retain(run.index.households(), chunk, count);
+        count =
+            marks == null
+                ? members.retain(run.index.households(), chunk, count)
+                : keepMarked(marks, count);
         if (count > 0) {
           sink.postings(this, lists.labels().getInt(i), chunk, count);
         }
       }
     }
+  }
+
+  private long[] marks(IntArrayList ordinals) {
+    long[] marks = new long[(to - from) / 64 + 1];
+    for (int i = 0; i < ordinals.size(); i++) {
+      int offset = ordinals.getInt(i) - from;
+      marks[offset >>> 6] |= 1L << offset;
+    }
+    return marks;
+  }
+
+  private int keepMarked(long[] marks, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int offset = chunk[i] - from;
+      chunk[kept] = chunk[i];
+      kept += (int) (marks[offset >>> 6] >>> offset) & 1;
+    }
+    return kept;
   }
 
   private int keepInRange(int count) {
