@@ -56,6 +56,7 @@ final class StandingSizes implements AutoCloseable {
   private final Condition advanced = waiting.newCondition();
   private Ledger.@Nullable Head wanted;
   private volatile @Nullable Gather underWay;
+  private volatile @Nullable Refusal lastRefusal;
   private volatile boolean closed;
 
   StandingSizes(
@@ -90,15 +91,24 @@ final class StandingSizes implements AutoCloseable {
     try {
       while (reachedSnapshot() < snapshot) {
         if (!advanced.await(deadline.remaining().toNanos(), TimeUnit.NANOSECONDS)) {
-          Gather gather = underWay;
-          throw new Refusal(
-              Reason.UNAVAILABLE,
-              "timed out waiting for " + (gather == null ? "segment names" : gather.awaited()));
+          throw whyBehind();
         }
       }
     } finally {
       waiting.unlock();
     }
+  }
+
+  private Refusal whyBehind() {
+    Refusal last = lastRefusal;
+    if (last != null) {
+      return new Refusal(
+          last.reason().retryable() ? last.reason() : Reason.UNAVAILABLE, last.detail());
+    }
+    Gather gather = underWay;
+    return new Refusal(
+        Reason.UNAVAILABLE,
+        "timed out waiting for " + (gather == null ? "segment names" : gather.awaited()));
   }
 
   /// Reads the sizes, which stand still meanwhile, with the state of the log that they are of. Call
@@ -122,8 +132,9 @@ final class StandingSizes implements AutoCloseable {
       while (!closed) {
         try {
           advanceTo(nextHead());
+          lastRefusal = null;
         } catch (Refusal refusal) {
-          LOG.debug("segment sizes are behind: {}", refusal.detail());
+          lastRefusal = refusal;
           Thread.sleep(100);
         }
       }
@@ -134,6 +145,9 @@ final class StandingSizes implements AutoCloseable {
 
   private Ledger.Head nextHead() throws InterruptedException {
     while (true) {
+      if (closed) {
+        throw new InterruptedException();
+      }
       waiting.lock();
       try {
         long left = IDLE.toNanos();
@@ -146,7 +160,11 @@ final class StandingSizes implements AutoCloseable {
       } finally {
         waiting.unlock();
       }
-      want(ledger.head(Deadline.after(IDLE)));
+      try {
+        want(ledger.head(Deadline.after(IDLE)));
+      } catch (Refusal refusal) {
+        LOG.debug("no newer snapshot is known: {}", refusal.detail());
+      }
     }
   }
 
