@@ -10,7 +10,7 @@ final class Cursor {
   /// How many scattered reads are prefetched together.
   static final int BATCH = 16;
 
-  private static final int MAX_AHEAD_PAGES = 16;
+  private static final int MAX_AHEAD_PAGES = 32;
 
   private final Pages pages;
   private final CRC32C crc = new CRC32C();

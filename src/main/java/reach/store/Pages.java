@@ -15,11 +15,11 @@ import reach.base.Refusal;
 
 /// The bytes of a run, in memory or in a file.
 ///
-/// A file is a row of 512-byte pages: 508 bytes of content, then their CRC32C mixed with the page's
+/// A file is a row of 256-byte pages: 252 bytes of content, then their CRC32C mixed with the page's
 /// number and the file's salt, which exposes a misplaced page or file. Every read checks the pages
 /// that it touches, so damage is never seen as data, whenever it happens.
 sealed interface Pages {
-  int PAGE_BYTES = 512;
+  int PAGE_BYTES = 256;
   int CONTENT_BYTES = PAGE_BYTES - 4;
   VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);

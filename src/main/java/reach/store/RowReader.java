@@ -88,6 +88,9 @@ final class RowReader {
 
   /// Moves to a household, and says whether the run has it.
   boolean find(long position, int placement) {
+    if (!PositionFilter.mayHold(run.index.filter(), position)) {
+      return false;
+    }
     for (int next = ordinalAt(position); next < run.households(); next++) {
       moveTo(next);
       if (position() != position) {

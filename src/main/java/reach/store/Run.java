@@ -10,18 +10,18 @@ import reach.base.Refusal;
 /// Its content, in [Pages]:
 ///
 ///     header    magic "PAIR" and the format version, 4 bytes each
-///     rows      for each 32 households in position order, their rows ([RowReader]), then for each
+///     rows      for each 16 households in position order, their rows ([RowReader]), then for each
 ///               its position (8 bytes), placement (4) and the distance back to its row (4)
 ///     postings  for each segment, a varint gap from the one before (0 where the index points),
 ///               and a list ([ListFormat]) of its households' ordinals
-///     footer    the [Span], the pair count, and the five arrays of the [Index]
+///     footer    the [Span], the pair count, and the six arrays of the [Index]
 ///     trailer   the footer's offset
 ///
 /// Positions are in hash order, so a sample at any seed and threshold is a range of ordinals.
 final class Run {
   static final int MAGIC = 0x52494150;
   static final int VERSION = 1;
-  static final int BLOCK = 32;
+  static final int BLOCK = 16;
   static final int ENTRY_BYTES = 16;
 
   /// The snapshots after `from`, through `to`. A pair's tag is its first snapshot less `base`; tag
@@ -36,14 +36,16 @@ final class Run {
     }
   }
 
-  /// What a run keeps on the heap: four bytes a household, and about a million index entries at
+  /// What a run keeps on the heap: six bytes a household, and about a million index entries at
   /// most.
   ///
   /// @param households each ordinal's household number, the same in every run of the store
+  /// @param filter a [PositionFilter]
   /// @param postingOffsets one more than `postingSegments`: the end of the postings
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
   record Index(
       int[] households,
+      long[] filter,
       long[] blockPositions,
       long[] blockOffsets,
       int[] postingSegments,
@@ -74,7 +76,13 @@ final class Run {
         file,
         new Span(in.readLong(), in.readLong(), in.readLong()),
         in.readLong(),
-        new Index(in.readInts(), in.readLongs(), in.readLongs(), in.readInts(), in.readLongs()));
+        new Index(
+            in.readInts(),
+            in.readLongs(),
+            in.readLongs(),
+            in.readLongs(),
+            in.readInts(),
+            in.readLongs()));
   }
 
   static Run finish(PageWriter out, Span span, long pairs, Index index) throws IOException {
@@ -83,6 +91,7 @@ final class Run {
       out.writeLong(value);
     }
     out.writeInts(index.households);
+    out.writeLongs(index.filter);
     out.writeLongs(index.blockPositions);
     out.writeLongs(index.blockOffsets);
     out.writeInts(index.postingSegments);

@@ -20,7 +20,7 @@ final class RunMerger {
   private RunMerger(List<Run> runs, long horizon, PageWriter out, BooleanSupplier cancelled) {
     this.cancelled = cancelled;
     inputs = runs.toArray(Run[]::new);
-    writer = new RunWriter(out, pairsOf(runs));
+    writer = new RunWriter(out, pairsOf(runs), runs.stream().mapToLong(Run::households).sum());
     long to = runs.getLast().span.to();
     long base = Math.max(runs.getFirst().span.base(), Math.min(horizon, to));
     for (Run run : runs) {

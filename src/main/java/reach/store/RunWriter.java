@@ -10,6 +10,7 @@ final class RunWriter {
   private final PageWriter out;
   private final int listsPerEntry;
   private final long bytesPerEntry;
+  private final long[] filter;
   private final IntArrayList households = new IntArrayList();
   private final LongArrayList blockPositions = new LongArrayList();
   private final LongArrayList blockOffsets = new LongArrayList();
@@ -24,11 +25,12 @@ final class RunWriter {
   private int listsInEntry;
   private int lastSegment;
 
-  RunWriter(PageWriter out, long expectedPairs) {
+  RunWriter(PageWriter out, long expectedPairs, long maxHouseholds) {
+    filter = PositionFilter.create(maxHouseholds);
     this.out = out;
     // A larger run gets a sparser index, so that the heap does not grow with the pairs.
     listsPerEntry = Math.clamp(expectedPairs >> 22, 8, 128);
-    bytesPerEntry = Math.max(256, expectedPairs >> 18);
+    bytesPerEntry = Math.max(192, expectedPairs >> 19);
     out.writeInt(Run.MAGIC);
     out.writeInt(Run.VERSION);
   }
@@ -89,6 +91,7 @@ final class RunWriter {
     placements[inBlock] = placement;
     rowOffsets[inBlock++] = out.offset();
     households.add(household);
+    PositionFilter.add(filter, position);
     pairs += count;
   }
 
@@ -131,6 +134,7 @@ final class RunWriter {
         pairs,
         new Run.Index(
             households.toIntArray(),
+            filter,
             blockPositions.toLongArray(),
             blockOffsets.toLongArray(),
             postingSegments.toIntArray(),

@@ -12,7 +12,7 @@ import reach.sketch.HouseholdOrder;
 
 /// Turns consecutive slices into a run in memory that holds only the pairs that are new.
 final class SliceIndexer {
-  private final List<RowReader> earlier;
+  private final RowReader[] earlier;
   private final LongArrayList positions = new LongArrayList();
   private final IntArrayList placements = new IntArrayList();
   private final IntArrayList starts = IntArrayList.of(0);
@@ -22,7 +22,7 @@ final class SliceIndexer {
 
   /// Reads slices that follow the `earlier` runs, which have numbered `households` households.
   SliceIndexer(List<byte[]> slices, List<Run> earlier, int households) {
-    this.earlier = earlier.stream().map(RowReader::new).toList();
+    this.earlier = earlier.stream().map(RowReader::new).toArray(RowReader[]::new);
     this.households = households;
     snapshots = slices.size();
     pairs = new LongArrayList(slices.stream().mapToInt(slice -> slice.length / 4).sum());
@@ -49,7 +49,8 @@ final class SliceIndexer {
 
   /// Builds the run of the snapshots after `from`.
   Run index(long from) throws IOException {
-    RunWriter writer = new RunWriter(PageWriter.inMemory(pairs.size()), pairs.size());
+    RunWriter writer =
+        new RunWriter(PageWriter.inMemory(pairs.size()), pairs.size(), positions.size());
     long[] position = positions.elements();
     int[] placement = placements.elements();
     int[] order = HouseholdOrder.of(position, placement, positions.size());
