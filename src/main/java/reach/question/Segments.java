@@ -50,7 +50,7 @@ public sealed interface Segments {
     RoaringBitmap numbers = new RoaringBitmap();
     try {
       numbers.deserialize(ByteBuffer.wrap(bytes));
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       throw new Refusal(Reason.MALFORMED, "bad segment set: " + e.getMessage());
     }
     return numbers;

@@ -10,6 +10,7 @@ final class RunScan {
   // Rough costs in nanoseconds.
   private static final double FIND_LIST = 400;
   private static final double OPEN_LIST = 500;
+  private static final double SHARED_PAGE = 0.1;
   private static final double POSTING = 2.5;
   private static final double NEAR_ROW = 40;
   private static final double FAR_ROW = 300;
@@ -87,12 +88,23 @@ final class RunScan {
     double degree = (double) run.pairs / run.households();
     double perRow = (share > 0.3 ? NEAR_ROW : FAR_ROW) + ROW_PAIR * degree;
     double byRows = (to - from) * (share * perRow + (selected == null ? 1 : 0));
-    if (!selector.hasLists(run) && selector.size() * (FIND_LIST + OPEN_LIST) > byRows) {
+    // Lists are found once for all pieces, so it pays when rows have cost as much in all.
+    if (!selector.hasLists(run) && findingCost(selector) > selector.chargeRows(run, byRows)) {
       return false;
     }
     Selector.Lists lists = selector.listsIn(run);
     double inRange = (double) lists.pairs() * (to - from) / run.households();
-    return lists.labels().size() * OPEN_LIST + inRange * POSTING < byRows;
+    return inPages(lists.labels().size()) * OPEN_LIST + inRange * POSTING < byRows;
+  }
+
+  private double findingCost(Selector selector) {
+    return inPages(selector.size()) * (FIND_LIST + OPEN_LIST / 2);
+  }
+
+  /// Many lists share pages and are read nearly in sequence, so each counts for less than one.
+  private double inPages(double lists) {
+    double pages = run.index.postingSegments().length;
+    return Math.min(lists, pages + SHARED_PAGE * lists);
   }
 
   private void scanRows(Members members, Selector selector, Sink sink) {

@@ -22,6 +22,7 @@ final class Selector {
   private final Segments segments;
   private final long size;
   private final Map<Run, Lists> listsByRun = new HashMap<>();
+  private final Map<Run, Double> rowCosts = new HashMap<>();
   private long @Nullable [] ascending;
   private long @Nullable [] filter;
   private final Int2IntOpenHashMap ranks = new Int2IntOpenHashMap();
@@ -43,6 +44,11 @@ final class Selector {
   /// How many segments are selected; [Long#MAX_VALUE] for all.
   long size() {
     return size;
+  }
+
+  /// Adds to what reading a run's rows has cost for these segments, and returns the sum.
+  double chargeRows(Run run, double cost) {
+    return rowCosts.merge(run, cost, Double::sum);
   }
 
   boolean hasLists(Run run) {
