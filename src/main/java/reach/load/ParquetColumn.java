@@ -2,8 +2,8 @@ package reach.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnMetaData;
-import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
@@ -13,11 +13,11 @@ import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import java.io.EOFException;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 
@@ -26,8 +26,6 @@ import java.util.function.Function;
 /// An integer becomes its decimal digits, so 123 is the same ID as the text "123".
 final class ParquetColumn implements AutoCloseable {
   private static final int VALUES_PER_BATCH = 32 * 1024;
-  private static final Set<CompressionCodec> MISSING_CODECS =
-      Set.of(CompressionCodec.BROTLI, CompressionCodec.LZO);
 
   private interface Spelling {
     String of(ColumnReader batch, int index);
@@ -41,7 +39,7 @@ final class ParquetColumn implements AutoCloseable {
   private int rows;
   private int row;
 
-  ParquetColumn(ParquetFileReader file, SchemaNode field) {
+  ParquetColumn(InputFile input, ParquetFileReader file, SchemaNode field) throws IOException {
     SchemaNode element =
         field instanceof GroupNode group && group.isList() ? group.getListElement() : field;
     if (!(element instanceof PrimitiveNode leaf)) {
@@ -50,6 +48,7 @@ final class ParquetColumn implements AutoCloseable {
     this.spelling = spelling(field, leaf);
     this.isList = leaf.maxRepetitionLevel() > 0;
     int column = leaf.columnIndex();
+    checkCodec(input, file, column);
     this.reader = file.buildColumnReader(column).batchSize(rowsPerBatch(file, column)).build();
   }
 
@@ -87,15 +86,25 @@ final class ParquetColumn implements AutoCloseable {
     row = 0;
   }
 
+  private static void checkCodec(InputFile input, ParquetFileReader file, int column)
+      throws IOException {
+    for (RowGroup group : file.getFileMetaData().rowGroups()) {
+      ColumnMetaData chunk = group.columns().get(column).metaData();
+      switch (chunk.codec()) {
+        case SNAPPY -> SnappyPages.check(input, chunk);
+        case BROTLI, LZO ->
+            throw new BadInput(
+                "it is compressed with %s; use Snappy, zstd, gzip or LZ4".formatted(chunk.codec()));
+        default -> {}
+      }
+    }
+  }
+
   /// The library counts a batch in rows, and one row may list thousands of segments.
   private static int rowsPerBatch(ParquetFileReader file, int column) {
     long valuesPerRow = 1;
     for (RowGroup group : file.getFileMetaData().rowGroups()) {
       ColumnMetaData chunk = group.columns().get(column).metaData();
-      if (MISSING_CODECS.contains(chunk.codec())) {
-        throw new BadInput(
-            "it is compressed with %s; use Snappy, zstd, gzip or LZ4".formatted(chunk.codec()));
-      }
       valuesPerRow = Math.max(valuesPerRow, chunk.numValues() / Math.max(1, group.numRows()));
     }
     return (int) Math.max(1, VALUES_PER_BATCH / valuesPerRow);

@@ -37,8 +37,8 @@ final class ParquetRows {
       var lists = new SegmentLists(layout);
       long rows = file.getFileMetaData().rowGroups().stream().mapToLong(RowGroup::numRows).sum();
       double bytesPerRow = (double) input.length() / Math.max(1, rows);
-      try (var segments = new ParquetColumn(file, fields.get(columns.segment()));
-          var households = new ParquetColumn(file, fields.get(columns.household()))) {
+      try (var segments = new ParquetColumn(input, file, fields.get(columns.segment()));
+          var households = new ParquetColumn(input, file, fields.get(columns.household()))) {
         if (households.isList()) {
           throw new BadInput("the household column holds lists; give each household its own row");
         }

@@ -165,6 +165,9 @@ final class TextRows {
 
   /// The parser gives the line only in its message.
   private BadInput explain(CsvParseException failure, int longest) {
+    if (failure.getCause() instanceof OutOfMemoryError inParser) {
+      throw inParser;
+    }
     Matcher line = LINE_IN_MESSAGE.matcher(String.valueOf(failure.getMessage()));
     sink.atLine(line.find() ? Long.parseLong(line.group(1)) : 1);
     String cause =

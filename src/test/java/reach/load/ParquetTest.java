@@ -7,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,7 +54,7 @@ class ParquetTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"uncompressed", "snappy", "gzip", "zstd", "lz4_raw", "zstd, PARQUET_VERSION v2"})
+      strings = {"uncompressed", "snappy", "gzip", "zstd", "lz4_raw", "snappy, PARQUET_VERSION v2"})
   void commonCodecsAreRead(String codec) throws Exception {
     assertThat(Loaded.files(write(MANY, ", ROW_GROUP_SIZE 2048, COMPRESSION " + codec)).saved())
         .isEqualTo(IntStream.range(0, 5000).mapToObj(i -> "s" + i % 7 + ">" + i).toList());
@@ -110,6 +112,23 @@ class ParquetTest {
     byte[] bytes = Files.readAllBytes(file);
     Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
     assertThat(Loaded.files(file).refusal()).startsWith("cannot read " + file);
+  }
+
+  /// Parquet need not carry checksums, so damage may change an ID. It must not end the process.
+  @Test
+  void damageToAnyByteOfASnappyFileEndsInAReport() throws Exception {
+    byte[] whole =
+        Files.readAllBytes(
+            write("SELECT i AS household, ['a', 'b' || i] AS segments FROM range(5) t(i)", ""));
+    List<String> errors = new ArrayList<>();
+    for (int i = 0; i < whole.length; i++) {
+      byte[] damaged = whole.clone();
+      damaged[i] ^= 0x10;
+      errors.addAll(Loaded.bytes(damaged, Layout.FROM_HEADER).report().errors());
+    }
+    assertThat(errors)
+        .allMatch(error -> error.endsWith("Nothing was saved."))
+        .anyMatch(error -> error.contains("does not unpack to its stated size"));
   }
 
   private Path write(String query, String options) throws SQLException, IOException {
