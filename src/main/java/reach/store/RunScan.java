@@ -102,9 +102,9 @@ final class RunScan {
   }
 
   /// Many lists share pages and are read nearly in sequence, so each counts for less than one.
-  private double inPages(double lists) {
+  private double inPages(long lists) {
     double pages = run.index.postingSegments().length;
-    return Math.min(lists, pages + SHARED_PAGE * lists);
+    return Math.min((double) lists, pages + SHARED_PAGE * lists);
   }
 
   private void scanRows(Members members, Selector selector, Sink sink) {
