@@ -33,11 +33,15 @@ hold after one.
    group away until a restart. It was found by reading the store. The stand-in now writes when it verifies, and
    `replicasOutliveAPassingFaultOnAllTheirDisks` is the test. Opening a replica had the same fault.
 
-## A bug in the checker
+## Bugs in the simulator
 
 Two invariants excuse harm that a node cannot know of, and told that by comparing the time of the harm with the process's
 start. A script that wipes and restarts in the same simulated instant was therefore excused for good. The scripted
 delayed truncation exposed it by waiting for ever. The comparison became a flag that a start clears, which is stricter.
+
+Seed 1221, the only failure among 3,500 after the fixes above, swapped a block's synced temporary file with a longer file
+just before its rename. The simulated disk then counted the extra bytes as unsynced, and blamed the node for skipping a
+sync that it had made. Damage to a synced file now leaves it synced.
 
 ## Planted bugs
 

@@ -139,8 +139,9 @@ final class SimNode {
 
   private static void overwrite(Volume.File file, byte[] bytes) {
     file.corrupted = true;
+    boolean wasSynced = file.synced == file.bytes.length;
     file.bytes = bytes;
-    file.synced = Math.min(file.synced, bytes.length);
+    file.synced = wasSynced ? bytes.length : Math.min(file.synced, bytes.length);
   }
 
   private void harm(String what, List<Path> files) {
