@@ -2,7 +2,6 @@ package reach.plan;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
@@ -13,6 +12,9 @@ public final class SizeTable {
   private static final int PAGE_BITS = 16;
   private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
   private static final int BLOCK_BITS = 5;
+
+  /// A pool with more than one segment in this many is searched from the table's side.
+  private static final int DENSE_POOL = 40;
 
   private int[][] pages = new int[0][];
 
@@ -78,40 +80,58 @@ public final class SizeTable {
 
   /// The pool's segments that are larger than all but `count` of them.
   public Leaders leaders(RoaringBitmap pool, int count) {
-    LongArrayList entries = new LongArrayList();
-    int cutoff = 0;
-    PeekableIntIterator members = pool.getIntIterator();
-    while (members.hasNext() && members.peekNext() < limit) {
-      int block = members.peekNext() >>> BLOCK_BITS;
-      if (blockMax[block] <= cutoff) {
-        while (block << BLOCK_BITS < limit && blockMax[block] <= cutoff) {
-          block++;
-        }
-        members.advanceIfNeeded(block << BLOCK_BITS);
-        continue;
-      }
-      int segment = members.next();
-      int size = sizeOf(segment);
-      if (size > cutoff) {
-        entries.add((long) size << 32 | segment);
-        if (entries.size() > 2 * count) {
-          cutoff = trim(entries, count);
+    Race race = new Race(count);
+    if (pool.getLongCardinality() < limit / DENSE_POOL) {
+      pool.forEach((int segment) -> race.offer(segment, sizeOf(segment)));
+    } else {
+      for (int first = 0; first < limit; first += 1 << BLOCK_BITS) {
+        if (blockMax[first >>> BLOCK_BITS] > race.cutoff) {
+          offerBlock(race, pool, first);
         }
       }
     }
-    return new Leaders(entries, entries.size() > count ? trim(entries, count) : cutoff);
+    race.trim();
+    return new Leaders(race.entries, race.cutoff);
   }
 
-  /// Keeps the entries larger than the one that has `count` above it, and returns its size.
-  private static int trim(LongArrayList entries, int count) {
-    Arrays.sort(entries.elements(), 0, entries.size());
-    int cutoff = (int) (entries.getLong(entries.size() - 1 - count) >>> 32);
-    int kept =
-        -LongArrays.binarySearch(
-                entries.elements(), 0, entries.size(), (long) cutoff << 32 | 0xFFFFFFFFL)
-            - 1;
-    entries.removeElements(0, kept);
-    return cutoff;
+  private void offerBlock(Race race, RoaringBitmap pool, int first) {
+    int[] page = pages[first >>> PAGE_BITS];
+    for (int segment = first; segment < first + (1 << BLOCK_BITS); segment++) {
+      if (page[segment & PAGE_MASK] > race.cutoff && pool.contains(segment)) {
+        race.offer(segment, page[segment & PAGE_MASK]);
+      }
+    }
+  }
+
+  /// Keeps the largest segments so far. The cutoff rises as they come.
+  private static final class Race {
+    private final LongArrayList entries = new LongArrayList();
+    private final int count;
+    private int cutoff;
+
+    Race(int count) {
+      this.count = count;
+    }
+
+    void offer(int segment, int size) {
+      if (size > cutoff) {
+        entries.add((long) size << 32 | segment);
+        if (entries.size() > 2 * count) {
+          trim();
+        }
+      }
+    }
+
+    /// Raises the cutoff to the size that has `count` entries above it or level with it.
+    void trim() {
+      if (entries.size() > count) {
+        int[] sizes = new int[entries.size()];
+        Arrays.setAll(sizes, i -> (int) (entries.getLong(i) >>> 32));
+        Arrays.sort(sizes);
+        cutoff = sizes[sizes.length - 1 - count];
+        entries.removeIf((long entry) -> entry >>> 32 <= cutoff);
+      }
+    }
   }
 
   /// The pool's segments of exactly this size.

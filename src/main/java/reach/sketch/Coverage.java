@@ -12,7 +12,7 @@ public final class Coverage {
   private static final int TABLE_LABELS = 1 << 16;
 
   private final Sketch sketch;
-  private final Int2IntOpenHashMap columnOfLabel = new Int2IntOpenHashMap();
+  private final Int2IntOpenHashMap columnOfLabel;
   private final IntArrayList labelOfColumn = new IntArrayList();
   private final int[] pairColumns;
   private final int[] columnStarts;
@@ -22,6 +22,7 @@ public final class Coverage {
 
   public Coverage(Sketch sketch) {
     this.sketch = sketch;
+    columnOfLabel = new Int2IntOpenHashMap(largeLabels(sketch) / 2, 0.6f);
     columnOfLabel.defaultReturnValue(-1);
     pairColumns = numberColumns();
     gains = new int[labelOfColumn.size()];
@@ -39,6 +40,14 @@ public final class Coverage {
       }
     }
     covered = new boolean[sketch.households()];
+  }
+
+  private static int largeLabels(Sketch sketch) {
+    int count = 0;
+    for (int pair = 0; pair < sketch.pairs(); pair++) {
+      count += sketch.labels[pair] >= TABLE_LABELS ? 1 : 0;
+    }
+    return count;
   }
 
   private int[] numberColumns() {

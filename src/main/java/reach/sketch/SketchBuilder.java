@@ -2,12 +2,12 @@ package reach.sketch;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /// Samples, unites and caps pairs that arrive in any order. Not thread-safe.
 public final class SketchBuilder {
   private final Sketch.Terms terms;
+  private final LowestLabels lowest;
   private final LongArrayList hashes = new LongArrayList();
   private final IntArrayList placements = new IntArrayList();
   private final IntArrayList starts = IntArrayList.of(0);
@@ -15,13 +15,14 @@ public final class SketchBuilder {
 
   public SketchBuilder(Sketch.Terms terms) {
     this.terms = terms;
+    lowest = new LowestLabels(terms.cap());
   }
 
   /// Adds some of a household's segments, if the household is sampled. May reorder `row`.
   public void add(long position, int placement, int[] row, int count) {
     long hash = terms.arc().hashOf(position);
     if (hash < terms.arc().length() && count > 0) {
-      append(hash, placement, row, 0, count <= terms.cap() ? count : lowest(row, 0, count));
+      append(hash, placement, row, 0, lowest.keep(row, 0, count));
     }
   }
 
@@ -77,6 +78,7 @@ public final class SketchBuilder {
       rowHashes[rows] = hash[order[next]];
       rowPlacements[rows] = placement[order[next]];
       int end = rowStarts[rows];
+      int first = next;
       do {
         int piece = order[next++];
         int count = start[piece + 1] - start[piece];
@@ -85,7 +87,8 @@ public final class SketchBuilder {
       } while (next < order.length
           && hash[order[next]] == rowHashes[rows]
           && placement[order[next]] == rowPlacements[rows]);
-      rowStarts[rows + 1] = rowStarts[rows] + lowest(rowLabels, rowStarts[rows], end);
+      rowStarts[rows + 1] =
+          next == first + 1 ? end : rowStarts[rows] + lowest.keep(rowLabels, rowStarts[rows], end);
     }
     return new Sketch(terms, rows, rowHashes, rowPlacements, rowStarts, rowLabels);
   }
@@ -95,17 +98,5 @@ public final class SketchBuilder {
     placements.add(placement);
     labels.addElements(labels.size(), row, from, count);
     starts.add(labels.size());
-  }
-
-  /// Moves the lowest distinct labels, up to the cap, to the front of the range, and counts them.
-  private int lowest(int[] row, int from, int to) {
-    Arrays.sort(row, from, to);
-    int kept = 1;
-    for (int i = from + 1; i < to && kept < terms.cap(); i++) {
-      if (row[i] != row[from + kept - 1]) {
-        row[from + kept++] = row[i];
-      }
-    }
-    return kept;
   }
 }
