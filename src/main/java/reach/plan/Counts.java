@@ -62,6 +62,32 @@ final class Counts {
     return gains;
   }
 
+  /// [#gains], with none above its segment's size. Dropping the excess would bias the sum, so the
+  /// other gains share it, as far as they have room.
+  long[] gainsWithin(long[] sizes) {
+    long[] gains = gains();
+    while (true) {
+      long excess = 0;
+      long open = 0;
+      for (int label = 0; label < gains.length; label++) {
+        excess += Math.max(0, gains[label] - sizes[label]);
+        gains[label] = Math.min(gains[label], sizes[label]);
+        open += gains[label] < sizes[label] ? gains[label] : 0;
+      }
+      if (excess == 0 || open == 0) {
+        return gains;
+      }
+      for (int label = 0; open > 0; label++) {
+        if (gains[label] < sizes[label]) {
+          long share = Math.round((double) excess * gains[label] / open);
+          open -= gains[label];
+          excess -= share;
+          gains[label] += share;
+        }
+      }
+    }
+  }
+
   private long scaled(long count) {
     return Math.round(count / arc.rate());
   }

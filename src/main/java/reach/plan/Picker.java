@@ -15,11 +15,21 @@ final class Picker {
   /// The `k` that a spec's numbers are for. Other plans scale them.
   private static final double SPEC_K = 300;
 
+  private static final int PILOTS_PER_BUDGET = 2;
+  private static final int PROBES_PER_BUDGET = 4;
+
+  /// The review must stay sharp however small the spec makes the sketches that it checks.
+  private static final int MIN_PROBE_PAIRS = 125_000;
+
   private final Problem problem;
   private final Samples samples;
   private final Shards shards;
   private final double coveredHouseholds;
   private int[] shortlist;
+
+  /// The shortlist's pairs in the whole audience, if a pilot has estimated them.
+  private double pilotPairs = Double.POSITIVE_INFINITY;
+
   private double rate;
   private int cap;
   private int budget;
@@ -37,9 +47,9 @@ final class Picker {
     rate = coveredHouseholds / problem.guessReach();
   }
 
-  /// The budget of a pilot or a probe.
+  /// The budget of a probe.
   int probeBudget() {
-    return sharpened ? MAX_PAIRS / 3 : budget / 4;
+    return sharpened ? MAX_PAIRS / 3 : Math.max(MIN_PROBE_PAIRS, budget / PROBES_PER_BUDGET);
   }
 
   /// Gives later probes their largest budget, and says whether they lacked it.
@@ -68,7 +78,7 @@ final class Picker {
                 new Segments.Pool(pool),
                 samples.whole(),
                 Sketch.UNCAPPED,
-                small ? budget : budget / 2)
+                small ? budget : budget / PILOTS_PER_BUDGET)
             .get();
     Coverage coverage = new Coverage(pilot);
     Draft draft = Draft.ofPool(problem, pilot, coverage);
@@ -79,6 +89,7 @@ final class Picker {
     int[] commonest = Shortlist.commonest(coverage, shortlist.length, problem.byName());
     shortlist = Shortlist.join(problem.include(), commonest, draft.picks(), shortlist);
     rate = coveredHouseholds / draft.reach();
+    pilotPairs = Arrays.stream(shortlist).map(coverage::sizeOfLabel).sum() / pilot.arc().rate();
     return pick();
   }
 
@@ -92,6 +103,13 @@ final class Picker {
     budget = (int) Math.clamp(1.2 * factor * draft.pairs(), budget, MAX_PAIRS);
   }
 
+  /// Whether the shortlist already has most of the leading challengers.
+  boolean listed(int[] challengers) {
+    RoaringBitmap known = RoaringBitmap.bitmapOf(shortlist);
+    int[] leading = Shortlist.first(challengers, problem.slots());
+    return 2 * Arrays.stream(leading).filter(known::contains).count() > leading.length;
+  }
+
   /// Puts challengers on the shortlist, ahead of all but the picks, and loosens the cap.
   void widen(Draft draft, int[] challengers) {
     shortlist = Shortlist.join(draft.picks(), challengers, shortlist);
@@ -101,8 +119,7 @@ final class Picker {
 
   Draft pick() {
     // A sketch that nearly fits its budget is better whole, at a slightly lower threshold.
-    boolean fits =
-        problem.audience().isEveryone() && shortlistPairs() * Math.min(1, rate) <= 2.0 * budget;
+    boolean fits = Math.min(shortlistPairs(), pilotPairs) * Math.min(1, rate) <= 2.0 * budget;
     Sketch sketch =
         new Round(shards)
             .sketch(

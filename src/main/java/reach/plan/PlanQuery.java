@@ -2,6 +2,7 @@ package reach.plan;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -14,8 +15,12 @@ import reach.question.Segments;
 /// The segments that together reach the most households.
 public final class PlanQuery implements Query<PlanAnswer> {
   private static final int MIN_HEAD = 2_000;
-  private static final int HEAD_PER_PICK = 4;
-  private static final int TIER_PER_HEAD = 12;
+  private static final int MAX_HEAD = 40_000;
+
+  /// An audience is often sold many times over, and only one of its copies is worth picking.
+  private static final int HEAD_PER_PICK = 8;
+
+  private static final int TIER_PER_HEAD = 10;
 
   private final PlanRequest request;
   private final Names names;
@@ -67,7 +72,7 @@ public final class PlanQuery implements Query<PlanAnswer> {
   public Job<PlanAnswer> survey(SizeTable sizes) {
     Named.requireKnown(sizes, listed, include, target.allOf(), target.anyOf(), target.noneOf());
     RoaringBitmap pool = pool();
-    int headCount = Math.max(MIN_HEAD, HEAD_PER_PICK * request.k());
+    int headCount = Math.clamp((long) HEAD_PER_PICK * request.k(), MIN_HEAD, MAX_HEAD);
     Ranking ranking =
         new Ranking(sizes, pool, headCount, TIER_PER_HEAD * headCount, names::compare);
     Int2IntMap known = new Int2IntOpenHashMap(ranking.head(), ranking.headSizes());
@@ -91,14 +96,14 @@ public final class PlanQuery implements Query<PlanAnswer> {
     ReachCounter counter = new ReachCounter(setting.shards(), samples, problem.audience());
     Planner.Plan plan = new Planner(problem, setting.spec(), counter).plan(request.exact());
     Counts counts = plan.counts();
-    long[] gains = counts.gains();
-    PlanAnswer.Comparison comparison =
-        request.compare() ? compare(problem, counter, counts.reach()) : null;
+    long[] gains = counts.gainsWithin(plan.sizes());
+    long reach = Arrays.stream(gains).sum();
+    PlanAnswer.Comparison comparison = request.compare() ? compare(problem, counter, reach) : null;
     Shards.Usage usage = setting.shards().usage();
     return new PlanAnswer(
         setting.snapshot(),
-        counts.reach(),
-        counts.low(),
+        reach,
+        Math.min(reach, counts.low()),
         counts.high(),
         counts.exact(),
         IntStream.range(0, gains.length)

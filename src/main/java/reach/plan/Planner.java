@@ -15,7 +15,10 @@ final class Planner {
   /// Deepening aims for this much luck.
   private static final double AIMED_LUCK = 0.028;
 
-  private static final int MAX_REVIEWS = 12;
+  /// The last reviews only fill spare slots.
+  private static final int MAX_SKETCHES = 10;
+
+  private static final int MAX_REVIEWS = 14;
 
   /// The picks with their gains and sizes, and the size of the sketch that chose them.
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
@@ -46,7 +49,10 @@ final class Planner {
     Draft draft = picker.first();
     for (int reviews = 1; !draft.isExact(); reviews++) {
       Review review = new Review(problem, draft, samples, shards, picker.probeBudget(), exact);
-      Draft next = reviews < MAX_REVIEWS ? improve(picker, draft, review) : null;
+      Draft next = reviews <= MAX_SKETCHES ? improve(picker, draft, review) : null;
+      if (next == null && reviews < MAX_REVIEWS) {
+        next = filled(draft, review);
+      }
       if (next == null) {
         Counts counts = counter.deepened(new Segments.Ranked(draft.picks()), review.reported);
         return new Plan(draft.picks(), counts, review.sizes, draft.households(), draft.pairs());
@@ -62,12 +68,15 @@ final class Planner {
         draft.pairs());
   }
 
-  /// The draft to review next, or null if this one has passed.
+  /// The draft to review next, or null if this one needs no other sketch.
   private @Nullable Draft improve(Picker picker, Draft draft, Review review) {
-    int[] challengers = review.challengers();
     boolean lucky = review.luck() > MAX_LUCK && picker.canDeepen(draft);
+    int[] challengers = review.onlyNeedsFilling() ? new int[0] : review.challengers();
     if (lucky) {
       picker.deepen(draft, Math.clamp(Math.pow(review.luck() / AIMED_LUCK, 1.4), 2, 32));
+    } else if (challengers.length > 0 && picker.listed(challengers) && picker.canDeepen(draft)) {
+      // The sketch saw them and passed them over, so its sample was too small to tell.
+      picker.deepen(draft, 2);
     }
     if (challengers.length > 0) {
       picker.widen(draft, challengers);
@@ -75,9 +84,10 @@ final class Planner {
     if (lucky || challengers.length > 0) {
       return picker.pick();
     }
-    if (review.blind() && picker.sharpenProbes()) {
-      return draft;
-    }
+    return review.blind() && picker.sharpenProbes() ? draft : null;
+  }
+
+  private @Nullable Draft filled(Draft draft, Review review) {
     int[] filling = review.filling();
     return filling.length == 0 ? null : draft.filledWith(filling, problem.k());
   }

@@ -11,6 +11,8 @@ import reach.sketch.Sketch;
 /// Among millions of segments some look good by luck, so *rivals* are chosen on one half of the
 /// probe and measured on the other, unless it holds every uncovered household.
 final class Probe {
+  private static final double CLOSE = 0.8;
+
   private final Problem problem;
   private final Sketch uncovered;
   private final Sketch measuring;
@@ -49,12 +51,12 @@ final class Probe {
     return surely(rivals - factor * known, rivals + known);
   }
 
-  /// Whether the first half of the rivals match the last half of the picks. A small sample chose
-  /// them, so a larger one would find better.
+  /// Whether the first half of the rivals nearly match the last half of the picks. A small sample
+  /// chose them, so a larger one would find better.
   boolean comesClose(long[] gains) {
     int half = Math.ceilDiv(problem.slots(), 2);
     long lost = Arrays.stream(gains).skip(problem.k() - half).sum();
-    return Arrays.stream(rivalGains).limit(half).sum() / measuringRate > lost;
+    return Arrays.stream(rivalGains).limit(half).sum() / measuringRate > CLOSE * lost;
   }
 
   /// A sampled amount scaled to all households, less one standard deviation.

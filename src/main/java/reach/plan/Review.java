@@ -22,6 +22,9 @@ final class Review {
   /// The share of its reach by which rivals or a rematch may outdo what the draft expected.
   private static final double SURPRISE_SHARE = 0.015;
 
+  /// The share of its reach that a plan may take from a probe's picks.
+  private static final double FILLABLE_SHARE = 0.03;
+
   /// A probe looks as far as it takes the picks to cover this many households for each slot.
   private static final double PROBE_COVERED_PER_SLOT = 50;
 
@@ -61,7 +64,10 @@ final class Review {
     Arc validating = samples.validating(draft.arc(), draft.reach());
     Arc reporting = exact ? samples.whole() : samples.reporting(draft.reach());
     // An exact count answers for both.
-    boolean once = validating.isWhole() || samples.reporting(draft.reach()).isWhole();
+    boolean once =
+        validating.isWhole()
+            || Samples.spills(probing)
+            || samples.reporting(draft.reach()).isWhole();
     Supplier<Counts> validation = round.count(audience, picks, once ? samples.whole() : validating);
     Supplier<Counts> report = once ? validation : round.count(audience, picks, reporting);
     Supplier<Counts> recount =
@@ -191,6 +197,12 @@ final class Review {
                 probe.rate() < 1
                     && probe.rate() * reach < BLIND_COVERED
                     && probe.coverable() > 10 * reach);
+  }
+
+  /// Whether filling the spare slots from the probes is as good as another sketch.
+  boolean onlyNeedsFilling() {
+    return unfilled()
+        && probes.stream().allMatch(p -> p.coverable() < FILLABLE_SHARE * validated.reach());
   }
 
   /// Segments for the spare slots, if filling them might add enough to matter.

@@ -48,7 +48,8 @@ final class Samples {
     return households / (households + reach);
   }
 
-  private static boolean spills(Arc picking) {
-    return picking.rate() > PICKING_RATE;
+  /// Whether a sample that chooses segments has outgrown its quarter.
+  static boolean spills(Arc choosing) {
+    return choosing.rate() > PICKING_RATE;
   }
 }

@@ -14,7 +14,7 @@ public record SketchSpec(
   public static final int SOLVER_VERSION = 1;
 
   /// The spec that every cluster starts with.
-  public static final SketchSpec DEFAULT = new SketchSpec(0, 40_000, 12, 500_000, SOLVER_VERSION);
+  public static final SketchSpec DEFAULT = new SketchSpec(0, 40_000, 12, 600_000, SOLVER_VERSION);
 
   public SketchSpec {
     within("covered_households", coveredHouseholds, 100, 1_000_000);

@@ -29,6 +29,9 @@ class DeterminismTest {
   /// More than a ranking holds, with many ties.
   private static final int SEGMENTS = 30_000;
 
+  /// Spreads the numbers over several of a bitmap's containers.
+  private static final int UNUSED_NAMES = 150_000;
+
   private static final List<Ask> QUESTIONS =
       List.of(
           plan(50),
@@ -66,7 +69,8 @@ class DeterminismTest {
   private List<Object> answers(List<Pair> pairs, Sharding sharding, int parts, Random random)
       throws IOException {
     List<String> numbering =
-        new ArrayList<>(IntStream.range(0, SEGMENTS + parts).mapToObj(i -> "s/" + i).toList());
+        new ArrayList<>(
+            IntStream.range(0, UNUSED_NAMES + SEGMENTS + parts).mapToObj(i -> "s/" + i).toList());
     Collections.shuffle(numbering, random);
     Collections.shuffle(pairs, random);
     Names names = NameTable.of(numbering);

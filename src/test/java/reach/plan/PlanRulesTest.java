@@ -52,6 +52,9 @@ class PlanRulesTest {
     for (int i = 0; i < 20; i++) {
       data.add("fifty/" + i, data.fresh(50));
     }
+    for (int i = 0; i < 300; i++) {
+      data.add("disjoint/" + i, Arrays.copyOfRange(all, 2_000 * i, 2_000 * (i + 1)));
+    }
     int[] two = data.fresh(2);
     data.add("toy/A", two).add("toy/B", two).add("toy/C", data.fresh(1));
     lab = new Lab(data.source(), dir);
@@ -66,6 +69,7 @@ class PlanRulesTest {
     return Stream.of(
         plan(1),
         plan(300),
+        plan(300).from("disjoint/"),
         plan(100).from("market/"),
         plan(3).from("market/1").excluding("market/1", "no such segment"),
         plan(40).barring("size/").including("toy/C", "market/7", "toy/B", "toy/A"),
@@ -96,6 +100,7 @@ class PlanRulesTest {
       assertThat(ids.subList(0, request.include().size())).isEqualTo(request.include());
       assertThat(ids.stream().skip(request.include().size())).allMatch(id -> mayPick(request, id));
       assertThat(answer.segments())
+          .allMatch(pick -> pick.gain() <= pick.size())
           .allMatch(pick -> pick.size() == lab.exact().reach(List.of(pick.id()), Target.EVERYONE));
       if (ids.size() < request.k()) {
         long filled = lab.greedyReach(continuing(request, ids));
@@ -118,7 +123,7 @@ class PlanRulesTest {
 
   @Test
   void smallSegmentsAreCountedRightBesideExcludedGiants() {
-    PlanRequest request = plan(20).barring("size/", "market/").request();
+    PlanRequest request = plan(20).barring("size/", "market/", "disjoint/").request();
     assertThat(lab.plan(request, SketchSpec.DEFAULT).reach()).isEqualTo(1_000);
   }
 
