@@ -30,6 +30,7 @@ import reach.ops.RolloutCommand;
 import reach.ops.StatusCommand;
 import reach.ops.TokenCommand;
 import reach.ops.UpCommand;
+import reach.study.StudyCommand;
 
 /// Runs one command. It exits with 0 on success, 1 on a failure and 2 on bad usage.
 @Command(
@@ -56,6 +57,7 @@ import reach.ops.UpCommand;
       CheckCommand.class,
       GenerateCommand.class,
       BenchCommand.class,
+      StudyCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

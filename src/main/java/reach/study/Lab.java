@@ -46,6 +46,7 @@ public final class Lab implements AutoCloseable {
 
   private final OneProcess product;
   private final Names names;
+  private final PairIndex index;
   private final ExactGreedy exact;
   private final Map<PlanRequest, Long> greedyReaches = new ConcurrentHashMap<>();
 
@@ -59,7 +60,8 @@ public final class Lab implements AutoCloseable {
     product = new OneProcess(dir, new Sharding(600, 6));
     names = new SourceNames(source);
     load(source, fingerprint);
-    exact = new ExactGreedy(new PairIndex(source));
+    index = new PairIndex(source);
+    exact = new ExactGreedy(index);
   }
 
   private void load(PairSource source, IntFunction<Household> fingerprint) {
@@ -78,6 +80,10 @@ public final class Lab implements AutoCloseable {
       product.add(batches);
     }
     product.flush();
+  }
+
+  PairIndex index() {
+    return index;
   }
 
   public ExactGreedy exact() {
