@@ -16,17 +16,22 @@ final class Answers {
     long snapshot = request.snapshot();
     List<Sketch> sketches = new ArrayList<>();
     List<Tally> tallies = new ArrayList<>();
+    Selectors selectors = new Selectors();
     long scannedPairs = 0;
     for (Question question : request.questions()) {
       switch (question) {
         case Question.Sample sample -> {
-          AudienceScan audience = new AudienceScan(view, snapshot, sample.audience(), sample.arc());
-          sketches.add(Sampler.sample(audience, sample, snapshot));
+          AudienceScan audience =
+              new AudienceScan(view, snapshot, sample.audience(), sample.arc(), selectors);
+          sketches.add(Sampler.sample(audience, sample, selectors.of(sample.segments()), snapshot));
           scannedPairs += audience.scannedPairs();
         }
         case Question.Count count -> {
-          AudienceScan audience = new AudienceScan(view, snapshot, count.audience(), count.arc());
-          tallies.add(Counter.count(audience, count.segments(), view.households));
+          AudienceScan audience =
+              new AudienceScan(view, snapshot, count.audience(), count.arc(), selectors);
+          tallies.add(
+              Counter.count(
+                  audience, count.segments(), selectors.of(count.segments()), view.households));
           scannedPairs += audience.scannedPairs();
         }
         case Question.Growth growth -> tallies.add(GrowthCounter.count(view, growth, snapshot));

@@ -27,7 +27,7 @@ final class AudienceScan {
   /// The audience's households in the current piece.
   final Members members;
 
-  AudienceScan(RunSet.View view, long snapshot, Audience audience, Arc arc) {
+  AudienceScan(RunSet.View view, long snapshot, Audience audience, Arc arc, Selectors selectors) {
     this.arc = arc;
     households = view.households;
     runs =
@@ -37,16 +37,16 @@ final class AudienceScan {
             .toList();
     int[] allOf = audience.allOf();
     if (allOf.length > 0) {
-      conditions.add(new Condition(new Selector(Arrays.copyOf(allOf, 1)), 1));
+      conditions.add(new Condition(selectors.of(Arrays.copyOf(allOf, 1)), 1));
     }
     if (allOf.length > 1) {
-      Selector rest = new Selector(Arrays.copyOfRange(allOf, 1, allOf.length));
+      Selector rest = selectors.of(Arrays.copyOfRange(allOf, 1, allOf.length));
       conditions.add(new Condition(rest, allOf.length - 1));
     }
     if (audience.anyOf().length > 0) {
-      conditions.add(new Condition(new Selector(audience.anyOf()), 1));
+      conditions.add(new Condition(selectors.of(audience.anyOf()), 1));
     }
-    excluded = new Selector(audience.noneOf());
+    excluded = selectors.of(audience.noneOf());
     members =
         audience.isEveryone() ? Members.EVERYONE : Members.of(households, conditions.isEmpty());
   }
@@ -91,22 +91,38 @@ final class AudienceScan {
 
   private void findMembers() {
     if (!conditions.isEmpty()) {
-      IntArrayList found = new IntArrayList();
-      HouseholdSink add =
-          (household, _) -> {
-            if (members.set(household, true)) {
-              found.add(household);
-            }
-          };
-      runs.forEach(run -> run.scan(Members.EVERYONE, conditions.getFirst().segments, add));
+      IntArrayList found = addAll(conditions.getFirst().segments);
       conditions.subList(1, conditions.size()).forEach(condition -> narrow(found, condition));
     }
-    scan(excluded, (HouseholdSink) (household, _) -> members.set(household, false));
+    scan(excluded, (HouseholdSink) (_, household, _) -> members.set(household, false));
+  }
+
+  /// Makes members of the households in any of the segments, and lists them.
+  private IntArrayList addAll(Selector segments) {
+    IntArrayList found = new IntArrayList();
+    List<IntArrayList> ordinals = new ArrayList<>();
+    for (RunScan run : runs) {
+      IntArrayList first = new IntArrayList();
+      HouseholdSink add =
+          (ordinal, household, _) -> {
+            if (members.set(household, true)) {
+              found.add(household);
+              first.add(ordinal);
+            }
+          };
+      run.scan(Members.EVERYONE, segments, add);
+      ordinals.add(first);
+    }
+    if ((long) found.size() * FewHouseholds.LOOK_UP_COST
+        < runs.stream().mapToLong(RunScan::households).sum()) {
+      FewHouseholds.select(runs, ordinals, found.size());
+    }
+    return found;
   }
 
   private void narrow(IntArrayList found, Condition condition) {
     Int2IntOpenHashMap hits = new Int2IntOpenHashMap(found.size() / 2);
-    scan(condition.segments, (HouseholdSink) hits::addTo);
+    scan(condition.segments, (HouseholdSink) (_, household, count) -> hits.addTo(household, count));
     for (int household : found) {
       if (hits.get(household) < condition.needed) {
         members.set(household, false);
@@ -116,17 +132,17 @@ final class AudienceScan {
 
   /// Receives how many selected segments a household is in, in parts that add up.
   private interface HouseholdSink extends RunScan.Sink {
-    void accept(int household, int segments);
+    void accept(int ordinal, int household, int segments);
 
     @Override
     default void row(RunScan scan, int ordinal, int[] labels, int count) {
-      accept(scan.household(ordinal), count);
+      accept(ordinal, scan.household(ordinal), count);
     }
 
     @Override
     default void postings(RunScan scan, int label, int[] ordinals, int count) {
       for (int i = 0; i < count; i++) {
-        accept(scan.household(ordinals[i]), 1);
+        accept(ordinals[i], scan.household(ordinals[i]), 1);
       }
     }
   }

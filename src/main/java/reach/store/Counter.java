@@ -26,9 +26,9 @@ final class Counter implements RunScan.Sink {
     counted = new long[households / 64 + 1];
   }
 
-  static Tally count(AudienceScan audience, Segments segments, int households) {
+  static Tally count(AudienceScan audience, Segments segments, Selector selector, int households) {
     Counter counter = new Counter(segments, households);
-    Selector selector = new Selector(segments);
+
     while (!audience.finished()) {
       audience.advance(4 * PIECE_PAIRS, PIECE_PAIRS / (double) (counter.pairs + 1));
       if (segments instanceof Segments.All) {

@@ -46,6 +46,10 @@ final class RowReader {
             + (long) (ordinal % Run.BLOCK) * Run.ENTRY_BYTES;
   }
 
+  int ordinal() {
+    return ordinal;
+  }
+
   long position() {
     return table.longAt(entry);
   }

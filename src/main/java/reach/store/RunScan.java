@@ -50,6 +50,16 @@ final class RunScan {
     selected = null;
   }
 
+  /// How many households the range has.
+  int households() {
+    return to - from;
+  }
+
+  /// States that every member of later scans in this range is among these ascending ordinals.
+  void restrictTo(IntArrayList ordinals) {
+    selected = ordinals;
+  }
+
   int household(int ordinal) {
     return run.index.households()[ordinal];
   }
@@ -87,7 +97,11 @@ final class RunScan {
     }
     double degree = (double) run.pairs / run.households();
     double perRow = (share > 0.3 ? NEAR_ROW : FAR_ROW) + ROW_PAIR * degree;
-    double byRows = (to - from) * (share * perRow + (selected == null ? 1 : 0));
+    double members = (to - from) * share;
+    double byRows =
+        selected == null
+            ? members * perRow + (to - from)
+            : Math.min(members, selected.size()) * perRow;
     // Lists are found once for all pieces, so it pays when rows have cost as much in all.
     if (!selector.hasLists(run) && findingCost(selector) > selector.chargeRows(run, byRows)) {
       return false;

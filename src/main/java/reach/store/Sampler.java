@@ -25,10 +25,10 @@ final class Sampler implements RunScan.Sink {
     piece = new SketchBuilder(terms);
   }
 
-  static Sketch sample(AudienceScan audience, Question.Sample question, long snapshot) {
+  static Sketch sample(
+      AudienceScan audience, Question.Sample question, Selector selector, long snapshot) {
     Sketch.Terms terms = new Sketch.Terms(question.arc(), question.cap(), snapshot);
     Sampler sampler = new Sampler(terms);
-    Selector selector = new Selector(question.segments());
 
     List<Sketch> pieces = new ArrayList<>();
     long cost = 0;

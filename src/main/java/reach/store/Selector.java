@@ -37,10 +37,6 @@ final class Selector {
         };
   }
 
-  Selector(int[] numbers) {
-    this(new Segments.Ranked(Arrays.stream(numbers).distinct().toArray()));
-  }
-
   /// How many segments are selected; [Long#MAX_VALUE] for all.
   long size() {
     return size;
