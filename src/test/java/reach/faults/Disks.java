@@ -55,14 +55,13 @@ final class Disks {
     }
   }
 
-  /// Damages one or two files in about half of the folders, since each holds one kind of file.
-  /// Returns what it hit.
+  /// Damages a file in most of the folders, since each holds one kind of file. Returns what it hit.
   static List<Path> damage(Path folder, Damage damage, SplittableRandom random) throws IOException {
     List<Path> files = files(folder);
     List<Path> hit = new ArrayList<>();
     for (Path parent : files.stream().map(Path::getParent).distinct().toList()) {
       List<Path> siblings = files.stream().filter(f -> f.getParent().equals(parent)).toList();
-      if (random.nextBoolean()) {
+      if (random.nextInt(4) > 0) {
         Path file = siblings.get(random.nextInt(siblings.size()));
         switch (damage) {
           case FLIP -> flip(file, random);

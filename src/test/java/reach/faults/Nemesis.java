@@ -187,6 +187,10 @@ final class Nemesis {
   }
 
   private void damage(boolean silently) throws Exception {
+    if (suspect != null && random.nextBoolean()) {
+      replaceDisks(victim(suspect));
+      cluster.up();
+    }
     String node = suspectOrAny();
     suspect = node;
     Disks.Damage damage = silently ? Disks.Damage.FLIP : oneOf(List.of(Disks.Damage.values()));
@@ -232,7 +236,9 @@ final class Nemesis {
   }
 
   private void fullDisk() throws Exception {
-    String node = any();
+    String role = oneOf(List.of("catalog", "log", "shard", "gateway"));
+    String node = victim(oneOf(cluster.withRole(role)));
+    detail = role;
     cluster.kill(node);
     SmallDisk disk = new SmallDisk(cluster.data(node), cluster.scratch());
     try {

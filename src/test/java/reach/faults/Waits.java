@@ -30,7 +30,8 @@ final class Waits {
     for (Fault fault : faults) {
       List<Call> during =
           calls.stream()
-              .filter(call -> fault.overlaps(call) && !fault.urls().contains(call.url()))
+              .filter(fault::overlaps)
+              .filter(call -> !fault.unnoticeable() || !fault.urls().contains(call.url()))
               .filter(call -> faults.stream().filter(other -> other.overlaps(call)).count() == 1)
               .toList();
       List<Call> refused = during.stream().filter(call -> call.reply().unanswered()).toList();
