@@ -15,6 +15,9 @@ public interface Ledger {
   /// which is safe because a replica refuses what it cannot answer.
   List<Member> replicas(int group);
 
+  /// The members that serve queries, as last heard. Never blocks.
+  List<Member> gateways();
+
   /// The state of the log at one moment.
   ///
   /// @param horizon the oldest snapshot that may still be pinned

@@ -13,6 +13,7 @@ import reach.base.Refusal;
 import reach.catalog.Catalog;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
+import reach.cluster.Role;
 import reach.host.Peers;
 import reach.host.Scheduler;
 import reach.host.SharedRead;
@@ -73,6 +74,11 @@ public final class ManifestClient implements Ledger {
   public List<Member> replicas(int group) {
     Layout known = layout;
     return known.named(known.placement(group).holders());
+  }
+
+  @Override
+  public List<Member> gateways() {
+    return layout.ring(Role.GATEWAY);
   }
 
   /// Makes a spec govern every later snapshot. The one in force stays if it is the same.

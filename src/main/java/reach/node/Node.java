@@ -92,13 +92,17 @@ public final class Node implements AutoCloseable {
       throws IOException {
     Dictionary names = own(Dictionary.open(config.data().resolve("names"), catalog));
     WarmUp warmUp = own(WarmUp.start(names, manifest, host.transport()));
+    Solver solver =
+        own(new Solver(config.sharding(), manifest, host.transport(), names, names::sync, meters));
     DataPlane plane =
         own(
             DataPlane.start(
-                host, manifest, RunStore::open, () -> voterReady.getAsBoolean() && warmUp.done()));
+                host,
+                manifest,
+                RunStore::open,
+                () -> voterReady.getAsBoolean() && warmUp.done() && solver.ready()));
     BlockWriter blocks = own(new BlockWriter(host, manifest));
-    Solver solver =
-        own(new Solver(config.sharding(), manifest, host.transport(), names, names::sync, meters));
+
     own(
         Gateway.start(
             config, new Backend(solver, names, blocks::append, manifest, plane::ready), meters));

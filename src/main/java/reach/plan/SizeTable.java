@@ -33,6 +33,14 @@ public final class SizeTable {
     growth.forEach((segment, households) -> add(segment, -households));
   }
 
+  public Tally toTally() {
+    Tally.Builder tally = new Tally.Builder();
+    for (int segment = 0; segment < limit; segment++) {
+      tally.add(segment, sizeOf(segment));
+    }
+    return tally.build();
+  }
+
   public SizeTable copy() {
     SizeTable copy = new SizeTable();
     copy.pages = Arrays.stream(pages).map(int[]::clone).toArray(int[][]::new);

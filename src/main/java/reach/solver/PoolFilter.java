@@ -14,7 +14,7 @@ import reach.sketch.Sketch;
 /// bytes than their unfiltered sketches. Such sketches are uncapped, so the result is the same.
 ///
 /// @param segments how many segments there are in all
-record PoolFilter(Shards shards, int segments) implements Shards {
+public record PoolFilter(Shards shards, int segments) implements Shards {
   /// A pair is shipped, decoded and tested, so it costs more than its three bytes.
   private static final double PAIR_BYTES = 6;
 

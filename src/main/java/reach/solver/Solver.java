@@ -70,12 +70,19 @@ public final class Solver implements Queries, AutoCloseable {
                 "shard.query",
                 message,
                 deadline);
-    sizes = new StandingSizes(ledger, this::gatherAt, names, syncNames);
+    sizes =
+        new StandingSizes(
+            ledger, new SizeLoans(ledger, transport), this::gatherAt, names, syncNames);
     rounds =
         DistributionSummary.builder("reach.query.rounds")
             .description("Rounds to the shards for one query")
             .serviceLevelObjectives(1, 2, 3, 5, 8)
             .register(meters);
+  }
+
+  /// Whether it has the segments' sizes, and so can answer without first counting them.
+  public boolean ready() {
+    return sizes.standing();
   }
 
   @Override

@@ -1,9 +1,9 @@
 package reach.solver;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -32,9 +32,11 @@ import reach.question.Tally;
 final class StandingSizes implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StandingSizes.class);
 
-  /// Without queries, it follows the log this often.
+  /// Without queries it rests this long, or longer if following is costly, as in a bulk load.
   private static final Duration IDLE = Duration.ofMillis(500);
 
+  private static final Duration MAX_IDLE = Duration.ofSeconds(10);
+  private static final int IDLE_PER_BUSY = 8;
   private static final Duration STEP_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration LEAP_TIMEOUT = Duration.ofMinutes(10);
 
@@ -42,6 +44,7 @@ final class StandingSizes implements AutoCloseable {
   private static final int MAX_STEP = 200;
 
   private final Ledger ledger;
+  private final SizeLoans loans;
   private final BiFunction<Long, Deadline, Gather> gatherAt;
   private final Names names;
   private final Consumer<Deadline> syncNames;
@@ -61,15 +64,18 @@ final class StandingSizes implements AutoCloseable {
 
   StandingSizes(
       Ledger ledger,
+      SizeLoans loans,
       BiFunction<Long, Deadline, Gather> gatherAt,
       Names names,
       Consumer<Deadline> syncNames) {
     this.ledger = ledger;
+    this.loans = loans;
     this.gatherAt = gatherAt;
     this.names = names;
     this.syncNames = syncNames;
     follower = Thread.ofPlatform().name("standing-sizes").daemon().unstarted(this::follow);
     follower.start();
+    loans.lend(this::copy);
   }
 
   /// Asks for the sizes to reach a snapshot, without waiting.
@@ -108,7 +114,7 @@ final class StandingSizes implements AutoCloseable {
     Gather gather = underWay;
     return new Refusal(
         Reason.UNAVAILABLE,
-        "timed out waiting for " + (gather == null ? "segment names" : gather.awaited()));
+        "timed out waiting for " + (gather == null ? "segment names and sizes" : gather.awaited()));
   }
 
   /// Reads the sizes, which stand still meanwhile, with the state of the log that they are of. Call
@@ -122,6 +128,17 @@ final class StandingSizes implements AutoCloseable {
     }
   }
 
+  boolean standing() {
+    return reached != null;
+  }
+
+  private SizeLoans.Sizes copy() {
+    if (!standing()) {
+      throw new Refusal(Reason.UNAVAILABLE, "the segment sizes are not counted yet");
+    }
+    return read((sizes, at) -> new SizeLoans.Sizes(at.snapshot(), sizes.copy()));
+  }
+
   private long reachedSnapshot() {
     Ledger.Head head = reached;
     return head == null ? -1 : head.snapshot();
@@ -129,9 +146,15 @@ final class StandingSizes implements AutoCloseable {
 
   private void follow() {
     try {
+      long restNanos = 0;
       while (!closed) {
         try {
-          advanceTo(nextHead());
+          Ledger.Head head = nextHead(restNanos);
+          long start = System.nanoTime();
+          advanceTo(head);
+          restNanos =
+              Math.clamp(
+                  IDLE_PER_BUSY * (System.nanoTime() - start), IDLE.toNanos(), MAX_IDLE.toNanos());
           lastRefusal = null;
         } catch (Refusal refusal) {
           lastRefusal = refusal;
@@ -143,14 +166,14 @@ final class StandingSizes implements AutoCloseable {
     }
   }
 
-  private Ledger.Head nextHead() throws InterruptedException {
-    while (true) {
+  private Ledger.Head nextHead(long restNanos) throws InterruptedException {
+    for (long rest = restNanos; ; rest = IDLE.toNanos()) {
       if (closed) {
         throw new InterruptedException();
       }
       waiting.lock();
       try {
-        long left = IDLE.toNanos();
+        long left = rest;
         while (left > 0 && (wanted == null || wanted.snapshot() <= reachedSnapshot())) {
           left = wantedChanged.awaitNanos(left);
         }
@@ -169,30 +192,53 @@ final class StandingSizes implements AutoCloseable {
   }
 
   private void advanceTo(Ledger.Head head) {
-    long since = Math.max(0, reachedSnapshot());
-    boolean leap = head.snapshot() - since > MAX_STEP || since < head.horizon();
-    Deadline deadline = Deadline.after(leap ? LEAP_TIMEOUT : STEP_TIMEOUT);
+    long since = reachedSnapshot();
+    if (since >= head.horizon() && head.snapshot() - since <= MAX_STEP) {
+      step(since, head);
+    } else if (since >= head.horizon()) {
+      leap(copy(), head);
+    } else {
+      // It has no sizes yet, or the shards no longer know what was new since then.
+      Optional<SizeLoans.Sizes> loan = head.snapshot() == 0 ? Optional.empty() : loans.borrow();
+      Ledger.Head now = loan.isPresent() ? ledger.head(Deadline.after(STEP_TIMEOUT)) : head;
+      leap(
+          loan.filter(sizes -> sizes.snapshot() >= now.horizon())
+              .orElseGet(() -> new SizeLoans.Sizes(0, new SizeTable())),
+          now);
+    }
+  }
+
+  /// Gathers all the growth, and then adds it to the table in place.
+  private void step(long since, Ledger.Head head) {
+    Deadline deadline = Deadline.after(STEP_TIMEOUT);
+    List<Tally> growth =
+        startGathering(head, deadline)
+            .ask(List.of(new Question.Growth(since, new Segments.All())))
+            .stream()
+            .map(reply -> reply.tallies().getFirst())
+            .toList();
+    publish(table, growth, head, deadline);
+  }
+
+  /// Adds the growth as it comes to a table of its own, which then replaces the standing one.
+  private void leap(SizeLoans.Sizes from, Ledger.Head head) {
+    Deadline deadline = Deadline.after(LEAP_TIMEOUT);
+    startGathering(head, deadline)
+        .addGrowth(from.snapshot(), new Segments.All(), from.table()::add);
+    publish(from.table(), List.of(), head, deadline);
+  }
+
+  private Gather startGathering(Ledger.Head head, Deadline deadline) {
     Gather gather = gatherAt.apply(head.snapshot(), deadline);
     underWay = gather;
-    List<Tally> growth = new ArrayList<>();
-    SizeTable next = table;
-    if (leap) {
-      // The shards no longer know what was new since a snapshot that has expired.
-      next = since < head.horizon() ? new SizeTable() : table.copy();
-      gather.addGrowth(since < head.horizon() ? 0 : since, new Segments.All(), next::add);
-    } else {
-      gather
-          .ask(List.of(new Question.Growth(since, new Segments.All())))
-          .forEach(reply -> growth.add(reply.tallies().getFirst()));
-    }
+    return gather;
+  }
+
+  private void publish(SizeTable next, List<Tally> growth, Ledger.Head head, Deadline deadline) {
     underWay = null;
     if (growth.stream().mapToInt(Tally::limit).reduce(next.limit(), Math::max) > names.size()) {
       syncNames.accept(deadline);
     }
-    publish(next, growth, head);
-  }
-
-  private void publish(SizeTable next, List<Tally> growth, Ledger.Head head) {
     tableLock.writeLock().lock();
     try {
       growth.forEach(next::add);

@@ -63,6 +63,8 @@ class SolverTest {
       List.of(new Ledger.ActiveSpec(1, 0, SketchSpec.DEFAULT));
   private volatile long snapshot;
   private volatile long horizon;
+  private List<Member> gateways = List.of();
+  private Ledger ledger;
   private Solver solver;
 
   @BeforeEach
@@ -71,8 +73,13 @@ class SolverTest {
       stores.add(RunStore.open(dir.resolve("group-" + group), "test/" + group));
     }
     NODES.forEach(node -> network.join(node.rpc()).serve("shard.query", this::serve));
-    Ledger ledger =
+    ledger =
         new Ledger() {
+          @Override
+          public List<Member> gateways() {
+            return gateways;
+          }
+
           @Override
           public Head head(Deadline deadline) {
             return new Head(snapshot, horizon, specs);
@@ -248,6 +255,28 @@ class SolverTest {
     IntStream.range(0, 3).forEach(_ -> commit());
     var largest = List.of(new SegmentList.Entry("all", 900), new SegmentList.Entry("s/1", 300));
     assertThat(solver.search("", 2)).isEqualTo(new SegmentList(3, 4, largest));
+  }
+
+  @Test
+  void startingSolverBorrowsSizesAndCountsOnlyTheGrowthSince() {
+    commit();
+    solver.search("", 1);
+    commit();
+    Member lender = new Member("lender", List.of(Role.GATEWAY), "d", "gateway", 0);
+    gateways = List.of(lender);
+    shardOne =
+        (group, asked) -> {
+          Question first = Request.read(asked).questions().getFirst();
+          assertThat(first instanceof Question.Growth growth && growth.since() == 0).isFalse();
+          return honestly(group, asked);
+        };
+    var transport = network.join(new Address("starting", 1));
+    try (var starting =
+        new Solver(SHARDING, ledger, transport, NAMES, _ -> {}, new SimpleMeterRegistry())) {
+      assertThat(starting.search("", 1).segments())
+          .containsExactly(new SegmentList.Entry("all", 600));
+      assertThat(starting.ready()).isTrue();
+    }
   }
 
   private static Question reseeded(Question question, double rate) {
