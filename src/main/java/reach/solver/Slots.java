@@ -1,26 +1,34 @@
 package reach.solver;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 
-/// Lets a few queries work at once, in order of arrival. Short queues at the shards keep the worst
-/// wait near the mean. A query that turns out to need much memory moves to a narrower lane, where
-/// it cannot hold up light ones.
+/// Lets a share of the queries work at once, in order of arrival.
+///
+/// Few at work keep the shards' queues short, and so the worst wait near the mean. A share, rather
+/// than a number, gives a busier gateway more of the shards' time, which evens out the waits at all
+/// gateways. A query that turns out to need much memory moves to a narrow lane of its own, where it
+/// cannot hold up light ones.
 final class Slots {
+  private static final int QUERIES_PER_SLOT = 5;
+  private static final int MIN_LIGHT = 4;
+  private static final int MAX_LIGHT = 16;
   private static final int HEAVY = 2;
 
-  private final Semaphore light =
-      new Semaphore(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 6, 12), true);
+  private final Queue<Semaphore> waiting = new ArrayDeque<>();
   private final Semaphore heavy = new Semaphore(HEAVY, true);
+  private int working;
 
   /// One query's slot. For one thread.
   final class Slot implements AutoCloseable {
     private final Deadline deadline;
+    private Runnable release = () -> {};
     private boolean isHeavy;
-    private boolean held;
 
     private Slot(Deadline deadline) {
       this.deadline = deadline;
@@ -30,37 +38,56 @@ final class Slots {
       if (!isHeavy) {
         close();
         isHeavy = true;
-        acquire();
+        await(heavy);
+        release = heavy::release;
       }
     }
 
-    private void acquire() {
+    private void await(Semaphore turn) {
       try {
-        held = lane().tryAcquire(deadline.remaining().toNanos(), TimeUnit.NANOSECONDS);
+        if (turn.tryAcquire(deadline.remaining().toNanos(), TimeUnit.NANOSECONDS)) {
+          return;
+        }
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
       }
-      if (!held) {
-        throw new Refusal(Reason.UNAVAILABLE, "timed out waiting behind other queries");
-      }
-    }
-
-    private Semaphore lane() {
-      return isHeavy ? heavy : light;
+      close();
+      throw new Refusal(Reason.UNAVAILABLE, "timed out waiting behind other queries");
     }
 
     @Override
     public void close() {
-      if (held) {
-        held = false;
-        lane().release();
-      }
+      release.run();
+      release = () -> {};
     }
   }
 
   Slot take(Deadline deadline) {
+    Semaphore turn = new Semaphore(0);
     Slot slot = new Slot(deadline);
-    slot.acquire();
+    slot.release = () -> leave(turn);
+    join(turn);
+    slot.await(turn);
     return slot;
+  }
+
+  private synchronized void join(Semaphore turn) {
+    waiting.add(turn);
+    admit();
+  }
+
+  private synchronized void leave(Semaphore turn) {
+    if (!waiting.remove(turn)) {
+      working--;
+    }
+    admit();
+  }
+
+  private void admit() {
+    int limit =
+        Math.clamp(Math.ceilDiv(working + waiting.size(), QUERIES_PER_SLOT), MIN_LIGHT, MAX_LIGHT);
+    for (; working < limit && !waiting.isEmpty(); working++) {
+      waiting.remove().release();
+    }
   }
 }

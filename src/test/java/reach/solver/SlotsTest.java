@@ -1,0 +1,56 @@
+package reach.solver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import reach.base.Deadline;
+import reach.base.Reason;
+
+class SlotsTest {
+  private final Slots slots = new Slots();
+
+  @Test
+  void queryThatTimesOutInLineGivesUpItsPlace() {
+    List<Slots.Slot> held = Stream.generate(this::takeNow).limit(4).toList();
+    assertThatThrownBy(this::takeNow).hasFieldOrPropertyWithValue("reason", Reason.UNAVAILABLE);
+    held.getFirst().close();
+    held.getFirst().close();
+    assertThat(takeNow()).isNotNull();
+    assertThatThrownBy(this::takeNow).hasFieldOrPropertyWithValue("reason", Reason.UNAVAILABLE);
+  }
+
+  @Test
+  void heavyQueriesLeaveTheirSlotsToLightOnes() {
+    List<Slots.Slot> held = Stream.generate(this::takeNow).limit(4).toList();
+    held.get(0).becomeHeavy();
+    held.get(1).becomeHeavy();
+    assertThatThrownBy(held.get(2)::becomeHeavy).hasMessageContaining("behind other queries");
+    assertThat(Stream.generate(this::takeNow).limit(3).toList()).hasSize(3);
+  }
+
+  @Test
+  void longerLineGetsMoreSlots() {
+    Queue<Slots.Slot> working = new ConcurrentLinkedQueue<>();
+    for (int i = 0; i < 40; i++) {
+      Thread.startVirtualThread(
+          () -> working.add(slots.take(Deadline.after(Duration.ofMinutes(1)))));
+    }
+    await().until(() -> working.size() == 8);
+    for (int done = 0; done < 40; done++) {
+      await().pollInterval(Duration.ofMillis(1)).until(() -> !working.isEmpty());
+      assertThat(working).hasSizeLessThanOrEqualTo(8);
+      working.remove().close();
+    }
+  }
+
+  private Slots.Slot takeNow() {
+    return slots.take(Deadline.after(Duration.ZERO));
+  }
+}
