@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class PageWriter implements AutoCloseable {
   private static final int DRAIN_BYTES = 256 << 10;
 
+  /// Linux caches a write of this size as one huge page, which makes scattered reads cheaper.
+  private static final int WRITE_BYTES = 2 << 20;
+
   /// Syncing as it goes keeps a large merge from stalling the small syncs of others.
   private static final long SYNC_PAGES = (64 << 20) / Pages.PAGE_BYTES;
 
@@ -50,7 +53,7 @@ final class PageWriter implements AutoCloseable {
             path,
             FileChannel.open(path, CREATE_NEW, WRITE),
             ThreadLocalRandom.current().nextLong(),
-            ByteBuffer.allocate(DRAIN_BYTES)),
+            ByteBuffer.allocate(WRITE_BYTES).order(ByteOrder.LITTLE_ENDIAN)),
         2 * DRAIN_BYTES);
   }
 
@@ -121,6 +124,7 @@ final class PageWriter implements AutoCloseable {
       return new Pages.InMemory(Arrays.copyOf(bytes, size + Cursor.SLACK_BYTES));
     }
     drain(output);
+    write(output);
     output.channel.force(true);
     Pages pages = Pages.InFile.map(output.path, output.salt);
     finished = true;
@@ -129,19 +133,22 @@ final class PageWriter implements AutoCloseable {
 
   private void drain(Output file) throws IOException {
     int at = 0;
-    while (size - at >= Pages.CONTENT_BYTES) {
-      ByteBuffer pages = file.pages.clear().order(ByteOrder.LITTLE_ENDIAN);
-      for (; size - at >= Pages.CONTENT_BYTES && pages.hasRemaining(); at += Pages.CONTENT_BYTES) {
-        pages.put(bytes, at, Pages.CONTENT_BYTES);
-        pages.putInt(Pages.checksum(crc, bytes, at, drainedPages++, file.salt));
-      }
-      pages.flip();
-      while (pages.hasRemaining()) {
-        file.channel.write(pages);
+    for (; size - at >= Pages.CONTENT_BYTES; at += Pages.CONTENT_BYTES) {
+      file.pages.put(bytes, at, Pages.CONTENT_BYTES);
+      file.pages.putInt(Pages.checksum(crc, bytes, at, drainedPages++, file.salt));
+      if (!file.pages.hasRemaining()) {
+        write(file);
       }
     }
     System.arraycopy(bytes, at, bytes, 0, size - at);
     size -= at;
+  }
+
+  private void write(Output file) throws IOException {
+    for (file.pages.flip(); file.pages.hasRemaining(); ) {
+      file.channel.write(file.pages);
+    }
+    file.pages.clear();
     if (drainedPages - syncedPages >= SYNC_PAGES) {
       file.channel.force(false);
       syncedPages = drainedPages;
