@@ -1,0 +1,43 @@
+# What the solver keeps standing
+
+## The problem
+
+An uncapped sketch at production's degree is 3,333 pairs for each sampled household: 130M pairs for the
+40,000 that a plan needs. Something must choose a shortlist and the cap's order first, and it must be
+the same for any sharding and batching.
+
+## Options
+
+| order from | cost | verdict |
+|---|---|---|
+| a pilot sketch | 300,000 pairs are 90 deep households | Too few to rank small segments. Kept for targets only. |
+| each group's own largest segments, then exact sizes of those | two more rounds; at 200 groups a contender has 2 or 3 households in each | Not built. |
+| an order fixed through the log now and then | cheap | Not built: answers would depend on batching. |
+| exact sizes, gathered for each query | the pool's size times the groups: 32 MB for a 4M pool in 4 groups | Built; it is the `baseline` tag. |
+| exact sizes, standing, advanced by growth | about 55 ns for each new pair, on each gateway | Chosen. |
+
+`00-baseline.md` has the comparison: the p99 wait fell from 20.9 s to 1.65 s. That step also holds the
+first store tuning, but the sizes are nearly all of it. `standing-sketch.md` tries keeping the sketch
+itself standing.
+
+Exact sizes then paid twice more. They bound what any segment off the shortlist can add, which lets
+many plans skip their probes. And they say how lucky each segment was in an uncapped sample, so gains
+are corrected for it; pools of near-equal segments reach 99.6% in two rounds.
+
+## What follows from it
+
+- A plan answers on the table's snapshot, which may be newer than the one it waited for. That is
+  allowed, and means that no old version of the table is needed.
+- A pinned snapshot takes a copy of the table and subtracts the growth since, or counts afresh when its
+  pool is small. Both run in the heavy lane if the pool is large.
+- The solver lives in the gateway. Both need the dictionary, and a hop between them would buy only load
+  balancing, which clients already do.
+
+## What went wrong
+
+- A reply from the wrong shard or format made the follower retry quietly, and waiting queries timed out
+  without the cause. They now report the follower's last refusal.
+- Following a bulk load closely took a tenth of a core on *every* gateway for each 1.5M pairs a second.
+  An idle follower now rests eight times as long as its last step.
+- A restarted gateway counted afresh from all groups while calling itself ready. It now borrows a peer's
+  table, and is ready only once the sizes stand.
