@@ -2,6 +2,8 @@ package reach.plan;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.question.Segments;
 import reach.sketch.SketchSpec;
 
@@ -11,6 +13,9 @@ final class Planner {
   /// The share of a draft's expected reach that may be luck. Greedy's picks are at most as good as
   /// the draft expects to be, so this bounds the loss to sampling; the real loss is about a third.
   private static final double MAX_LUCK = 0.045;
+
+  /// With this much luck, the loss is likely to be over 5%.
+  private static final double HOPELESS_LUCK = 0.15;
 
   /// Deepening aims for this much luck.
   private static final double AIMED_LUCK = 0.028;
@@ -54,6 +59,7 @@ final class Planner {
         next = filled(draft, review);
       }
       if (next == null) {
+        requireSound(review);
         Counts counts = counter.deepened(new Segments.Ranked(draft.picks()), review.reported);
         return new Plan(draft.picks(), counts, review.sizes, draft.households(), draft.pairs());
       }
@@ -85,6 +91,15 @@ final class Planner {
       return picker.pick();
     }
     return review.blind() && picker.sharpenProbes() ? draft : null;
+  }
+
+  /// Only a plan that ran out of reviews or of sketch size can fail this.
+  private static void requireSound(Review review) {
+    if (review.breaksPromise() || review.luck() > HOPELESS_LUCK) {
+      throw new Refusal(
+          Reason.TOO_LARGE,
+          "the largest sketches allowed gave no plan as good as promised; narrow the candidates or lower k");
+    }
   }
 
   private @Nullable Draft filled(Draft draft, Review review) {

@@ -199,6 +199,14 @@ final class Review {
                     && probe.coverable() > 10 * reach);
   }
 
+  /// Whether the picks are shown to break a promise: a swap would add 5%, or a filling 0.5%.
+  boolean breaksPromise() {
+    long[] gains = validated.gains();
+    double promised = (unfilled() ? 0.005 : 0.05) * validated.reach();
+    return (withoutCap != null && withoutCap.improvement() > 0.05)
+        || probes.stream().anyMatch(probe -> probe.improvement(gains) > promised);
+  }
+
   /// Whether filling the spare slots from the probes is as good as another sketch.
   boolean onlyNeedsFilling() {
     return unfilled()
