@@ -46,7 +46,7 @@ final class Plot {
     for (Line line : panels.getFirst().lines) {
       plot.add("<path d='M%d 314h24' %s/>", x, stroke(line));
       plot.add("<text x='%d' y='318'>%s</text>", x + 29, line.name);
-      x += 50 + 6 * line.name.length();
+      x += 50 + 5 * line.name.length();
     }
     plot.add("</svg>");
     return plot.svg.toString();

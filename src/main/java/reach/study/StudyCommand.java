@@ -22,7 +22,7 @@ import reach.host.SystemDisk;
     name = "study",
     description = {
       "Measures what the threshold and the cap do to accuracy, and draws the plots.",
-      "Needs no cluster. Takes about 30 bytes of heap and 6 of temporary disk for each pair."
+      "Needs no cluster. Takes about 14 GB of heap and 1 GB of temporary disk at the default size."
     })
 public final class StudyCommand implements Callable<Integer> {
   private static final long DATA_SEED = 1;
@@ -37,7 +37,7 @@ public final class StudyCommand implements Callable<Integer> {
       paramLabel = "N",
       converter = Count.class,
       description = "The size of each data set, such as 20M.")
-  private long pairs = 100_000_000;
+  private long pairs = 150_000_000;
 
   @Option(
       names = "--shapes",

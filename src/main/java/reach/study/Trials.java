@@ -30,6 +30,9 @@ final class Trials {
   private static final int SEEDS_PER_PLAIN_SEED = 4;
   private static final int PLAIN_COVERED = 40_000;
 
+  /// Bounds a plain sketch's covered households times the mean degree, and so its memory.
+  private static final double PLAIN_PAIRS = 15_000_000;
+
   private record Outcome(double quality, double error, long pairs, int rounds, long scanned) {}
 
   private final Shape shape;
@@ -59,6 +62,7 @@ final class Trials {
   private Stream<Finding> run(Sweep sweep, QueryClass kind, int seed) {
     IntFunction<Outcome> trial = trial(sweep, kind, seed);
     return sweep.values.stream()
+        .filter(x -> sweep != Sweep.PLAIN_THRESHOLD || x <= maxPlainCovered())
         .map(
             x -> {
               Outcome got = trial.apply(x);
@@ -88,7 +92,7 @@ final class Trials {
       }
       case CAP_BY_SIZE, CAP_BY_HASH -> {
         PlainSketch method = new PlainSketch(lab, request, sweep == Sweep.CAP_BY_SIZE);
-        yield x -> plain(method, request, seed, PLAIN_COVERED, x);
+        yield x -> plain(method, request, seed, Math.min(PLAIN_COVERED, maxPlainCovered()), x);
       }
       case THRESHOLD -> x -> planned(request, seed, x, cap, pairs);
       case CAP -> x -> planned(request, seed, covered, x, pairs);
@@ -96,6 +100,10 @@ final class Trials {
       case PICKS -> k -> planned(question(kind, seed, k), seed, covered, cap, pairs);
       case LARGEST -> k -> largest(question(kind, seed, k));
     };
+  }
+
+  private int maxPlainCovered() {
+    return (int) (PLAIN_PAIRS / data.meanDegree());
   }
 
   private PlanRequest question(QueryClass kind, int seed, int k) {

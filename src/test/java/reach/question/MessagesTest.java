@@ -19,7 +19,8 @@ import reach.sketch.Household;
 import reach.sketch.Sketch;
 import reach.sketch.SketchBuilder;
 
-/// The formats of requests and replies. Fuzz with `JAZZER_FUZZ=1 mvn test -Dtest=MessagesTest`.
+/// The formats of requests and replies. Fuzz with `JAZZER_FUZZ=1 mvn test -Dtest=MessagesTest
+/// -Djazzer.instrument='reach.**'`.
 class MessagesTest {
   private static final String REQUEST =
       """
