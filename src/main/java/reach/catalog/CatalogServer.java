@@ -20,34 +20,44 @@ public final class CatalogServer implements AutoCloseable {
   /// Bounds the bytes of names that a small command can find ahead of it in the log.
   private static final int NAME_BYTES_IN_FLIGHT = 3 * Catalog.MAX_NAME_ENTRY_BYTES;
 
+  /// A voter's ties to the rest of the cluster.
+  ///
+  /// @param voters carries the calls by which voters catch up
+  /// @param clients carries the calls of [CatalogClient]s; it may be the same transport
+  /// @param beforeLoss runs before the voter takes part although commits may be lost, and may
+  ///   refuse
+  public record Links(Transport voters, Transport clients, Runnable beforeLoss) {}
+
   private final Peers peers;
+  private final Peers relays;
   private final Supervisor supervisor;
   private final Thread thread;
   private final Semaphore nameBytes = new Semaphore(NAME_BYTES_IN_FLIGHT, true);
 
-  private CatalogServer(Peers peers, Machine machine, Tuning tuning) {
-    this.peers = peers;
-    supervisor = new Supervisor(peers, machine, tuning);
+  private CatalogServer(NodeConfig config, Machine machine, Links links, Tuning tuning) {
+    peers = new Peers(config, links.voters());
+    relays = new Peers(config, links.clients());
+    supervisor = new Supervisor(peers, machine, tuning, links.beforeLoss());
     thread = Thread.ofPlatform().daemon().name("catalog-supervisor").unstarted(supervisor);
   }
 
   /// Returns at once; see [#ready]. The machine must not have applied any command. It is restored
   /// to an earlier state, and replays from there, whenever the voter starts over.
-  public static CatalogServer start(NodeConfig config, Machine machine, Transport transport) {
-    return start(config, machine, transport, Tuning.DEFAULT);
+  public static CatalogServer start(NodeConfig config, Machine machine, Links links) {
+    return start(config, machine, links, Tuning.DEFAULT);
   }
 
-  static CatalogServer start(
-      NodeConfig config, Machine machine, Transport transport, Tuning tuning) {
+  static CatalogServer start(NodeConfig config, Machine machine, Links links, Tuning tuning) {
     int voters = config.voters().size();
     require(voters == 1 || voters == 3 || voters == 5, "voters must be 1, 3 or 5, got " + voters);
     require(config.voters().contains(config.self()), config.self().name() + " is not a voter");
-    CatalogServer server = new CatalogServer(new Peers(config, transport), machine, tuning);
-    transport.serve(Protocol.COMMIT, server::commit);
-    transport.serve(Protocol.RELAY, server::relay);
-    transport.serve(Protocol.NAMES, (request, _) -> server.names(request));
-    transport.serve(Protocol.CHECKPOINT, (_, _) -> server.checkpoint());
-    transport.serve(Protocol.POLL, (request, _) -> server.poll(request));
+    CatalogServer server = new CatalogServer(config, machine, links, tuning);
+    links.clients().serve(Protocol.COMMIT, server::commit);
+    links.clients().serve(Protocol.RELAY, server::relay);
+    links.voters().serve(Protocol.COPY_NAMES, (request, _) -> server.names(request));
+    links.clients().serve(Protocol.NAMES, (request, _) -> server.names(request));
+    links.voters().serve(Protocol.CHECKPOINT, (_, _) -> server.checkpoint());
+    links.voters().serve(Protocol.POLL, (request, _) -> server.poll(request));
     server.thread.start();
     return server;
   }
@@ -65,6 +75,15 @@ public final class CatalogServer implements AutoCloseable {
   /// Whether this voter has passed the gate, has caught up and knows a leader.
   public boolean ready() {
     return replica().filter(Replica::ready).isPresent();
+  }
+
+  /// Commits a command if this voter leads. Its effect, if any, shows in the machine.
+  public void offer(byte[] command, Deadline deadline) {
+    try {
+      var _ = commit(new Entry(Kind.COMMAND, command).encode(), deadline);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   @Override
@@ -103,7 +122,7 @@ public final class CatalogServer implements AutoCloseable {
     String leader = running().leader();
     return leader.isEmpty()
         ? Outcome.redirect(leader).encode()
-        : peers.call(leader, Protocol.COMMIT, request, deadline);
+        : relays.call(leader, Protocol.COMMIT, request, deadline);
   }
 
   private byte[] poll(byte[] request) {

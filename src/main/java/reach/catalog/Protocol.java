@@ -23,6 +23,9 @@ final class Protocol {
   /// An index in, entries of the name log out.
   static final String NAMES = "catalog.names";
 
+  /// As [#NAMES], for a voter that is catching up.
+  static final String COPY_NAMES = "catalog.copy-names";
+
   /// A term to move to (or 0) in, a [Report] out.
   static final String POLL = "catalog.poll";
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
+import reach.base.Refusal;
 
 /// Keeps one [Replica] running: checks the disk, takes it through the [Gate], checkpoints it, and
 /// starts over after any failure.
@@ -27,12 +28,14 @@ final class Supervisor implements Runnable {
   private final Machine machine;
   private final byte[] initial;
   private final Tuning tuning;
+  private final Runnable beforeLoss;
   private final String name;
   private final CountDownLatch stopped = new CountDownLatch(1);
   private volatile @Nullable Replica current;
   private Deadline quietUntil = Deadline.after(Duration.ZERO);
 
-  Supervisor(Peers peers, Machine machine, Tuning tuning) {
+  Supervisor(Peers peers, Machine machine, Tuning tuning, Runnable beforeLoss) {
+    this.beforeLoss = beforeLoss;
     this.peers = peers;
     this.machine = machine;
     this.initial = machine.save();
@@ -111,11 +114,14 @@ final class Supervisor implements Runnable {
   }
 
   private boolean tryToEnter(Replica replica, boolean patient) throws IOException {
-    Gate gate = new Gate(peers.config().voters().size(), replica.disk().acceptsLoss());
+    Gate gate = new Gate(peers.config().voters().size(), false);
     List<Report> reports = poll(replica, 0);
-    Gate.Verdict verdict = gate.decide(reports, patient);
-    if (verdict instanceof Gate.Fence fence) {
-      verdict = gate.afterFence(fence, poll(replica, fence.term()));
+    Gate.Verdict verdict = ask(gate, replica, reports, patient);
+    if (verdict instanceof Gate.Wait && !patient && replica.disk().acceptsLoss()) {
+      verdict = ask(new Gate(gate.voters(), true), replica, reports, false);
+      if (verdict instanceof Gate.Enter && !announceLoss()) {
+        return false;
+      }
     }
     if (verdict instanceof Gate.Enter(Floor floor)) {
       replica.enter(floor);
@@ -132,6 +138,24 @@ final class Supervisor implements Runnable {
                   VoterDisk.ACCEPT_LOSS));
     }
     return false;
+  }
+
+  private Gate.Verdict ask(Gate gate, Replica replica, List<Report> reports, boolean patient)
+      throws IOException {
+    Gate.Verdict verdict = gate.decide(reports, patient);
+    return verdict instanceof Gate.Fence fence
+        ? gate.afterFence(fence, poll(replica, fence.term()))
+        : verdict;
+  }
+
+  private boolean announceLoss() {
+    try {
+      beforeLoss.run();
+      return true;
+    } catch (Refusal refusal) {
+      complain("the catalog's voter %s waits: %s".formatted(name, refusal.detail()));
+      return false;
+    }
   }
 
   private List<Report> poll(Replica replica, long fenceTerm) throws IOException {

@@ -1,6 +1,8 @@
 package reach.gateway;
 
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import reach.base.Deadline;
 import reach.manifest.ManifestClient;
 import reach.names.Dictionary;
@@ -9,12 +11,14 @@ import reach.solver.Queries;
 /// The rest of the node, as a gateway uses it. The gateway closes none of these.
 ///
 /// @param ready whether the node has caught up, for `/readyz`; it must not block
+/// @param obstacle why the node cannot serve until an operator steps in; it must not block
 public record Backend(
     Queries queries,
     Dictionary dictionary,
     Blocks blocks,
     ManifestClient manifest,
-    BooleanSupplier ready) {
+    BooleanSupplier ready,
+    Supplier<Optional<String>> obstacle) {
 
   /// Makes one slice for each group durable, and returns the snapshot that holds them.
   @FunctionalInterface

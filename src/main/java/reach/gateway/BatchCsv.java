@@ -15,7 +15,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 
 /// Streams the rows of a batch as bytes, without making strings: strict RFC 4180, except that a
-/// line may also end in a bare LF.
+/// line may also end in a bare LF, and that empty lines may follow the last row.
 ///
 /// A valid row has a bounded length, and the buffer is topped up between rows, so scanning a row
 /// never meets a refill. A line feed after the last byte stops every scan.
@@ -55,7 +55,7 @@ final class BatchCsv {
     var csv = new BatchCsv(in);
     csv.readHeader();
     int rows = 0;
-    for (; csv.hasMore(); rows++) {
+    for (; csv.hasRow(); rows++) {
       csv.readRow(sink, rows);
     }
     return rows;
@@ -79,6 +79,17 @@ final class BatchCsv {
         },
         0);
     pastHeader = true;
+  }
+
+  private boolean hasRow() throws IOException {
+    rowLine = line;
+    while (hasMore() && (buffer[position] == '\n' || buffer[position] == '\r')) {
+      readLineEnd();
+    }
+    if (position < limit && line > rowLine) {
+      throw bad("the line is empty");
+    }
+    return position < limit;
   }
 
   private boolean hasMore() throws IOException {

@@ -14,6 +14,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.io.EndPoint;
+import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -29,6 +30,8 @@ final class Exchange implements AutoCloseable {
   private final Context context;
   private final EndPoint endPoint;
   private final Lane.Ticket ticket;
+  private final Patience patience;
+  private final @Nullable InputStream readEarly;
 
   /// Decodes a request's body.
   @FunctionalInterface
@@ -36,18 +39,24 @@ final class Exchange implements AutoCloseable {
     T read(InputStream body) throws IOException;
   }
 
-  Exchange(Context context, Lane lane) {
+  Exchange(Context context, Lane lane, Patience patience) {
+    this.patience = patience;
     this.context = context;
     endPoint =
         ServletContextRequest.getServletContextRequest(context.req())
             .getConnectionMetaData()
             .getConnection()
             .getEndPoint();
-    ticket = lane.enter(context.req().getContentLengthLong(), endPoint::close);
+    ticket = lane.enter(context.req().getContentLengthLong(), endPoint::close, patience::check);
+    readEarly = patience.admit();
   }
 
   Context context() {
     return context;
+  }
+
+  Patience patience() {
+    return patience;
   }
 
   Lane.Ticket ticket() {
@@ -67,7 +76,8 @@ final class Exchange implements AutoCloseable {
       throw Bounded.tooLarge(maxBytes);
     }
     String encoding = Objects.requireNonNullElse(context.header("Content-Encoding"), "identity");
-    InputStream wire = onWire.apply(new Bounded(new FromClient(), maxBytes));
+    InputStream source = readEarly == null ? new FromClient() : readEarly;
+    InputStream wire = onWire.apply(new Bounded(source, maxBytes));
     return switch (encoding.toLowerCase(Locale.ROOT)) {
       case "identity" -> reader.read(wire);
       case "gzip" -> inflate(wire, maxBytes, reader);

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -54,7 +55,9 @@ public final class Gateway implements AutoCloseable {
         Javalin.create(
             javalin -> {
               HttpServer.configure(javalin, config, tls, lanes.maxThreads());
-              addRoutes(new Router(javalin.routes, access, lanes, meters), description);
+              addRoutes(
+                  new Router(javalin.routes, access, lanes, backend.obstacle(), meters),
+                  description);
             });
     try {
       server.start();
@@ -112,6 +115,10 @@ public final class Gateway implements AutoCloseable {
   }
 
   private Reply readiness() {
+    Optional<String> obstacle = backend.obstacle().get();
+    if (obstacle.isPresent()) {
+      return Problem.of(new Refusal(Reason.CONFLICT, obstacle.get())).toReply();
+    }
     return backend.ready().getAsBoolean()
         ? Reply.ok(Map.of("status", "ready"))
         : Problem.of(new Refusal(Reason.UNAVAILABLE, "this node is still catching up")).toReply();

@@ -52,8 +52,9 @@ final class Lane {
   }
 
   /// @param disconnect closes the client's connection, without blocking
-  Ticket enter(long contentLength, Runnable disconnect) {
-    var ticket = new Ticket(disconnect);
+  /// @param whileWaiting may refuse, to end a wait early; it must not block
+  Ticket enter(long contentLength, Runnable disconnect, Runnable whileWaiting) {
+    var ticket = new Ticket(disconnect, whileWaiting);
     lock.lock();
     try {
       take(ticket, expectedBytes.applyAsLong(contentLength));
@@ -77,6 +78,15 @@ final class Lane {
     return requests;
   }
 
+  int waiting() {
+    lock.lock();
+    try {
+      return waiting.size();
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /// The most threads that can be in the lane or waiting for it.
   int maxThreads() {
     return maxRequests + maxWaiting;
@@ -98,6 +108,7 @@ final class Lane {
         if (deadline.passed() || (newcomer && waiting.size() > maxWaiting)) {
           throw new Refusal(Reason.OVERLOADED, "this gateway has no room for more " + name);
         }
+        ticket.whileWaiting.run();
         ticket.turn.awaitNanos(RECHECK.toNanos());
       }
       hold(ticket, bytes);
@@ -138,12 +149,14 @@ final class Lane {
   final class Ticket implements AutoCloseable {
     private final Condition turn = lock.newCondition();
     private final Runnable disconnect;
+    private final Runnable whileWaiting;
     private long bytes;
     private volatile boolean onClient;
     private volatile long onClientSince;
     private volatile long lagNanos;
 
-    private Ticket(Runnable disconnect) {
+    private Ticket(Runnable disconnect, Runnable whileWaiting) {
+      this.whileWaiting = whileWaiting;
       this.disconnect = disconnect;
     }
 

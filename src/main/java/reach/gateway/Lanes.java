@@ -23,11 +23,15 @@ record Lanes(Lane queries, Lane longQueries, Lane batches, Lane control, Lane re
         new Lane("refused uploads", 256, 0, 0, _ -> 0));
   }
 
-  /// A body whose length cannot be known beforehand counts as long.
   Lane forQuery(Context context) {
+    return hasShortBody(context) ? queries : longQueries;
+  }
+
+  /// A body whose length cannot be known beforehand counts as long.
+  static boolean hasShortBody(Context context) {
     long length = context.req().getContentLengthLong();
     boolean known = length >= 0 && context.header("Content-Encoding") == null;
-    return known && length <= SHORT_BODY_BYTES ? queries : longQueries;
+    return known && length <= SHORT_BODY_BYTES;
   }
 
   int maxThreads() {
@@ -37,6 +41,9 @@ record Lanes(Lane queries, Lane longQueries, Lane batches, Lane control, Lane re
   void report(MeterRegistry meters) {
     for (Lane lane : all()) {
       Gauge.builder("reach.http.requests", lane, Lane::requests)
+          .tag("lane", lane.name())
+          .register(meters);
+      Gauge.builder("reach.http.waiting", lane, Lane::waiting)
           .tag("lane", lane.name())
           .register(meters);
       Gauge.builder("reach.http.held.bytes", lane, Lane::heldBytes)

@@ -10,11 +10,13 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reach.base.Reason;
 import reach.base.Refusal;
 
 /// The steps that every route shares: check the token, enter a lane, answer, and turn a failure
@@ -29,6 +31,7 @@ final class Router {
   private final RoutesConfig routes;
   private final Access access;
   private final Lanes lanes;
+  private final Supplier<Optional<String>> obstacle;
   private final MeterRegistry meters;
 
   @FunctionalInterface
@@ -36,7 +39,13 @@ final class Router {
     Reply answer(Exchange exchange) throws IOException;
   }
 
-  Router(RoutesConfig routes, Access access, Lanes lanes, MeterRegistry meters) {
+  Router(
+      RoutesConfig routes,
+      Access access,
+      Lanes lanes,
+      Supplier<Optional<String>> obstacle,
+      MeterRegistry meters) {
+    this.obstacle = obstacle;
     this.routes = routes;
     this.access = access;
     this.lanes = lanes;
@@ -47,10 +56,7 @@ final class Router {
 
   /// Adds a route that needs no token. Its reply must be quick and short.
   void open(String path, Supplier<Reply> reply) {
-    Handler handler = context -> reply.get().sendShort(context);
-    routes.get(path, handler);
-    // Left alone, Javalin answers HEAD with 200 whatever GET would say.
-    routes.head(path, handler);
+    register(HandlerType.GET, path, context -> reply.get().sendShort(context));
   }
 
   void add(HandlerType method, String path, Access.Right right, Lane lane, Action action) {
@@ -68,20 +74,36 @@ final class Router {
             .tag("route", method + " " + path)
             .serviceLevelObjectives(WAIT_BUCKETS)
             .register(meters);
-    routes.addHttpHandler(
-        method,
-        path,
+    Handler handler =
         context -> {
           Timer.Sample sample = Timer.start(meters);
           Lane lane = laneOf.apply(context);
-          access.check(context.header("Authorization"), right, lane);
-          serve(context, lane, action);
+          var patience = new Patience(context);
+          access.check(context.header("Authorization"), right, lane, patience);
+          if (path.startsWith("/v1/")) {
+            obstacle.get().ifPresent(Router::unavailable);
+          }
+          serve(context, lane, patience, action);
           sample.stop(wait);
-        });
+        };
+    register(method, path, handler);
   }
 
-  private void serve(Context context, Lane lane, Action action) throws IOException {
-    try (var exchange = new Exchange(context, lane)) {
+  private void register(HandlerType method, String path, Handler handler) {
+    routes.addHttpHandler(method, path, handler);
+    if (method.equals(HandlerType.GET)) {
+      // Left alone, Javalin answers HEAD with 200 whatever GET would say.
+      routes.head(path, handler);
+    }
+  }
+
+  private static void unavailable(String cause) {
+    throw new Refusal(Reason.UNAVAILABLE, cause);
+  }
+
+  private void serve(Context context, Lane lane, Patience patience, Action action)
+      throws IOException {
+    try (var exchange = new Exchange(context, lane, patience)) {
       Reply reply;
       try {
         reply = action.answer(exchange);
@@ -104,7 +126,7 @@ final class Router {
     Reply reply = counted(failure);
     try {
       if (Exchange.hasUnreadBody(context)) {
-        try (var exchange = new Exchange(context, lanes.refused())) {
+        try (var exchange = new Exchange(context, lanes.refused(), new Patience(context))) {
           exchange.discardBody();
         }
       }

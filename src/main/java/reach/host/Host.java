@@ -13,6 +13,10 @@ public record Host(
     return new Host(config, transport, meters, new SystemScheduler(), new SystemDisk());
   }
 
+  public Host with(Transport other) {
+    return new Host(config, other, meters, scheduler, disk);
+  }
+
   public String name() {
     return config.self().name();
   }

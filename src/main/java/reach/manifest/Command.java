@@ -41,6 +41,12 @@ public sealed interface Command {
 
   record RevokeToken(Token token) implements Command {}
 
+  /// Names the catalog's history, unless it has one.
+  record Found(String history) implements Command {}
+
+  /// Ends the present history at the newest snapshot, and begins this one. A repeat does nothing.
+  record Fork(String history) implements Command {}
+
   /// A group's next placement.
   record Move(int group, Placement placement) {}
 

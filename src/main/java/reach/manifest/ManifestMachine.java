@@ -2,8 +2,11 @@ package reach.manifest;
 
 import static reach.base.Checks.require;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +30,12 @@ import reach.sketch.SketchSpec;
 public final class ManifestMachine implements Machine {
   private static final int CHECKPOINT_VERSION = 1;
 
-  private record Saved(View view, Timeline timeline, long epoch, TreeMap<String, Long> boots) {}
+  private record Saved(
+      View view,
+      Timeline timeline,
+      long epoch,
+      TreeMap<String, Long> boots,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable History history) {}
 
   /// The manifest at one moment.
   ///
@@ -40,6 +48,7 @@ public final class ManifestMachine implements Machine {
   private BlockLog log = new BlockLog();
   private TreeMap<String, Long> boots = new TreeMap<>();
   private long epoch;
+  private volatile @Nullable History history;
 
   public ManifestMachine(NodeConfig config) {
     layout = Layout.first(config);
@@ -100,6 +109,9 @@ public final class ManifestMachine implements Machine {
           change(ViewChanges.addToken(layout.view(), decidedOn, token));
       case Command.RevokeToken(Token token) ->
           change(ViewChanges.revokeToken(layout.view(), token));
+      case Command.Found(String id) -> history = history().orElse(new History(id, List.of()));
+      case Command.Fork(String id) ->
+          history = history().orElse(new History(id, List.of())).fork(id, log.snapshot());
     }
     return 0;
   }
@@ -127,6 +139,11 @@ public final class ManifestMachine implements Machine {
     if (view.version() != layout.view().version()) {
       layout = layout.with(view);
     }
+  }
+
+  /// Empty until the cluster is founded. Never blocks.
+  public Optional<History> history() {
+    return Optional.ofNullable(history);
   }
 
   public synchronized Progress progress() {
@@ -160,7 +177,7 @@ public final class ManifestMachine implements Machine {
   @Override
   public synchronized byte[] save() {
     var body = new WireWriter();
-    body.writeBytes(Json.write(new Saved(layout.view(), timeline, epoch, boots)));
+    body.writeBytes(Json.write(new Saved(layout.view(), timeline, epoch, boots, history)));
     log.write(body);
     byte[] bytes = body.toBytes();
     var out = new WireWriter(bytes.length + 32);
@@ -185,5 +202,6 @@ public final class ManifestMachine implements Machine {
     timeline = saved.timeline();
     epoch = saved.epoch();
     boots = saved.boots();
+    history = saved.history();
   }
 }

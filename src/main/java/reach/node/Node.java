@@ -13,9 +13,11 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reach.base.Refusal;
 import reach.catalog.Catalog;
 import reach.catalog.CatalogClient;
 import reach.catalog.CatalogServer;
@@ -25,14 +27,19 @@ import reach.control.Controller;
 import reach.control.DataPlane;
 import reach.gateway.Backend;
 import reach.gateway.Gateway;
+import reach.history.Allegiance;
+import reach.history.Founder;
 import reach.host.Host;
 import reach.log.BlockWriter;
 import reach.manifest.ManifestClient;
 import reach.manifest.ManifestMachine;
 import reach.names.Dictionary;
 import reach.rpc.NettyTransport;
+import reach.rpc.Transport;
+import reach.shard.ShardNode;
 import reach.solver.Solver;
 import reach.store.RunStore;
+import reach.store.Store;
 
 /// Every role of one member, wired together.
 public final class Node implements AutoCloseable {
@@ -64,31 +71,40 @@ public final class Node implements AutoCloseable {
   private void startRoles() throws IOException {
     LOG.info("starting {} as {}", config.self().name(), config.self().roles());
     own(FolderLock.take(Files.createDirectories(config.data()), LOCK_PATIENCE));
-    NettyTransport transport = own(NettyTransport.start(config));
-    Host host = Host.of(config, transport, meters);
+    NettyTransport network = own(NettyTransport.start(config));
+    Host unbound = Host.of(config, network, meters);
+    Allegiance allegiance = own(Allegiance.start(unbound, this::storedSnapshot));
+    Transport transport = allegiance.transport();
+    Host host = unbound.with(transport);
     Catalog catalog = new CatalogClient(config.voters(), transport);
     ManifestClient manifest = new ManifestClient(config, catalog, transport);
 
     BooleanSupplier voterReady =
-        config.self().has(Role.CATALOG) ? startVoter(host, manifest) : () -> true;
+        config.self().has(Role.CATALOG) ? startVoter(unbound, allegiance, manifest) : () -> true;
     if (config.self().has(Role.GATEWAY)) {
-      startGateway(host, catalog, manifest, voterReady);
+      startGateway(host, catalog, manifest, voterReady, allegiance);
     } else {
       DataPlane plane = own(DataPlane.start(host, manifest, RunStore::open, voterReady));
-      own(ProbeServer.start(config, manifest, plane::ready, meters));
+      own(ProbeServer.start(config, manifest, plane::ready, allegiance::obstacle, meters));
     }
-    measureProcess(transport);
+    measureProcess(network);
   }
 
-  private BooleanSupplier startVoter(Host host, ManifestClient manifest) {
+  private BooleanSupplier startVoter(Host unbound, Allegiance allegiance, ManifestClient manifest)
+      throws IOException {
     ManifestMachine machine = new ManifestMachine(config);
-    CatalogServer voter = own(CatalogServer.start(config, machine, host.transport()));
-    own(Controller.start(host, manifest, machine, voter::isLeader));
+    Founder founder = own(Founder.start(unbound, allegiance, machine));
+    CatalogServer voter = founder.voter();
+    own(Controller.start(unbound.with(founder.transport()), manifest, machine, voter::isLeader));
     return voter::ready;
   }
 
   private void startGateway(
-      Host host, Catalog catalog, ManifestClient manifest, BooleanSupplier voterReady)
+      Host host,
+      Catalog catalog,
+      ManifestClient manifest,
+      BooleanSupplier voterReady,
+      Allegiance allegiance)
       throws IOException {
     Dictionary names = own(Dictionary.open(config.data().resolve("names"), catalog));
     WarmUp warmUp = own(WarmUp.start(names, manifest, host.transport()));
@@ -103,9 +119,23 @@ public final class Node implements AutoCloseable {
                 () -> voterReady.getAsBoolean() && warmUp.done() && solver.ready()));
     BlockWriter blocks = own(new BlockWriter(host, manifest));
 
-    own(
-        Gateway.start(
-            config, new Backend(solver, names, blocks::append, manifest, plane::ready), meters));
+    var backend =
+        new Backend(solver, names, blocks::append, manifest, plane::ready, allegiance::obstacle);
+    own(Gateway.start(config, backend, meters));
+  }
+
+  private long storedSnapshot() throws IOException {
+    var newest = new AtomicLong();
+    ShardNode.verify(
+        config,
+        (replica, identity) -> {
+          try (Store store = RunStore.open(replica, identity)) {
+            newest.accumulateAndGet(store.flushed(), Math::max);
+          } catch (Refusal _) {
+            // The shard role cannot open it either, and will rebuild it.
+          }
+        });
+    return newest.get();
   }
 
   private void measureProcess(NettyTransport transport) {

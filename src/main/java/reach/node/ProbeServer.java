@@ -17,8 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.cluster.NodeConfig;
@@ -42,16 +44,19 @@ final class ProbeServer implements AutoCloseable {
   private final HttpServer server;
   private final Predicate<String> validToken;
   private final BooleanSupplier ready;
+  private final Supplier<Optional<String>> obstacle;
   private final PrometheusMeterRegistry meters;
 
   ProbeServer(
       NodeConfig config,
       Predicate<String> validToken,
       BooleanSupplier ready,
+      Supplier<Optional<String>> obstacle,
       PrometheusMeterRegistry meters)
       throws IOException {
     this.validToken = validToken;
     this.ready = ready;
+    this.obstacle = obstacle;
     this.meters = meters;
     server = config.https() ? encrypted(config.secrets()) : HttpServer.create();
     try {
@@ -72,6 +77,7 @@ final class ProbeServer implements AutoCloseable {
       NodeConfig config,
       ManifestClient manifest,
       BooleanSupplier ready,
+      Supplier<Optional<String>> obstacle,
       PrometheusMeterRegistry meters)
       throws IOException {
     byte[] founding = Files.readString(config.secrets().resolve("token")).strip().getBytes(UTF_8);
@@ -79,7 +85,7 @@ final class ProbeServer implements AutoCloseable {
         token ->
             MessageDigest.isEqual(token.getBytes(UTF_8), founding)
                 || manifest.authenticate(token, Deadline.after(TOKEN_TIMEOUT)).isPresent();
-    return new ProbeServer(config, validToken, ready, meters);
+    return new ProbeServer(config, validToken, ready, obstacle, meters);
   }
 
   private static HttpServer encrypted(Path secrets) throws IOException {
@@ -99,10 +105,7 @@ final class ProbeServer implements AutoCloseable {
       Answer answer =
           switch (exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath()) {
             case "GET /healthz" -> new Answer(200, "alive\n");
-            case "GET /readyz" ->
-                ready.getAsBoolean()
-                    ? new Answer(200, "ready\n")
-                    : new Answer(503, "this node is still catching up\n");
+            case "GET /readyz" -> readiness();
             case "GET /metrics" -> metrics(exchange);
             default -> new Answer(404, "this node serves only /healthz, /readyz and /metrics\n");
           };
@@ -111,6 +114,17 @@ final class ProbeServer implements AutoCloseable {
       exchange.sendResponseHeaders(answer.status(), body.length);
       exchange.getResponseBody().write(body);
     }
+  }
+
+  private Answer readiness() {
+    return obstacle
+        .get()
+        .map(cause -> new Answer(409, cause + "\n"))
+        .orElseGet(
+            () ->
+                ready.getAsBoolean()
+                    ? new Answer(200, "ready\n")
+                    : new Answer(503, "this node is still catching up\n"));
   }
 
   private Answer metrics(HttpExchange exchange) {

@@ -20,6 +20,7 @@ import reach.cluster.Role;
 import reach.node.FolderLock;
 import reach.node.NodeFile;
 import reach.node.SettingsFile;
+import tools.jackson.databind.node.ObjectNode;
 
 /// The folder that describes a cluster.
 ///
@@ -34,7 +35,8 @@ final class ClusterFolder {
   private static final String DATA = "data";
   private static final String SECRETS = "secrets";
 
-  private record Listing(List<URI> urls, List<Entry> nodes) {}
+  /// @param stopped whether `down` has ended the processes; their pids stay, as numbers
+  private record Listing(List<URI> urls, List<Entry> nodes, boolean stopped) {}
 
   /// @param pid of the process that `up` last saw or started; null on other machines
   private record Entry(
@@ -127,7 +129,14 @@ final class ClusterFolder {
               folder.toString()));
     }
     OwnFiles.write(
-        dir.resolve(LISTING), SettingsFile.format(new Listing(blueprint.urls(), entries)));
+        dir.resolve(LISTING), SettingsFile.format(new Listing(blueprint.urls(), entries, false)));
+  }
+
+  void listAsStopped() throws IOException {
+    Path file = dir.resolve(LISTING);
+    if (Files.exists(file) && Json.MAPPER.readTree(file) instanceof ObjectNode listing) {
+      OwnFiles.write(file, SettingsFile.format(listing.put("stopped", true)));
+    }
   }
 
   /// Refuses to overwrite files that are not ours, and makes a folder of our own private.

@@ -66,6 +66,7 @@ final class LocalCluster {
             .filter(Objects::nonNull)
             .toList();
     NodeProcesses.stop(ours);
+    folder.listAsStopped();
     return ours.size();
   }
 

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import reach.base.Deadline;
+import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.client.ReachClient;
@@ -69,10 +70,12 @@ final class Readiness {
 
   private Optional<String> unreadyNodes(HttpClient http) {
     List<Member> members = blueprint.members();
-    var probes = members.stream().map(member -> isReady(http, member)).toList();
+    var probes = members.stream().map(member -> probe(http, member)).toList();
     List<String> unready = new ArrayList<>();
     for (int i = 0; i < members.size(); i++) {
-      if (!probes.get(i).join()) {
+      Optional<HttpResponse<String>> answer = probes.get(i).join();
+      answer.ifPresent(Readiness::refuseIfStuck);
+      if (answer.filter(ready -> ready.statusCode() == 200).isEmpty()) {
         unready.add(members.get(i).name());
       }
     }
@@ -81,13 +84,23 @@ final class Readiness {
         : Optional.of("these nodes are not ready: " + String.join(" ", unready));
   }
 
-  private CompletableFuture<Boolean> isReady(HttpClient http, Member member) {
+  private CompletableFuture<Optional<HttpResponse<String>>> probe(HttpClient http, Member member) {
     HttpRequest probe =
         HttpRequest.newBuilder(blueprint.url(member).resolve("/readyz"))
             .timeout(PROBE_TIMEOUT)
             .build();
-    return http.sendAsync(probe, HttpResponse.BodyHandlers.discarding())
-        .handle((response, failure) -> failure == null && response.statusCode() == 200);
+    return http.sendAsync(probe, HttpResponse.BodyHandlers.ofString())
+        .handle((response, _) -> Optional.ofNullable(response));
+  }
+
+  /// A gateway gives the cause in a problem document, and any other node as text.
+  private static void refuseIfStuck(HttpResponse<String> answer) {
+    if (answer.statusCode() == Reason.CONFLICT.status()) {
+      String body = answer.body().strip();
+      throw new Refusal(
+          Reason.CONFLICT,
+          body.startsWith("{") ? Json.MAPPER.readTree(body).path("detail").asString() : body);
+    }
   }
 
   private static Optional<String> missingCopies(ReachClient client) {

@@ -31,6 +31,7 @@ import reach.cluster.Role;
 import reach.cluster.Sharding;
 import reach.ops.Authority;
 import reach.rpc.LocalNetwork;
+import reach.rpc.Transport;
 
 /// Real Ratis servers on loopback, a client, and a record of all that they acknowledged.
 final class Voters implements AutoCloseable {
@@ -124,7 +125,9 @@ final class Voters implements AutoCloseable {
               1,
               1);
       machines[i] = new ListMachine();
-      servers[i] = CatalogServer.start(config, machines[i], network.join(self.rpc()), BRISK);
+      Transport transport = network.join(self.rpc());
+      var links = new CatalogServer.Links(transport, transport, () -> {});
+      servers[i] = CatalogServer.start(config, machines[i], links, BRISK);
     }
   }
 

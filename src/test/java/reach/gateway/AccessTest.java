@@ -31,6 +31,14 @@ class AccessTest extends WithGateway {
   }
 
   @Test
+  void headNeedsTheSameTokenAsGet() {
+    for (String path : List.of("/v1/snapshot", "/v1/tokens", "/v1/segments", "/metrics")) {
+      assertThat(server.send(server.anonymous(path).HEAD()).statusCode()).isEqualTo(401);
+      assertThat(server.send(server.request(path).HEAD()).statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void aTokenMustMatchExactlyEvenOnAConnectionThatUsedTheRightOne() {
     String token = TestGateway.TOKEN;
     for (String near : List.of(token.toUpperCase(Locale.ROOT), token + "x", token.substring(1))) {

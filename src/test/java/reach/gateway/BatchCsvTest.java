@@ -43,7 +43,8 @@ class BatchCsvTest {
         arguments(HEADER + ",1", "line 2: the segment is empty"),
         arguments(HEADER + "a,\"\"", "line 2: the household is empty"),
         arguments(HEADER + "\"a\nb\",1\nc,", "line 4: the household is empty"),
-        arguments(HEADER + "a,1\n\n", "line 3: the line is empty"),
+        arguments(HEADER + "a,1\n\nb,2", "line 3: the line is empty"),
+        arguments(HEADER + "a,1" + "\r\n".repeat(50_000) + "b,2", "line 3: the line is empty"),
         arguments(HEADER + "a\n", "line 2: the row has one field"),
         arguments(HEADER + "a,1,\n", "line 2: the row has more than two fields"),
         arguments(HEADER + "a,1\rb,2", "line 2: a carriage return"),
@@ -60,6 +61,11 @@ class BatchCsvTest {
   @MethodSource("badBodies")
   void refusalsNameTheLineAndTheCause(String body, String detail) {
     assertThatThrownBy(() -> read(body)).isInstanceOf(Refusal.class).hasMessageStartingWith(detail);
+  }
+
+  @Test
+  void emptyLinesAfterTheLastRowAreNotRows() throws IOException {
+    assertThat(read(HEADER + "a,1\n" + "\n\r\n".repeat(50_000))).containsExactly("a", "1");
   }
 
   @Test
@@ -115,6 +121,9 @@ class BatchCsvTest {
     List<String> ids = new ArrayList<>();
     Matcher row = ROW.matcher(bytes);
     for (int at = 0; at < bytes.length(); at = row.end()) {
+      if (bytes.substring(at).replace("\r\n", "\n").chars().allMatch(c -> c == '\n')) {
+        break;
+      }
       if (!row.region(at, bytes.length()).lookingAt()) {
         return Optional.empty();
       }

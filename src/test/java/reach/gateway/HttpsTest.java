@@ -10,11 +10,16 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+import reach.base.Refusal;
+import reach.client.Connection;
+import reach.client.ReachClient;
 import reach.ops.Authority;
 
 class HttpsTest extends WithGateway {
@@ -22,6 +27,27 @@ class HttpsTest extends WithGateway {
   TestGateway open() throws IOException {
     Authority.create("test").issue("n0", "127.0.0.1", dir);
     return new TestGateway(dir, Lanes.forHeap(TestGateway.HEAP_BYTES), true);
+  }
+
+  @Test
+  void theClientTrustsOnlyItsAuthority() throws IOException {
+    String port = ":" + server.gateway.port();
+    Path stranger = dir.resolve("stranger");
+    Authority.create("other").issue("n0", "127.0.0.1", stranger);
+
+    assertThat(snapshot("https://127.0.0.1" + port, dir)).isZero();
+    assertThatThrownBy(() -> snapshot("https://127.0.0.1" + port, stranger))
+        .isInstanceOf(Refusal.class)
+        .hasMessageContaining("TLS failed");
+  }
+
+  private long snapshot(String url, Path authority) {
+    String[] options = {
+      "--url", url, "--token-file", dir + "/token", "--ca-file", authority + "/ca.pem"
+    };
+    try (ReachClient client = CommandLine.populateCommand(new Connection(), options).open()) {
+      return client.snapshot();
+    }
   }
 
   @Test

@@ -12,10 +12,10 @@ class LaneTest {
   @Test
   void aFullLaneWithNoQueueRefuses() {
     var lane = new Lane("things", 2, 0, 100, LongUnaryOperator.identity());
-    try (var _ = lane.enter(60, () -> {})) {
-      assertThatThrownBy(() -> lane.enter(41, () -> {})).hasMessageContaining("no room");
-      try (var _ = lane.enter(0, () -> {})) {
-        assertThatThrownBy(() -> lane.enter(0, () -> {})).hasMessageContaining("no room");
+    try (var _ = lane.enter(60, () -> {}, () -> {})) {
+      assertThatThrownBy(() -> lane.enter(41, () -> {}, () -> {})).hasMessageContaining("no room");
+      try (var _ = lane.enter(0, () -> {}, () -> {})) {
+        assertThatThrownBy(() -> lane.enter(0, () -> {}, () -> {})).hasMessageContaining("no room");
       }
     }
     assertThat(lane.heldBytes()).isZero();
@@ -24,8 +24,8 @@ class LaneTest {
   @Test
   void onlyTheOldestRequestMayOverdraw() {
     var lane = new Lane("things", 2, 0, 100, LongUnaryOperator.identity());
-    try (var oldest = lane.enter(10, () -> {});
-        var newer = lane.enter(10, () -> {})) {
+    try (var oldest = lane.enter(10, () -> {}, () -> {});
+        var newer = lane.enter(10, () -> {}, () -> {})) {
       oldest.need(500);
       assertThatThrownBy(() -> newer.need(11)).hasMessageContaining("no room");
       oldest.keep(20);
@@ -39,10 +39,10 @@ class LaneTest {
     var lane = new Lane("things", 1, 1, 0, _ -> 0);
     var disconnected = new AtomicBoolean();
     CompletableFuture<Lane.Ticket> newcomer;
-    try (var trickle = lane.enter(0, () -> disconnected.set(true))) {
+    try (var trickle = lane.enter(0, () -> disconnected.set(true), () -> {})) {
       trickle.startTransfer();
       trickle.endTransfer(1 << 30);
-      newcomer = CompletableFuture.supplyAsync(() -> lane.enter(0, () -> {}));
+      newcomer = CompletableFuture.supplyAsync(() -> lane.enter(0, () -> {}, () -> {}));
       while (!disconnected.get() && !newcomer.isDone()) {
         trickle.startTransfer();
         Thread.sleep(20);

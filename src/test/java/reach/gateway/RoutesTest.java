@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import reach.api.ReachRequest;
 import reach.api.Target;
@@ -49,6 +50,8 @@ class RoutesTest extends WithGateway {
             "limit=x",
             "limit=1&limit=2",
             "k=1",
+            "prefix=%FF",
+            "prefix=%C3",
             "prefix=" + "x".repeat(257))) {
       assertThat(problem(server.get("/v1/segments?" + query), 400))
           .contains(query.substring(0, query.indexOf('=')));
@@ -146,6 +149,15 @@ class RoutesTest extends WithGateway {
     server.ready.set(false);
     problem(server.send(server.anonymous("/readyz")), 503);
     assertThat(server.send(server.anonymous("/readyz").HEAD()).statusCode()).isEqualTo(503);
+  }
+
+  @Test
+  void aNodeOfAnotherHistoryRefusesAtOnceAndSaysWhy() {
+    server.obstacle = Optional.of("restart n0");
+    assertThat(problem(server.send(server.anonymous("/readyz")), 409)).isEqualTo("restart n0");
+    assertThat(problem(server.post("/v1/plans", "{\"k\": 1}"), 503)).isEqualTo("restart n0");
+    assertThat(server.get("/metrics").statusCode()).isEqualTo(200);
+    assertThat(server.asked).isEmpty();
   }
 
   @Test

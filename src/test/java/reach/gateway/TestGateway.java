@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import reach.api.PlanAnswer;
@@ -57,6 +58,8 @@ final class TestGateway implements AutoCloseable, Queries {
   final AtomicBoolean ready = new AtomicBoolean(true);
   final List<Object> asked = new CopyOnWriteArrayList<>();
   final List<byte[][]> blocks = new CopyOnWriteArrayList<>();
+  volatile Optional<String> obstacle = Optional.empty();
+  volatile Runnable beforeCommand = () -> {};
   volatile Runnable beforeAnswer = () -> {};
   volatile Runnable beforeAppend = () -> {};
 
@@ -86,11 +89,17 @@ final class TestGateway implements AutoCloseable, Queries {
     var config =
         new NodeConfig(
             "test", self, members, new Sharding(6, 3), self.host(), https, dir, dir, 3600, 60);
-    catalog = new MemoryCatalog(new ManifestMachine(config)::apply);
+    var machine = new ManifestMachine(config);
+    catalog =
+        new MemoryCatalog(
+            command -> {
+              beforeCommand.run();
+              return machine.apply(command);
+            });
     transport = new LocalNetwork().join(self.rpc());
     dictionary = Dictionary.open(dir.resolve("names"), catalog);
     var manifest = new ManifestClient(config, catalog, transport);
-    var backend = new Backend(this, dictionary, this::append, manifest, ready::get);
+    var backend = new Backend(this, dictionary, this::append, manifest, ready::get, () -> obstacle);
     gateway =
         new Gateway(config, backend, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT), lanes);
   }

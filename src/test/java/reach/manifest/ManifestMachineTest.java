@@ -164,4 +164,22 @@ class ManifestMachineTest {
       assertThatThrownBy(() -> machine.restore(damaged)).isInstanceOf(Refusal.class);
     }
   }
+
+  @Test
+  void aHistoryIsFoundedOnceAndRemembersWhereItForked() {
+    apply(new Command.Found("a"));
+    apply(new Command.Found("b"));
+    apply(commit(1, 11));
+    apply(new Command.Fork("c"));
+    apply(commit(2, 22));
+    apply(new Command.Fork("d"));
+    apply(new Command.Fork("c"));
+    var restored = fresh();
+    restored.restore(machine.save());
+    assertThat(restored.history())
+        .contains(
+            new History("d", List.of(new History.Ancestor("a", 1), new History.Ancestor("c", 2))));
+    restored.restore(fresh().save());
+    assertThat(restored.history()).isEmpty();
+  }
 }

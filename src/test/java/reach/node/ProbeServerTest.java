@@ -11,7 +11,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,9 +40,10 @@ class ProbeServerTest {
     var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     meters.counter("reach.things").increment();
     AtomicBoolean ready = new AtomicBoolean();
+    var obstacle = new AtomicReference<Optional<String>>(Optional.empty());
     URI url = URI.create(scheme + "://" + self.http());
 
-    try (var _ = new ProbeServer(config, "right"::equals, ready::get, meters);
+    try (var _ = new ProbeServer(config, "right"::equals, ready::get, obstacle::get, meters);
         HttpClient http =
             HttpClient.newBuilder()
                 .sslContext(Connection.trusting(folder.resolve("ca.pem")))
@@ -49,6 +52,10 @@ class ProbeServerTest {
       assertThat(get(http, url.resolve("/readyz"), "none").statusCode()).isEqualTo(503);
       ready.set(true);
       assertThat(get(http, url.resolve("/readyz"), "none").statusCode()).isEqualTo(200);
+      obstacle.set(Optional.of("restart it"));
+      assertThat(get(http, url.resolve("/readyz"), "none"))
+          .returns(409, HttpResponse::statusCode)
+          .returns("restart it\n", HttpResponse::body);
       assertThat(get(http, url.resolve("/metrics"), "wrong").statusCode()).isEqualTo(401);
       assertThat(get(http, url.resolve("/metrics"), "right").body()).contains("reach_things_total");
       assertThat(get(http, url.resolve("/v1/snapshot"), "right").statusCode()).isEqualTo(404);

@@ -30,6 +30,7 @@ import reach.base.Json;
 import reach.base.Refusal;
 import reach.client.ReachClient;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /// The operator's commands on real processes.
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -114,6 +115,8 @@ class ClusterIT {
     Outcome.ofProcess(temp, "sh", "-c", "kill -STOP " + pids().getFirst()).succeeded();
     assertThat(run("down").succeeded()).contains("Nodes stopped: 4");
     assertThat(NodeProcesses.running()).doesNotContainKeys(node(0), node(1), node(2), node(3));
+    assertThat(listing().get("stopped").booleanValue()).isTrue();
+    aReusedPidIsLeftAlone();
     String token = Files.readString(dir.resolve("token")).strip();
     for (int node = 0; node < 4; node++) {
       assertThat(node(node).resolve("node.log")).content().isNotEmpty().doesNotContain(token);
@@ -147,6 +150,19 @@ class ClusterIT {
 
     assertThat(outcome.exit()).isEqualTo(1);
     assertThat(outcome.err()).contains("n0 has stopped", "OutOfMemoryError");
+  }
+
+  private void aReusedPidIsLeftAlone() throws IOException {
+    Process stranger = new ProcessBuilder("sleep", "600").start();
+    try {
+      JsonNode listing = listing();
+      listing.get("nodes").forEach(node -> ((ObjectNode) node).put("pid", stranger.pid()));
+      Files.writeString(dir.resolve("cluster.json"), listing.toString());
+      assertThat(run("down").succeeded()).contains("Nodes stopped: 0");
+      assertThat(stranger.isAlive()).isTrue();
+    } finally {
+      stranger.destroy();
+    }
   }
 
   private static void checkFindsDamage(Path node) throws IOException {

@@ -1,0 +1,193 @@
+package reach.history;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
+import org.jspecify.annotations.Nullable;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.catalog.CatalogServer;
+import reach.cluster.Member;
+import reach.host.Host;
+import reach.host.Loop;
+import reach.host.Versioned;
+import reach.manifest.Command;
+import reach.manifest.Envelope;
+import reach.manifest.History;
+import reach.manifest.ManifestMachine;
+import reach.rpc.Transport;
+
+/// Runs a node's voter, and ties it to a history. On the leader it founds the first history, begins
+/// the next one after a loss, and tells nodes which is current.
+public final class Founder implements AutoCloseable {
+  /// Answered by the leader with [News].
+  static final String NEWS = "history.news";
+
+  private static final String FORK = "history.fork";
+  private static final Duration FOUNDING_PERIOD = Duration.ofMillis(50);
+  private static final Duration PERIOD = Duration.ofMillis(500);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /// One founder in this many may be silent, so that a dead machine cannot stop a large cluster
+  /// from forming.
+  private static final int FOUNDERS_PER_SILENT = 10;
+
+  /// @param survivor a node that remembers a history, while the catalog has none
+  record News(@Nullable History history, @Nullable String survivor) {}
+
+  private record Fork(String id) {}
+
+  private final Host host;
+  private final ManifestMachine machine;
+  private final Marks forkMarks;
+  private final Set<String> forksOwed = new CopyOnWriteArraySet<>();
+  private final Transport clients;
+  private final Loop loop;
+  private final CatalogServer voter;
+  private String nextFork;
+  private volatile @Nullable String survivor;
+
+  private Founder(Host host, Allegiance allegiance, ManifestMachine machine) throws IOException {
+    this.host = host;
+    this.machine = machine;
+    forkMarks = Marks.of(host, "fork");
+    forksOwed.addAll(forkMarks.list());
+    nextFork = randomId();
+    clients = allegiance.transport(this::requireCurrent);
+    loop = new Loop(host.scheduler(), "founder");
+    var links = new CatalogServer.Links(host.transport(), clients, this::endHistory);
+    voter = CatalogServer.start(host.config(), machine, links);
+  }
+
+  /// @param host with the transport that reaches every node, whatever its history
+  public static Founder start(Host host, Allegiance allegiance, ManifestMachine machine)
+      throws IOException {
+    var founder = new Founder(host, allegiance, machine);
+    host.transport().serve(NEWS, (_, _) -> Versioned.write(founder.news()));
+    host.transport().serve(FORK, (request, _) -> founder.owe(Versioned.read(request, Fork.class)));
+    founder.loop.start(founder::step);
+    return founder;
+  }
+
+  public CatalogServer voter() {
+    return voter;
+  }
+
+  /// What answers from the voter's state must be served through.
+  public Transport transport() {
+    return clients;
+  }
+
+  private void requireCurrent(String id) {
+    if (!forksOwed.isEmpty() || machine.history().filter(h -> h.id().equals(id)).isEmpty()) {
+      throw new Refusal(Reason.UNAVAILABLE, "the voter is not in history " + id);
+    }
+  }
+
+  private boolean leads() {
+    return voter.isLeader() && voter.ready();
+  }
+
+  private News news() {
+    if (!leads() || !forksOwed.isEmpty()) {
+      throw new Refusal(Reason.UNAVAILABLE, "the catalog has no leader yet");
+    }
+    return new News(machine.history().orElse(null), survivor);
+  }
+
+  /// Refuses unless every voter has promised to fork, since any of them may lead next.
+  private void endHistory() {
+    List<Member> voters = host.config().voters();
+    if (askAll(voters, FORK, Versioned.write(new Fork(nextFork))).size() < voters.size()) {
+      throw new Refusal(Reason.UNAVAILABLE, "a loss can be accepted only while every voter runs");
+    }
+    nextFork = randomId();
+  }
+
+  private byte[] owe(Fork fork) throws IOException {
+    forkMarks.add(fork.id());
+    forksOwed.add(fork.id());
+    return new byte[0];
+  }
+
+  private Duration step() throws IOException {
+    for (String id : List.copyOf(forksOwed)) {
+      if (leads()) {
+        commit(new Command.Fork(id));
+      }
+      if (machine.history().filter(history -> history.includes(id)).isPresent()) {
+        forkMarks.remove(id);
+        forksOwed.remove(id);
+      }
+    }
+    if (machine.history().isEmpty() && leads()) {
+      foundIfAllAreBlank();
+    }
+    return machine.history().isEmpty() && survivor == null ? FOUNDING_PERIOD : PERIOD;
+  }
+
+  private void foundIfAllAreBlank() {
+    List<Member> founders = host.config().founders();
+    Map<String, byte[]> answers = askAll(founders, Allegiance.FOLLOWED, new byte[0]);
+    Optional<String> remembers =
+        answers.entrySet().stream()
+            .filter(
+                node -> !Versioned.read(node.getValue(), Allegiance.Followed.class).id().isEmpty())
+            .map(Map.Entry::getKey)
+            .findFirst();
+    survivor = remembers.orElse(null);
+    if (remembers.isPresent()) {
+      return;
+    }
+    List<String> silent =
+        founders.stream().map(Member::name).filter(name -> !answers.containsKey(name)).toList();
+    if (silent.size() > founders.size() / FOUNDERS_PER_SILENT) {
+      throw new Refusal(
+          Reason.UNAVAILABLE,
+          "a new cluster waits for %d nodes, such as %s"
+              .formatted(silent.size(), silent.getFirst()));
+    }
+    commit(new Command.Found(randomId()));
+  }
+
+  /// The answers that come in time, by node.
+  private Map<String, byte[]> askAll(List<Member> nodes, String method, byte[] request) {
+    Deadline deadline = host.scheduler().after(TIMEOUT);
+    Map<String, CompletableFuture<byte[]>> calls = new LinkedHashMap<>();
+    nodes.forEach(
+        node ->
+            calls.put(node.name(), host.transport().call(node.rpc(), method, request, deadline)));
+    Map<String, byte[]> answers = new LinkedHashMap<>();
+    calls.forEach(
+        (node, call) -> {
+          if (host.scheduler().await(call, deadline.remaining())
+              && !call.isCompletedExceptionally()) {
+            answers.put(node, call.resultNow());
+          }
+        });
+    return answers;
+  }
+
+  private void commit(Command command) {
+    byte[] entry = Versioned.write(new Envelope(Long.MAX_VALUE, command));
+    voter.offer(entry, host.scheduler().after(TIMEOUT));
+  }
+
+  private String randomId() {
+    return HexFormat.of().toHexDigits(host.scheduler().randomLong());
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+    voter.close();
+  }
+}

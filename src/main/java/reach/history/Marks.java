@@ -1,0 +1,53 @@
+package reach.history;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import reach.host.Disk;
+import reach.host.Host;
+
+/// Durable facts of one kind, each kept as the name of an empty file in `data/history`. So there is
+/// no content to tear or to damage.
+///
+///     follows-ID        the history that this disk belongs to
+///     next-ID-SNAPSHOT  the history that replaced it, and the last snapshot that they share
+///     fork-ID           on a voter: the catalog must move on to this history before it serves
+record Marks(Disk disk, Path folder, String prefix) {
+  static Marks of(Host host, String kind) {
+    return new Marks(host.disk(), host.config().data().resolve("history"), kind + "-");
+  }
+
+  List<String> list() throws IOException {
+    return disk.list(folder).stream()
+        .filter(name -> name.startsWith(prefix))
+        .map(name -> name.substring(prefix.length()))
+        .toList();
+  }
+
+  void add(String value) throws IOException {
+    disk.createFolder(folder);
+    disk.append(file(value), new byte[0]);
+    disk.sync(file(value));
+    disk.sync(folder);
+  }
+
+  /// Makes this the only fact of its kind, atomically.
+  void set(String value) throws IOException {
+    List<String> present = list();
+    if (present.isEmpty()) {
+      add(value);
+    } else if (!present.getFirst().equals(value)) {
+      disk.rename(file(present.getFirst()), file(value));
+      disk.sync(folder);
+    }
+  }
+
+  void remove(String value) throws IOException {
+    disk.delete(file(value));
+    disk.sync(folder);
+  }
+
+  private Path file(String value) {
+    return folder.resolve(prefix + value);
+  }
+}
