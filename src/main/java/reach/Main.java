@@ -19,6 +19,7 @@ import reach.bench.BenchCommand;
 import reach.cli.CountCommand;
 import reach.cli.LoadCommand;
 import reach.cli.PlanCommand;
+import reach.density.DensityCommand;
 import reach.generate.GenerateCommand;
 import reach.ops.CheckCommand;
 import reach.ops.ConfigureCommand;
@@ -58,6 +59,7 @@ import reach.study.StudyCommand;
       GenerateCommand.class,
       BenchCommand.class,
       StudyCommand.class,
+      DensityCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

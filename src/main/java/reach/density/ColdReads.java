@@ -1,0 +1,79 @@
+package reach.density;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import reach.bench.report.Spread;
+import reach.bench.report.Table;
+import reach.bench.workload.QueryClass;
+import reach.store.Store;
+
+/// Empties the page cache of a store's files, and counts what is then read. It needs Linux and GNU
+/// `dd`.
+final class ColdReads {
+  private record Replay(QueryClass kind, long nanos, long bytes, long faults) {}
+
+  private ColdReads() {}
+
+  /// Asks the store what one shard was asked for each plan, and tabulates both halves of the plans.
+  static String replay(Store store, List<PlanCosts.Cost> plans) throws IOException {
+    List<Replay> replays = new ArrayList<>();
+    for (PlanCosts.Cost plan : plans) {
+      long bytes = bytes();
+      long faults = faults();
+      long start = System.nanoTime();
+      plan.requests().forEach(store::answer);
+      replays.add(
+          new Replay(plan.kind(), System.nanoTime() - start, bytes() - bytes, faults() - faults));
+    }
+    int half = replays.size() / 2;
+    return "%s%n%s"
+        .formatted(
+            table("first half", replays.subList(0, half)),
+            table("second half", replays.subList(half, replays.size())));
+  }
+
+  private static Table table(String title, List<Replay> replays) {
+    return new Table(title, "wall ms", "most", "MB read", "disk waits", "most")
+        .byClass(
+            replays,
+            Replay::kind,
+            some ->
+                PlanCosts.cells(
+                    new Spread(some, Replay::nanos).mean() / 1e6,
+                    new Spread(some, Replay::nanos).max() / 1e6,
+                    new Spread(some, Replay::bytes).mean() / 1e6,
+                    new Spread(some, Replay::faults).mean(),
+                    new Spread(some, Replay::faults).max()));
+  }
+
+  /// The store must be closed, because mapped pages stay.
+  static void evict(Path dir) throws IOException, InterruptedException {
+    try (Stream<Path> files = Files.list(dir)) {
+      for (Path file : files.toList()) {
+        List<String> command =
+            List.of("dd", "if=" + file, "iflag=nocache", "count=0", "status=none");
+        if (new ProcessBuilder(command).inheritIO().start().waitFor() != 0) {
+          throw new IOException("dd could not evict " + file);
+        }
+      }
+    }
+  }
+
+  /// The bytes that this process has read from disks.
+  private static long bytes() throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/io")).stream()
+        .filter(line -> line.startsWith("read_bytes: "))
+        .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(' ') + 1)))
+        .sum();
+  }
+
+  /// The times that this process has waited for a disk to supply a mapped page.
+  private static long faults() throws IOException {
+    String stat = Files.readString(Path.of("/proc/self/stat"));
+    return Long.parseLong(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[9]);
+  }
+}
