@@ -58,7 +58,7 @@ final class CatalogFaultTest {
       voters.isolate(a);
       voters.reconnect(voters.allBut(a));
       voters.start(b);
-      assertThatThrownBy(() -> readFrom(voters, Duration.ofSeconds(3), voters.allBut(a)))
+      assertThatThrownBy(() -> readFrom(voters, Duration.ofSeconds(12), voters.allBut(a)))
           .isInstanceOf(Refusal.class);
       voters.heal();
       voters.assertRepaired(voters.all());

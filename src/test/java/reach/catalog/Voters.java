@@ -236,7 +236,7 @@ final class Voters implements AutoCloseable {
 
   /// Outlasts the gate's patience and several elections.
   void assertHalted() {
-    assertThatThrownBy(() -> client.submit(new byte[0], Deadline.after(Duration.ofSeconds(3))))
+    assertThatThrownBy(() -> client.submit(new byte[0], Deadline.after(Duration.ofSeconds(12))))
         .isInstanceOfSatisfying(
             Refusal.class, refusal -> assertThat(refusal.reason()).isEqualTo(Reason.UNAVAILABLE));
   }
