@@ -87,6 +87,7 @@ public final class PlanQuery implements Query<PlanAnswer> {
             target.audience(sizes),
             ranking,
             known,
+            sizes.population(),
             names::compare);
     return setting -> answer(problem, setting);
   }

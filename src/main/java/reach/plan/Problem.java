@@ -10,6 +10,7 @@ import reach.question.Audience;
 ///
 /// @param pool the segments that may be picked after `include`
 /// @param sizes of `include` and of the ranking's head
+/// @param population the households in any segment
 /// @param byName the order that breaks ties
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
 record Problem(
@@ -19,6 +20,7 @@ record Problem(
     Audience audience,
     Ranking ranking,
     Int2IntMap sizes,
+    int population,
     IntComparator byName) {
 
   /// How many segments are left to pick.
@@ -33,6 +35,6 @@ record Problem(
 
   /// A first guess at the plan's reach among all households.
   double guessReach() {
-    return ReachCounter.guess(Arrays.stream(largest()).map(sizes::get).toArray());
+    return ReachCounter.guess(Arrays.stream(largest()).map(sizes::get).toArray(), population);
   }
 }

@@ -9,9 +9,9 @@ import reach.sketch.Arc;
 /// reliable, and otherwise exactly.
 record ReachCounter(Shards shards, Samples samples, Audience audience) {
   /// A first guess at the reach of segments with these sizes. A poor one costs only time.
-  static double guess(int[] sizes) {
-    return Math.max(
-        Arrays.stream(sizes).max().orElse(0), Arrays.stream(sizes).asDoubleStream().sum() / 3);
+  static double guess(int[] sizes, int population) {
+    double overlapping = Arrays.stream(sizes).asDoubleStream().sum() / 3;
+    return Math.max(Arrays.stream(sizes).max().orElse(0), Math.min(overlapping, 0.9 * population));
   }
 
   Counts count(Segments segments, double guess) {

@@ -35,7 +35,8 @@ public final class ReachQuery implements Query<ReachAnswer> {
     double guess =
         Math.min(
             target.maxHouseholds(sizes),
-            ReachCounter.guess(Arrays.stream(numbers).map(sizes::sizeOf).toArray()));
+            ReachCounter.guess(
+                Arrays.stream(numbers).map(sizes::sizeOf).toArray(), sizes.population()));
     return setting -> {
       var counter =
           new ReachCounter(setting.shards(), new Samples(setting.spec().seed()), audience);

@@ -122,7 +122,9 @@ final class Review {
   }
 
   private RoaringBitmap withRunnersUp(int[] segments) {
-    RoaringBitmap pool = RoaringBitmap.bitmapOf(segments);
+    int[] ascending = segments.clone();
+    Arrays.sort(ascending);
+    RoaringBitmap pool = RoaringBitmap.bitmapOf(ascending);
     pool.add(draft.runnersUp());
     return pool;
   }

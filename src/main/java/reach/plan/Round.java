@@ -27,7 +27,9 @@ final class Round {
 
   /// The merged sketch, at the highest threshold up to the arc's that is within the budget.
   Supplier<Sketch> sketch(Audience audience, Segments segments, Arc arc, int cap, int budget) {
-    int share = (int) Math.min(budget, 1.2 * budget / shards.groups() + SHARE_SLACK);
+    // A whole pool's rows are long and few, so the groups' shares of them vary more.
+    double margin = segments instanceof Segments.Ranked ? 1.15 : 1.5;
+    int share = (int) Math.min(budget, margin * budget / shards.groups() + SHARE_SLACK);
     var question = new Question.Sample(audience, segments, arc, cap, budget, share);
     questions.add(question);
     int index = sketches++;

@@ -22,15 +22,18 @@ public final class SizeTable {
   private int[] blockMax = new int[0];
 
   private int limit;
+  private int population;
 
   /// Adds a tally that is labelled with segment numbers.
   public void add(Tally growth) {
     growth.forEach(this::add);
+    population = Math.addExact(population, growth.households());
   }
 
   /// Takes back growth, to give the sizes as they were before it.
   public void subtract(Tally growth) {
     growth.forEach((segment, households) -> add(segment, -households));
+    population -= growth.households();
   }
 
   public Tally toTally() {
@@ -38,7 +41,7 @@ public final class SizeTable {
     for (int segment = 0; segment < limit; segment++) {
       tally.add(segment, sizeOf(segment));
     }
-    return tally.build();
+    return tally.build(population);
   }
 
   public SizeTable copy() {
@@ -46,6 +49,7 @@ public final class SizeTable {
     copy.pages = Arrays.stream(pages).map(int[]::clone).toArray(int[][]::new);
     copy.blockMax = blockMax.clone();
     copy.limit = limit;
+    copy.population = population;
     return copy;
   }
 
@@ -64,6 +68,11 @@ public final class SizeTable {
     pages[page][segment & PAGE_MASK] = size;
     blockMax[segment >>> BLOCK_BITS] = Math.max(blockMax[segment >>> BLOCK_BITS], size);
     limit = Math.max(limit, segment + 1);
+  }
+
+  /// The households in any segment.
+  public int population() {
+    return population;
   }
 
   /// No segment from this number on has a household.

@@ -8,10 +8,17 @@ import reach.base.WireWriter;
 public final class Tally {
   private final byte[] entries;
   private final int limit;
+  private final int households;
 
-  private Tally(byte[] entries, int limit) {
+  private Tally(byte[] entries, int limit, int households) {
+    this.households = households;
     this.entries = entries;
     this.limit = limit;
+  }
+
+  /// For a [Question.Growth], the households that got their first pair, in any segment.
+  public int households() {
+    return households;
   }
 
   /// One more than the highest label.
@@ -39,7 +46,11 @@ public final class Tally {
     }
 
     public Tally build() {
-      return new Tally(out.toBytes(), out.size() == 0 ? 0 : previous + 1);
+      return build(0);
+    }
+
+    public Tally build(int households) {
+      return new Tally(out.toBytes(), out.size() == 0 ? 0 : previous + 1, households);
     }
   }
 
@@ -55,9 +66,10 @@ public final class Tally {
   public void write(WireWriter out) {
     out.writeBytes(entries);
     out.writeInt(limit);
+    out.writeInt(households);
   }
 
   public static Tally read(WireReader in) {
-    return new Tally(in.readBytes(), in.readInt());
+    return new Tally(in.readBytes(), in.readInt(), in.readInt());
   }
 }

@@ -11,7 +11,10 @@ import reach.sketch.Arc;
 /// Walks along an arc a piece at a time, and finds an audience's households in each piece. A piece
 /// bounds the memory that a question takes, whatever the size of the store. For one thread.
 final class AudienceScan {
-  private static final int MAX_GROWTH = 400;
+  private static final int MAX_GROWTH = 600;
+
+  /// Fewer households say too little of how dense the next piece will be.
+  private static final double MIN_HOUSEHOLDS = 32;
 
   /// A household must be in at least `needed` of the segments.
   private record Condition(Selector segments, int needed) {}
@@ -67,8 +70,8 @@ final class AudienceScan {
   /// Moves to the next piece: one of about `firstPairs` stored pairs if it is the first, and
   /// otherwise `growth` times all the pieces before it.
   void advance(double firstPairs, double growth) {
-    double firstRate =
-        firstPairs / (double) (1 + runs.stream().mapToLong(scan -> scan.run.pairs).sum());
+    double stored = 1 + runs.stream().mapToDouble(scan -> (double) scan.run.pairs).sum();
+    double firstRate = Math.max(firstPairs / stored, MIN_HOUSEHOLDS / (households + 1));
     double wanted = done == 0 ? firstRate * Arc.CIRCLE : done * Math.min(MAX_GROWTH, growth);
     long start = arc.turned(done).start();
     long left = arc.length() - done;

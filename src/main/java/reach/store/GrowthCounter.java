@@ -14,6 +14,7 @@ final class GrowthCounter {
   private static final int MAX_LISTED = 2_000_000;
 
   private final LongArrayList listed = new LongArrayList();
+  private int households;
   private int[] dense = IntArrays.EMPTY_ARRAY;
 
   private GrowthCounter() {}
@@ -29,6 +30,7 @@ final class GrowthCounter {
       int through = run.span.tagAt(snapshot);
       if (after < 0 && through == Integer.MAX_VALUE) {
         counter.addLists(run, question.segments(), selector);
+        counter.households += run.span.householdsAfter() - run.span.householdsBefore();
       } else if (after < through) {
         counter.addRows(run, after, through, selector);
       }
@@ -59,6 +61,11 @@ final class GrowthCounter {
     for (int ordinal = 0; ordinal < run.households(); ordinal++) {
       rows.moveTo(ordinal);
       rows.open();
+      if (rows.household() >= run.span.householdsBefore()
+          && rows.minTag > after
+          && rows.minTag <= through) {
+        households++;
+      }
       int count = rows.read(after, through);
       count = selector.label(rows.segments, count);
       for (int i = 0; i < count; i++) {
@@ -94,6 +101,6 @@ final class GrowthCounter {
       }
       tally.add(label, count);
     }
-    return tally.build();
+    return tally.build(households);
   }
 }

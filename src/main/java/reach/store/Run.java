@@ -1,6 +1,7 @@
 package reach.store;
 
 import java.io.IOException;
+import java.util.List;
 import reach.base.Reason;
 import reach.base.Refusal;
 
@@ -26,7 +27,10 @@ final class Run {
 
   /// The snapshots after `from`, through `to`. A pair's tag is its first snapshot less `base`; tag
   /// 0 also stands for anything earlier, so snapshots between `from` and `base` cannot be read.
-  record Span(long from, long base, long to) {
+  ///
+  /// @param householdsBefore households from this number on first appear in these snapshots
+  /// @param householdsAfter how many households have numbers at `to`
+  record Span(long from, long base, long to, int householdsBefore, int householdsAfter) {
     /// The highest tag that a snapshot sees: -1 for none.
     int tagAt(long snapshot) {
       if (snapshot > from && snapshot < base) {
@@ -74,7 +78,8 @@ final class Run {
     in.offset = in.longAt(file.pages() * Pages.CONTENT_BYTES - 8);
     return new Run(
         file,
-        new Span(in.readLong(), in.readLong(), in.readLong()),
+        new Span(
+            in.readLong(), in.readLong(), in.readLong(), (int) in.readLong(), (int) in.readLong()),
         in.readLong(),
         new Index(
             in.readInts(),
@@ -87,7 +92,10 @@ final class Run {
 
   static Run finish(PageWriter out, Span span, long pairs, Index index) throws IOException {
     long footer = out.offset();
-    for (long value : new long[] {span.from, span.base, span.to, pairs}) {
+    for (long value :
+        new long[] {
+          span.from, span.base, span.to, span.householdsBefore, span.householdsAfter, pairs
+        }) {
       out.writeLong(value);
     }
     out.writeInts(index.households);
@@ -97,6 +105,11 @@ final class Run {
     out.writeInts(index.postingSegments);
     out.writeLongs(index.postingOffsets);
     return new Run(out.finish(footer), span, pairs, index);
+  }
+
+  /// How many households a store's runs have numbered.
+  static int householdsOf(List<Run> runs) {
+    return runs.isEmpty() ? 0 : runs.getLast().span.householdsAfter;
   }
 
   int households() {

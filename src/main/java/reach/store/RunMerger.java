@@ -28,7 +28,13 @@ final class RunMerger {
         base = Math.max(base, run.span.base());
       }
     }
-    span = new Run.Span(runs.getFirst().span.from(), base, to);
+    span =
+        new Run.Span(
+            runs.getFirst().span.from(),
+            base,
+            to,
+            runs.getFirst().span.householdsBefore(),
+            runs.getLast().span.householdsAfter());
     newOrdinals = runs.stream().map(run -> new int[run.households()]).toArray(int[][]::new);
   }
 

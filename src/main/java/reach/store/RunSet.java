@@ -27,23 +27,18 @@ final class RunSet {
   private long recentPairs;
   private final Set<Run> merging = new HashSet<>();
   private final Map<Run, Integer> holders = new HashMap<>();
-  private int households;
+
   private boolean closed;
 
   RunSet(List<Run> runs) {
     this.runs = List.copyOf(runs);
     runs.forEach(this::hold);
-    for (Run run : runs) {
-      for (int household : run.index.households()) {
-        households = Math.max(households, household + 1);
-      }
-    }
   }
 
   /// The runs at one moment, readable until this is closed.
   final class View implements AutoCloseable {
     final List<Run> runs = RunSet.this.runs;
-    final int households = RunSet.this.households;
+    final int households = Run.householdsOf(runs);
 
     /// The newest runs as they were first made, before any merge, so that recent growth is cheap to
     /// read. They reach as far as [#runs].
@@ -70,8 +65,7 @@ final class RunSet {
     return runs;
   }
 
-  synchronized void add(Run run, int newHouseholds) {
-    households = newHouseholds;
+  synchronized void add(Run run) {
     replace(List.of(), run);
     recent.add(run);
     recentPairs += run.pairs;

@@ -59,8 +59,7 @@ public final class RunStore implements Store {
       return;
     }
     try (RunSet.View view = runs.view()) {
-      SliceIndexer indexer = new SliceIndexer(slices, view.runs, view.households);
-      runs.add(indexer.index(through(view.runs)), indexer.households());
+      runs.add(new SliceIndexer(slices, view.runs).index(through(view.runs)));
       mergeInMemory();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -14,7 +14,10 @@ import reach.question.Segments;
 /// A question's [Segments], made ready for either way through a run: a test for each segment of a
 /// row, or the places of their posting lists. Each is built when first needed. For one thread.
 final class Selector {
-  private static final int FILTER_BITS_PER_SEGMENT = 64;
+  private static final int FILTER_BITS_PER_SEGMENT = 32;
+
+  /// A larger pool is tested in a bitmap of all segments.
+  private static final int MAX_HASHED = 50_000;
 
   /// The posting lists that a run has for the selected segments.
   record Lists(LongArrayList offsets, IntArrayList labels, IntArrayList counts, long pairs) {}
@@ -54,8 +57,8 @@ final class Selector {
   /// Replaces a row's segments with the labels of the selected ones, and counts those.
   int label(int[] row, int count) {
     return switch (segments) {
-      case Segments.Ranked(int[] numbers) -> rank(numbers, row, count);
-      case Segments.Pool(RoaringBitmap numbers) -> keep(numbers, row, count);
+      case Segments.Pool(RoaringBitmap numbers) when size > MAX_HASHED -> keep(numbers, row, count);
+      case Segments.Ranked _, Segments.Pool _ -> rank(row, count);
       case Segments.All() -> count;
     };
   }
@@ -74,15 +77,16 @@ final class Selector {
     return kept;
   }
 
-  private int rank(int[] numbers, int[] row, int count) {
+  private int rank(int[] row, int count) {
     if (filter == null) {
       // A small filter on the low bits stays in cache, and spares the map nearly every miss.
-      filter = new long[Integer.highestOneBit(numbers.length + 32) * FILTER_BITS_PER_SEGMENT / 32];
+      filter = new long[Integer.highestOneBit((int) size + 32) * FILTER_BITS_PER_SEGMENT / 32];
       ranks.defaultReturnValue(-1);
-      ranks.ensureCapacity(2 * numbers.length);
-      for (int rank = 0; rank < numbers.length; rank++) {
-        filter[(numbers[rank] >>> 6) & (filter.length - 1)] |= 1L << numbers[rank];
-        ranks.put(numbers[rank], rank);
+      ranks.ensureCapacity(2 * (int) size);
+      for (long entry : ascending()) {
+        int segment = (int) (entry >>> 32);
+        filter[(segment >>> 6) & (filter.length - 1)] |= 1L << segment;
+        ranks.put(segment, (int) entry);
       }
     }
     long[] bits = filter;

@@ -20,10 +20,10 @@ final class SliceIndexer {
   private final int snapshots;
   private int households;
 
-  /// Reads slices that follow the `earlier` runs, which have numbered `households` households.
-  SliceIndexer(List<byte[]> slices, List<Run> earlier, int households) {
+  /// Reads slices that follow the `earlier` runs.
+  SliceIndexer(List<byte[]> slices, List<Run> earlier) {
     this.earlier = earlier.stream().map(RowReader::new).toArray(RowReader[]::new);
-    this.households = households;
+    households = Run.householdsOf(earlier);
     snapshots = slices.size();
     pairs = new LongArrayList(slices.stream().mapToInt(slice -> slice.length / 4).sum());
     for (int tag = 0; tag < snapshots; tag++) {
@@ -42,13 +42,9 @@ final class SliceIndexer {
     }
   }
 
-  /// How many households have numbers, after [#index].
-  int households() {
-    return households;
-  }
-
   /// Builds the run of the snapshots after `from`.
   Run index(long from) throws IOException {
+    int householdsBefore = households;
     RunWriter writer =
         new RunWriter(PageWriter.inMemory(pairs.size()), pairs.size(), positions.size());
     long[] position = positions.elements();
@@ -76,7 +72,8 @@ final class SliceIndexer {
       }
     }
     addPostings(writer, Radix.sortByHighHalf(postings, posted), posted);
-    return writer.finish(new Run.Span(from, from + 1, from + snapshots));
+    return writer.finish(
+        new Run.Span(from, from + 1, from + snapshots, householdsBefore, households));
   }
 
   /// Sorts a row, and keeps each segment once, with its earliest tag.

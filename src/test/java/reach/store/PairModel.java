@@ -62,7 +62,15 @@ final class PairModel {
       Map<Integer, Integer> tally = new TreeMap<>();
       reply.tallies().getFirst().forEach((label, n) -> assertThat(tally.put(label, n)).isNull());
       assertThat(tally).as("%s at %d", question, snapshot).isEqualTo(tally(question, snapshot));
+      if (question instanceof Question.Growth growth) {
+        assertThat(reply.tallies().getFirst().households())
+            .isEqualTo(householdsAt(snapshot) - householdsAt(growth.since()));
+      }
     }
+  }
+
+  private long householdsAt(long snapshot) {
+    return firstSnapshots.keySet().stream().filter(h -> !row(h, 0, snapshot).isEmpty()).count();
   }
 
   private Sketch sketch(Question.Sample sample, long snapshot) {
