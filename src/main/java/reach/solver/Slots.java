@@ -1,6 +1,7 @@
 package reach.solver;
 
-import java.util.ArrayDeque;
+import java.time.Duration;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -15,12 +16,16 @@ import reach.base.Refusal;
 /// gateways. A query that turns out to need much memory moves to a narrow lane of its own, where it
 /// cannot hold up light ones.
 final class Slots {
-  private static final int QUERIES_PER_SLOT = 5;
+  private static final int QUERIES_PER_SLOT = 4;
   private static final int MIN_LIGHT = 4;
-  private static final int MAX_LIGHT = 16;
+  private static final int MAX_LIGHT = 18;
   private static final int HEAVY = 2;
 
-  private final Queue<Semaphore> waiting = new ArrayDeque<>();
+  /// A place in line.
+  private record Turn(long dueNanos, Semaphore called) {}
+
+  private final Queue<Turn> waiting =
+      new PriorityQueue<>((a, b) -> Long.signum(a.dueNanos - b.dueNanos));
   private final Semaphore heavy = new Semaphore(HEAVY, true);
   private int working;
 
@@ -62,21 +67,22 @@ final class Slots {
     }
   }
 
-  Slot take(Deadline deadline) {
-    Semaphore turn = new Semaphore(0);
+  /// Waits for a slot, as if it had arrived `headStart` earlier.
+  Slot take(Duration headStart, Deadline deadline) {
+    Turn turn = new Turn(System.nanoTime() - headStart.toNanos(), new Semaphore(0));
     Slot slot = new Slot(deadline);
     slot.release = () -> leave(turn);
     join(turn);
-    slot.await(turn);
+    slot.await(turn.called);
     return slot;
   }
 
-  private synchronized void join(Semaphore turn) {
+  private synchronized void join(Turn turn) {
     waiting.add(turn);
     admit();
   }
 
-  private synchronized void leave(Semaphore turn) {
+  private synchronized void leave(Turn turn) {
     if (!waiting.remove(turn)) {
       working--;
     }
@@ -87,7 +93,7 @@ final class Slots {
     int limit =
         Math.clamp(Math.ceilDiv(working + waiting.size(), QUERIES_PER_SLOT), MIN_LIGHT, MAX_LIGHT);
     for (; working < limit && !waiting.isEmpty(); working++) {
-      waiting.remove().release();
+      waiting.remove().called.release();
     }
   }
 }

@@ -12,6 +12,7 @@ import reach.api.PlanRequest;
 import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
 import reach.api.SegmentList;
+import reach.api.Target;
 import reach.api.When;
 import reach.base.Deadline;
 import reach.base.Reason;
@@ -38,6 +39,12 @@ public final class Solver implements Queries, AutoCloseable {
 
   /// Counting afresh costs a look-up for each segment, which is cheap for this many.
   private static final int FEW_SEGMENTS = 200_000;
+
+  /// Under load a plan for a target works about this much longer, so it queues that much less.
+  private static final Duration TARGET_HEAD_START = Duration.ofMillis(250);
+
+  /// A search asks no shard, and someone is typing.
+  private static final Duration SEARCH_HEAD_START = Duration.ofSeconds(5);
 
   /// A query with the sizes read, and the snapshot that they were of.
   private record Surveyed<A>(Query.Job<A> job, long snapshot, Ledger.ActiveSpec active) {}
@@ -87,20 +94,25 @@ public final class Solver implements Queries, AutoCloseable {
 
   @Override
   public PlanAnswer plan(PlanRequest request) {
-    return answer(request.when(), () -> new PlanQuery(request, names));
+    Target target = request.target();
+    boolean targeted = !target.allOf().isEmpty() || !target.anyOf().isEmpty();
+    return answer(
+        request.when(),
+        targeted ? TARGET_HEAD_START : Duration.ZERO,
+        () -> new PlanQuery(request, names));
   }
 
   @Override
   public ReachAnswer reach(ReachRequest request) {
-    return answer(request.when(), () -> new ReachQuery(request, names));
+    return answer(request.when(), Duration.ZERO, () -> new ReachQuery(request, names));
   }
 
   @Override
   public SegmentList search(String prefix, int limit) {
-    return answer(When.NOW, () -> new SearchQuery(prefix, limit, names));
+    return answer(When.NOW, SEARCH_HEAD_START, () -> new SearchQuery(prefix, limit, names));
   }
 
-  private <A> A answer(When when, Supplier<Query<A>> parse) {
+  private <A> A answer(When when, Duration headStart, Supplier<Query<A>> parse) {
     Deadline deadline = Deadline.after(Duration.ofMillis(when.timeoutMs()));
     Ledger.Head head = ledger.head(deadline);
     check(when, head);
@@ -112,7 +124,7 @@ public final class Solver implements Queries, AutoCloseable {
       Thread.currentThread().interrupt();
       throw new Refusal(Reason.UNAVAILABLE, "the gateway is stopping");
     }
-    try (Slots.Slot slot = slots.take(deadline)) {
+    try (Slots.Slot slot = slots.take(headStart, deadline)) {
       Query<A> query = parse.get();
       Surveyed<A> surveyed =
           pinned == null

@@ -22,7 +22,7 @@ final class PageWriter implements AutoCloseable {
   private static final int WRITE_BYTES = 2 << 20;
 
   /// Syncing as it goes keeps a large merge from stalling the small syncs of others.
-  private static final long SYNC_PAGES = (64 << 20) / Pages.PAGE_BYTES;
+  private static final long SYNC_PAGES = (8 << 20) / Pages.PAGE_BYTES;
 
   private record Output(Path path, FileChannel channel, long salt, ByteBuffer pages) {}
 

@@ -3,22 +3,20 @@ package reach.store;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /// Merges consecutive runs into one, streaming, and forgets first snapshots below a horizon.
 final class RunMerger {
   private final Run[] inputs;
   private final RunWriter writer;
-  private final BooleanSupplier cancelled;
+  private final MergePace pace;
   private final Run.Span span;
   private final int[][] newOrdinals;
   private long[] row = new long[256];
 
-  private RunMerger(List<Run> runs, long horizon, PageWriter out, BooleanSupplier cancelled) {
-    this.cancelled = cancelled;
+  private RunMerger(List<Run> runs, long horizon, PageWriter out, MergePace pace) {
+    this.pace = pace;
     inputs = runs.toArray(Run[]::new);
     writer = new RunWriter(out, pairsOf(runs), runs.stream().mapToLong(Run::households).sum());
     long to = runs.getLast().span.to();
@@ -38,9 +36,9 @@ final class RunMerger {
     newOrdinals = runs.stream().map(run -> new int[run.households()]).toArray(int[][]::new);
   }
 
-  static Run merge(List<Run> runs, long horizon, PageWriter out, BooleanSupplier cancelled)
+  static Run merge(List<Run> runs, long horizon, PageWriter out, MergePace pace)
       throws IOException {
-    RunMerger merger = new RunMerger(runs, horizon, out, cancelled);
+    RunMerger merger = new RunMerger(runs, horizon, out, pace);
     merger.mergeRows();
     merger.mergePostings();
     return merger.writer.finish(merger.span);
@@ -77,7 +75,7 @@ final class RunMerger {
         readers[sources[i]].open();
       }
       mergeRow(readers, sources, count);
-      stopIfCancelled();
+      pace.step();
     }
   }
 
@@ -157,13 +155,7 @@ final class RunMerger {
       }
       writer.addPostings(segment, ordinals, length);
       segment = following;
-      stopIfCancelled();
-    }
-  }
-
-  private void stopIfCancelled() throws InterruptedIOException {
-    if (cancelled.getAsBoolean()) {
-      throw new InterruptedIOException("the store was closed during a merge");
+      pace.step();
     }
   }
 }

@@ -40,17 +40,17 @@ class SlotsTest {
     Queue<Slots.Slot> working = new ConcurrentLinkedQueue<>();
     for (int i = 0; i < 40; i++) {
       Thread.startVirtualThread(
-          () -> working.add(slots.take(Deadline.after(Duration.ofMinutes(1)))));
+          () -> working.add(slots.take(Duration.ZERO, Deadline.after(Duration.ofMinutes(1)))));
     }
-    await().until(() -> working.size() == 8);
+    await().until(() -> working.size() == 10);
     for (int done = 0; done < 40; done++) {
       await().pollInterval(Duration.ofMillis(1)).until(() -> !working.isEmpty());
-      assertThat(working).hasSizeLessThanOrEqualTo(8);
+      assertThat(working).hasSizeLessThanOrEqualTo(10);
       working.remove().close();
     }
   }
 
   private Slots.Slot takeNow() {
-    return slots.take(Deadline.after(Duration.ZERO));
+    return slots.take(Duration.ZERO, Deadline.after(Duration.ZERO));
   }
 }
