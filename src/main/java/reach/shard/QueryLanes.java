@@ -24,7 +24,8 @@ final class QueryLanes {
   QueryLanes(Scheduler scheduler, int threads) {
     this.scheduler = scheduler;
     first = new Workers(scheduler, "shard-query", threads, MAX_QUEUED);
-    second = new Workers(scheduler, "shard-overtake", Math.max(2, threads / 4), MAX_QUEUED);
+    // A node with few cores still needs several queries under way while they wait for its disk.
+    second = new Workers(scheduler, "shard-overtake", Math.max(2, 8 - threads), MAX_QUEUED);
   }
 
   byte[] run(Callable<byte[]> query, Deadline deadline) {

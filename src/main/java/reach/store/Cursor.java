@@ -12,11 +12,18 @@ final class Cursor {
 
   private static final int MAX_AHEAD_PAGES = 32;
 
+  /// A move of less than this is no jump. A merge steps between a block's table and its rows.
+  private static final long NEAR_BYTES = 256 << 10;
+
+  /// A cursor that has come this far without a jump is likely to go on.
+  private static final long STREAMING_BYTES = 4 << 20;
+
   private final Pages pages;
   private final CRC32C crc = new CRC32C();
   private long first;
   private long end;
   private int aheadPages;
+  private long lastJump;
 
   /// Keeps the compiler from dropping prefetches.
   @SuppressWarnings("unused")
@@ -103,6 +110,7 @@ final class Cursor {
     Pages.InFile file = (Pages.InFile) pages;
     boolean straightOn = from >= first && from <= end + 64;
     aheadPages = straightOn ? Math.min(MAX_AHEAD_PAGES, 2 * aheadPages + 1) : 0;
+    lastJump = Math.abs(from - first) < NEAR_BYTES ? lastJump : from;
     long firstPage = from / Pages.CONTENT_BYTES;
     long endPage = (from + length - 1) / Pages.CONTENT_BYTES + 1;
     if (from < 0 || endPage > file.pages()) {
@@ -114,7 +122,7 @@ final class Cursor {
       bytes = new byte[Math.max(needed, 2 * bytes.length)];
     }
     end = 0;
-    file.read(firstPage, count, bytes, crc);
+    file.read(firstPage, count, bytes, crc, from - lastJump > STREAMING_BYTES);
     first = firstPage * Pages.CONTENT_BYTES;
     end = first + (long) count * Pages.CONTENT_BYTES;
   }

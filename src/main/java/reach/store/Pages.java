@@ -33,13 +33,18 @@ sealed interface Pages {
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
   record InMemory(byte[] content) implements Pages {}
 
-  record InFile(Path path, long salt, Arena arena, MemorySegment mapped) implements Pages {
+  /// @param mapped for scattered reads, which fetch from the disk only the page that they need
+  /// @param streamed the same bytes, with the system's read-ahead
+  record InFile(Path path, long salt, Arena arena, MemorySegment mapped, MemorySegment streamed)
+      implements Pages {
     @SuppressWarnings("MustBeClosedChecker") // The run set closes it after its last reader.
     static InFile map(Path path, long salt) throws IOException {
       try (FileChannel file = FileChannel.open(path)) {
         Arena arena = Arena.ofShared();
-        return new InFile(
-            path, salt, arena, file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena));
+        MemorySegment mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
+        ReadAhead.turnOff(mapped);
+        MemorySegment streamed = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
+        return new InFile(path, salt, arena, mapped, streamed);
       }
     }
 
@@ -48,11 +53,12 @@ sealed interface Pages {
     }
 
     /// Copies and checks pages' content. `into` needs four bytes to spare.
-    void read(long firstPage, int count, byte[] into, CRC32C crc) {
+    void read(long firstPage, int count, byte[] into, CRC32C crc, boolean streaming) {
+      MemorySegment from = streaming ? streamed : mapped;
       for (int i = 0; i < count; i++) {
         long page = firstPage + i;
         int at = i * CONTENT_BYTES;
-        MemorySegment.copy(mapped, ValueLayout.JAVA_BYTE, page * PAGE_BYTES, into, at, PAGE_BYTES);
+        MemorySegment.copy(from, ValueLayout.JAVA_BYTE, page * PAGE_BYTES, into, at, PAGE_BYTES);
         if ((int) INTS.get(into, at + CONTENT_BYTES) != checksum(crc, into, at, page, salt)) {
           throw damaged("fails its checksum at page " + page);
         }
