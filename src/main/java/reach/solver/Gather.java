@@ -5,6 +5,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import reach.base.Deadline;
 import reach.base.Reason;
@@ -59,15 +60,16 @@ public final class Gather implements Shards {
   @Override
   public List<Reply> ask(List<Question> questions) {
     List<Reply> replies = new ArrayList<>();
-    ask(questions, groups(), replies::add);
+    ask(questions, 0, groups(), replies::add);
     return replies;
   }
 
   /// Passes on each group's growth after a snapshot, from a few groups at a time, because it can be
-  /// large.
+  /// large. It starts at a random group, or all gateways would queue at the same few nodes.
   public void addGrowth(long since, Segments segments, Consumer<Tally> receiver) {
     ask(
         List.of(new Question.Growth(since, segments)),
+        ThreadLocalRandom.current().nextInt(groups()),
         GROWTH_WINDOW,
         reply -> receiver.accept(reply.tallies().getFirst()));
   }
@@ -77,20 +79,22 @@ public final class Gather implements Shards {
     return sharding.describe(awaitedGroup);
   }
 
-  /// One round, with at most `window` calls under way.
-  private void ask(List<Question> questions, int window, Consumer<Reply> receiver) {
+  /// One round that begins with group `first`, with at most `window` calls under way.
+  private void ask(List<Question> questions, int first, int window, Consumer<Reply> receiver) {
     questions.forEach(beforeEach);
     rounds++;
     byte[] request = new Request(snapshot, questions).toBytes();
     long digest = Request.digestOf(request);
     List<CompletableFuture<byte[]>> calls = new ArrayList<>();
     try {
-      for (int group = 0; group < groups(); group++) {
-        for (int next = group + calls.size(); next < groups() && calls.size() < window; next++) {
+      for (int turn = 0; turn < groups(); turn++) {
+        for (int next = turn + calls.size(); next < groups() && calls.size() < window; next++) {
           ByteBuffer message =
               ByteBuffer.allocate(4 + request.length).order(ByteOrder.LITTLE_ENDIAN);
-          calls.add(caller.call(next, message.putInt(next).put(request).array(), deadline));
+          int asked = (first + next) % groups();
+          calls.add(caller.call(asked, message.putInt(asked).put(request).array(), deadline));
         }
+        int group = (first + turn) % groups();
         awaitedGroup = group;
         receiver.accept(receive(group, calls.removeFirst(), digest));
       }
