@@ -24,6 +24,11 @@ import reach.rpc.Transport;
 final class Canvass implements AutoCloseable {
   private static final long SILENCE_NANOS = MILLISECONDS.toNanos(100);
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(20);
+
+  /// After a refusal, a request pauses for this fraction of its age. So a short election costs
+  /// little, and a thousand nodes that wait through a long one do not swamp the voters.
+  private static final int AGE_PER_PAUSE = 16;
+
   private static final long RELAY_NANOS = MILLISECONDS.toNanos(1000);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
@@ -43,8 +48,9 @@ final class Canvass implements AutoCloseable {
   private final Map<Integer, CompletableFuture<byte[]>> calls = new HashMap<>();
   private final BlockingQueue<Finished> finished = new LinkedBlockingQueue<>();
   private final long[] askedAt;
+  private final long begunAt = System.nanoTime();
   private int turn;
-  private long askAt = System.nanoTime();
+  private long askAt = begunAt;
   private long relayAt = askAt + RELAY_NANOS;
   private String trouble = "no voter has answered";
 
@@ -77,7 +83,8 @@ final class Canvass implements AutoCloseable {
         continue;
       }
       calls.remove(done.slot());
-      askAt = Math.min(askAt, System.nanoTime() + PAUSE_NANOS);
+      long now = System.nanoTime();
+      askAt = Math.min(askAt, now + Math.max(PAUSE_NANOS, (now - begunAt) / AGE_PER_PAUSE));
       try {
         Reply reply = new Reply(done.voter(), Refusals.await(done.call()));
         trouble = "no leader has committed the request";

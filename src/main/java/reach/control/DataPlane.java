@@ -39,7 +39,7 @@ public final class DataPlane implements AutoCloseable {
     this.manifest = manifest;
     this.otherRolesReady = otherRolesReady;
     boot = new BootNumber(host, manifest);
-    booting = new Loop(host.scheduler(), "boot");
+    booting = Loop.onEveryNode(host, "boot");
     Member self = host.config().self();
     log = self.has(Role.LOG) ? Optional.of(LogNode.start(host, manifest)) : Optional.empty();
     shards =

@@ -53,7 +53,7 @@ public final class Allegiance implements AutoCloseable {
     follows = Marks.of(host, "follows");
     next = Marks.of(host, "next");
     voters = new Peers(host.transport(), host.scheduler());
-    loop = new Loop(host.scheduler(), "history");
+    loop = Loop.onEveryNode(host, "history");
   }
 
   /// Call this before any role starts. It does not wait for other nodes.

@@ -14,6 +14,7 @@ import reach.base.Refusal;
 public final class Loop implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Loop.class);
   private static final Duration RETRY = Duration.ofMillis(100);
+  private static final int RETRY_MILLIS_PER_NODE = 5;
   private static final Duration QUIET = Duration.ofSeconds(10);
   private static final Duration CLOSING = Duration.ofSeconds(2);
 
@@ -26,12 +27,25 @@ public final class Loop implements AutoCloseable {
 
   private final Scheduler scheduler;
   private final String name;
+  private final Duration retry;
   private final Signal woken = new Signal();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private Deadline quietUntil;
   private volatile boolean closed;
 
   public Loop(Scheduler scheduler, String name) {
+    this(scheduler, name, RETRY);
+  }
+
+  /// For a step that every node makes against the catalog, and that fails on all at once. The more
+  /// nodes there are, the less often each tries again.
+  public static Loop onEveryNode(Host host, String name) {
+    long nodes = host.config().founders().size();
+    return new Loop(host.scheduler(), name, RETRY.plusMillis(RETRY_MILLIS_PER_NODE * nodes));
+  }
+
+  private Loop(Scheduler scheduler, String name, Duration retry) {
+    this.retry = retry;
     this.scheduler = scheduler;
     this.name = name;
     quietUntil = scheduler.after(Duration.ZERO);
@@ -53,7 +67,7 @@ public final class Loop implements AutoCloseable {
           scheduler.await(wake, step.run());
         } catch (IOException | RuntimeException failure) {
           report(failure);
-          scheduler.pause(RETRY);
+          scheduler.pause(retry);
         }
       }
     } finally {
