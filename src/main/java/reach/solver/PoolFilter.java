@@ -18,6 +18,11 @@ public record PoolFilter(Shards shards, int segments) implements Shards {
   /// A pair is shipped, decoded and tested, so it costs more than its three bytes.
   private static final double PAIR_BYTES = 6;
 
+  /// Bounds an unfiltered sketch, which may hold far fewer of the pool's pairs than expected.
+  private static final double MAX_FAIR_SHARES = 4;
+
+  private static final int SLACK_PAIRS = 5_000;
+
   @Override
   public int groups() {
     return shards.groups();
@@ -36,6 +41,10 @@ public record PoolFilter(Shards shards, int segments) implements Shards {
     for (int i = 0; i < questions.size(); i++) {
       if (questions.get(i) instanceof Question.Sample sample) {
         if (!sample.equals(sent.get(i)) && sample.segments() instanceof Segments.Pool(var pool)) {
+          if (sample.share() == sample.budget() && stoppedShort(replies, index, sample)) {
+            // The asker counts on reaching the arc or the budget, which now takes the pool itself.
+            return shards.ask(questions);
+          }
           filter(replies, index, pool);
         }
         index++;
@@ -51,16 +60,19 @@ public record PoolFilter(Shards shards, int segments) implements Shards {
       double inflation = (double) segments / (pool.getCardinality() + 1);
       double poolBytes = (double) pool.serializedSizeInBytes() * groups();
       if (poolBytes > PAIR_BYTES * inflation * sample.budget()) {
-        // A group that was given the whole budget must not stop short of it.
+        double fairShare = (double) sample.budget() / groups();
         int share =
-            sample.share() == sample.budget()
-                ? Integer.MAX_VALUE
-                : (int) Math.min(Integer.MAX_VALUE, inflation * sample.share());
+            (int) (inflation * Math.min(sample.share(), MAX_FAIR_SHARES * fairShare + SLACK_PAIRS));
         return new Question.Sample(
             sample.audience(), new Segments.All(), sample.arc(), sample.cap(), share, share);
       }
     }
     return question;
+  }
+
+  private static boolean stoppedShort(List<Reply> replies, int index, Question.Sample sample) {
+    return replies.stream()
+        .anyMatch(reply -> !reply.sketches().get(index).arc().equals(sample.arc()));
   }
 
   private static void filter(List<Reply> replies, int index, RoaringBitmap pool) {

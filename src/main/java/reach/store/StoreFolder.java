@@ -67,8 +67,11 @@ final class StoreFolder {
     try {
       new StoreIndex(identity, files.stream().map(StoreFolder::entryOf).toList()).write(dir);
     } catch (IOException e) {
-      // The new index may be in place all the same, so the file stays until the next start.
       fileOf(added).arena().close();
+      // The new index may be in place all the same. If not, a full disk needs the space back.
+      if (!StoreIndex.read(dir, identity).runs().contains(entryOf(added))) {
+        Files.deleteIfExists(fileOf(added).path());
+      }
       throw e;
     }
   }

@@ -15,12 +15,17 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
 import reach.cluster.Sharding;
 import reach.names.NameTable;
 import reach.names.Names;
+import reach.question.Question;
+import reach.question.Reply;
+import reach.question.Segments;
 import reach.sketch.Household;
 import reach.sketch.SketchSpec;
+import reach.solver.PoolFilter;
 import reach.store.PairBatch;
 import reach.study.OneProcess;
 
@@ -39,6 +44,7 @@ class DeterminismTest {
           plan(30).from("s/29"),
           plan(40).including("s/900", "s/3"),
           plan(100).allOf("s/0"),
+          plan(60).from("s/1").allOf("s/2"),
           plan(500).anyOf("s/5", "s/6").noneOf("s/1"),
           plan(20).noneOf("s/0", "s/1"));
   private static final List<SketchSpec> SPECS =
@@ -47,6 +53,7 @@ class DeterminismTest {
   private record Pair(Household household, String segment) {}
 
   @TempDir Path dir;
+  private long unfiltered;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -64,6 +71,52 @@ class DeterminismTest {
     pairs.addAll(List.copyOf(pairs.subList(0, 50_000)));
     assertThat(answers(pairs, new Sharding(7, 7), 7, random)).isEqualTo(first);
     assertThat(answers(pairs, new Sharding(600, 24), 600, random)).isEqualTo(first);
+    assertThat(unfiltered).as("sketches that the solver filtered").isPositive();
+  }
+
+  /// As a cluster's solver runs it: with many groups, it filters large pools itself.
+  private Query<PlanAnswer> filtered(Query<PlanAnswer> query) {
+    return new Query<>() {
+      @Override
+      public RoaringBitmap segments() {
+        return query.segments();
+      }
+
+      @Override
+      public Job<PlanAnswer> survey(SizeTable sizes) {
+        Job<PlanAnswer> job = query.survey(sizes);
+        return at ->
+            job.run(
+                new Setting(
+                    at.snapshot(),
+                    at.specNumber(),
+                    at.spec(),
+                    new PoolFilter(watched(at.shards()), SEGMENTS)));
+      }
+    };
+  }
+
+  private Shards watched(Shards shards) {
+    return new Shards() {
+      @Override
+      public int groups() {
+        return shards.groups();
+      }
+
+      @Override
+      public Usage usage() {
+        return shards.usage();
+      }
+
+      @Override
+      public List<Reply> ask(List<Question> questions) {
+        unfiltered +=
+            questions.stream()
+                .filter(q -> q instanceof Question.Sample s && s.segments() instanceof Segments.All)
+                .count();
+        return shards.ask(questions);
+      }
+    };
   }
 
   private List<Object> answers(List<Pair> pairs, Sharding sharding, int parts, Random random)
@@ -85,7 +138,7 @@ class DeterminismTest {
       batches.subList(parts / 2, parts).forEach(batch -> product.add(List.of(batch)));
       for (SketchSpec spec : SPECS) {
         for (Ask ask : QUESTIONS) {
-          PlanAnswer answer = product.answer(new PlanQuery(ask.request(), names), spec);
+          PlanAnswer answer = product.answer(filtered(new PlanQuery(ask.request(), names)), spec);
           answers.add(
               List.of(
                   answer.segments(),
