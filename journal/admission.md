@@ -1,0 +1,37 @@
+# Who works when: admission and merge pacing
+
+## The problem
+
+Eighty planners who ask back to back saturate any one machine, so the mean wait is 80 over the
+throughput. At 2B wide pairs that was 1.06 s, but the p99 was 2.47 s. Half of the main number was
+spread, not work.
+
+## Options
+
+| design | commit | p50 ms | p99 ms | plans/s | ack p50 ms |
+|---|---|---|---|---|---|
+| 12 queries at once in each gateway | `946665b` | 1,058, 1,052, 1,132 | 2,473, 2,427, 2,638 | 70.5, 70.6, 65.7 | 107, 118, 117 |
+| a fifth of those present, from 4 to 16 | `d17163d` | 1,018, 1,222, 1,227 | 1,583, 1,899, 2,282 | 76.5, 63.8, 62.5 | 59, 67, 69 |
+
+The runs alternated on one growing data set, on 32 cores. `d17163d` also has a few small speed-ups, so
+the admission rule alone probably cost some throughput: 26 cores were busy instead of 29.
+
+With 36 plans on 32 cores, a plan that needs three times the mean CPU takes three times as long. With
+few at once, nearly all of a wait is spent in a first-come line, which is the same for everyone.
+
+A small fixed number was not built, for two reasons. Clients that all use one gateway would leave the
+machine half idle. And equal gateways in a closed loop have no force that evens out their lines, so
+under random choice one line can hold most of the planners. Admitting a share fixes both.
+
+## What was left of the spread
+
+- Targeted plans were the whole tail: their p99 was 1.9 to 2.2 s where the others' was 1.6. They now
+  join the line as if they had come 250 ms earlier. Inserting them three quarters of the way along was
+  my first idea; it starves the last quarter if only targeted plans arrive.
+- The p99 rose from run to run, and I suspect merges: all replicas get their pairs together, so twelve
+  merges start together and take twelve cores. A merge now works a quarter of the time while plans are
+  running.
+- The share went from a fifth to a quarter, to win back the idle cores.
+
+These three landed together in `10d8735` and were not measured apart. `docs/performance.md` has the
+result.
