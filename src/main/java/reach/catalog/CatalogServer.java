@@ -77,12 +77,13 @@ public final class CatalogServer implements AutoCloseable {
     return replica().filter(Replica::ready).isPresent();
   }
 
-  /// Commits a command if this voter leads. Its effect, if any, shows in the machine.
-  public void offer(byte[] command, Deadline deadline) {
+  /// Commits a command if this voter leads, and says whether it has applied it.
+  public boolean offer(byte[] command, Deadline deadline) {
     try {
-      var _ = commit(new Entry(Kind.COMMAND, command).encode(), deadline);
+      return running().commit(new Entry(Kind.COMMAND, command).encode(), deadline).committed();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+      return false;
     }
   }
 

@@ -2,7 +2,7 @@ package reach.catalog;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.zip.CRC32C;
+import reach.base.Checksum;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.WireReader;
@@ -34,7 +34,7 @@ record Checkpoint(Position position, long names, byte[] state) {
     out.writeBytes(state);
     out.writeInt(0);
     byte[] file = out.toBytes();
-    littleEndian(file).putInt(file.length - 4, checksum(file));
+    littleEndian(file).putInt(file.length - 4, Checksum.of(file, 0, file.length - 4));
     return file;
   }
 
@@ -42,7 +42,7 @@ record Checkpoint(Position position, long names, byte[] state) {
   static Checkpoint decode(byte[] file, String clusterId) {
     WireReader in = new WireReader(file);
     if (file.length < 8
-        || littleEndian(file).getInt(file.length - 4) != checksum(file)
+        || littleEndian(file).getInt(file.length - 4) != Checksum.of(file, 0, file.length - 4)
         || in.readInt() != MAGIC) {
       throw new Refusal(Reason.DAMAGED, "the catalog's checkpoint fails its checksum");
     }
@@ -59,11 +59,5 @@ record Checkpoint(Position position, long names, byte[] state) {
 
   private static ByteBuffer littleEndian(byte[] file) {
     return ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN);
-  }
-
-  private static int checksum(byte[] file) {
-    CRC32C crc = new CRC32C();
-    crc.update(file, 0, file.length - 4);
-    return (int) crc.getValue();
   }
 }

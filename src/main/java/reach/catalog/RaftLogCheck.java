@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.SafeFiles;
 
 /// Finds the part of Ratis's log that is whole and continues the checkpoint, and cuts the files
 /// back to it. Ratis itself will not start on a torn entry. Cutting is safe only because the gate
@@ -92,8 +93,8 @@ final class RaftLogCheck {
           path, keep.segment().pathEndingAt(keep.equals(kept.getLast()) ? -1 : keep.lastIndex()));
     }
     repairMetadata();
-    VoterDisk.syncFolder(groupDir);
-    VoterDisk.syncFolder(raftDir);
+    SafeFiles.sync(groupDir);
+    SafeFiles.sync(raftDir);
   }
 
   /// Returns whether the log has another entry in the place of the checkpoint's last.
@@ -137,7 +138,7 @@ final class RaftLogCheck {
     Matcher stored = TERM.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
     long term =
         Math.max(last.max(checkpoint).term(), stored.find() ? Long.parseLong(stored.group(1)) : 0);
-    VoterDisk.replace(file, ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
+    SafeFiles.replace(file, ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
   }
 
   private static List<Path> list(Path folder) throws IOException {

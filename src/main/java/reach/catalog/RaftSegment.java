@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import reach.base.Checksum;
 
 /// One file of Ratis's log: "RaftLog1", then entries, then zeros. An entry is a varint length, a
 /// protobuf message, and a big-endian CRC32C of both. Ratis's own reader does not say where the
@@ -89,9 +89,7 @@ record RaftSegment(Path path, long start, long end) {
   }
 
   private static boolean checksumHolds(byte[] bytes, int from, int to) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, from, to - from);
-    return (int) crc.getValue() == ByteBuffer.wrap(bytes).getInt(to);
+    return Checksum.of(bytes, from, to - from) == ByteBuffer.wrap(bytes).getInt(to);
   }
 
   private static boolean zerosFrom(byte[] bytes, long from) {

@@ -1,19 +1,15 @@
 package reach.catalog;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import java.io.Closeable;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.SafeFiles;
 import reach.catalog.Report.Standing;
 import reach.cluster.NodeConfig;
 
@@ -82,7 +78,7 @@ final class VoterDisk implements Closeable {
           Files.move(dir.resolve(name), aside.resolve(name));
         }
       }
-      syncFolder(dir);
+      SafeFiles.sync(dir);
       return new VoterDisk(dir, clusterId);
     }
   }
@@ -123,10 +119,10 @@ final class VoterDisk implements Closeable {
       // These files may hold the only copy of what was lost.
       Files.move(dir.resolve(DAMAGED), Files.createTempDirectory(dir, "lost-").resolve(DAMAGED));
     }
-    FileUtils.deleteFully(dir.resolve(DAMAGED));
+    SafeFiles.deleteTree(dir.resolve(DAMAGED));
     Files.deleteIfExists(dir.resolve(ACCEPT_LOSS));
-    syncFolder(dir);
-    syncFolder(dir.resolve(".."));
+    SafeFiles.sync(dir);
+    SafeFiles.sync(dir.resolve(".."));
   }
 
   synchronized Optional<Checkpoint> checkpoint() throws IOException {
@@ -155,7 +151,7 @@ final class VoterDisk implements Closeable {
       return;
     }
     names.sync();
-    replace(dir.resolve(CHECKPOINT), checkpoint.encode(clusterId));
+    SafeFiles.replace(dir.resolve(CHECKPOINT), checkpoint.encode(clusterId));
     saved = checkpoint.position();
   }
 
@@ -163,23 +159,6 @@ final class VoterDisk implements Closeable {
   public synchronized void close() throws IOException {
     closed = true;
     names.close();
-  }
-
-  /// Gives a file new content, whole or not at all.
-  static void replace(Path file, byte[] content) throws IOException {
-    Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
-    try (FileOutputStream out = new FileOutputStream(temporary.toFile())) {
-      out.write(content);
-      out.getFD().sync();
-    }
-    Files.move(temporary, file, ATOMIC_MOVE);
-    syncFolder(file.resolveSibling("."));
-  }
-
-  static void syncFolder(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder)) {
-      channel.force(true);
-    }
   }
 
   private static Optional<Checkpoint> readCheckpoint(Path dir, String clusterId)
@@ -193,7 +172,7 @@ final class VoterDisk implements Closeable {
   /// Durably marks the disk as damaged, and returns a new folder for the files at fault.
   private static Path quarantine(Path dir, String cause) throws IOException {
     Path aside = Files.createTempDirectory(Files.createDirectories(dir.resolve(DAMAGED)), "");
-    syncFolder(dir);
+    SafeFiles.sync(dir);
     LOG.warn("{}; setting files aside in {} until the other voters restore them", cause, aside);
     return aside;
   }

@@ -12,6 +12,7 @@ import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.host.Host;
+import reach.host.RollCall;
 import reach.manifest.Bulletin;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
@@ -66,7 +67,13 @@ final class Rounds {
       last = Optional.empty();
     }
     List<Member> nodes = state.layout().members();
-    var answers = RollCall.take(host, nodes, node -> heartbeat(state, node.name()));
+    var answers =
+        RollCall.take(
+            host,
+            nodes,
+            Heartbeat.METHOD,
+            node -> heartbeat(state, node.name()),
+            Heartbeat.Report.class);
     var survey = new Survey(state, answers, time.recentSnapshot());
     notBefore = host.scheduler().after(MIN_SPACING.plusMillis(nodes.size() / 2));
     continuousUntil = host.scheduler().after(CONTINUITY);

@@ -2,22 +2,21 @@ package reach.history;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArraySet;
 import org.jspecify.annotations.Nullable;
-import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.CatalogServer;
 import reach.cluster.Member;
 import reach.host.Host;
 import reach.host.Loop;
+import reach.host.RollCall;
 import reach.host.Versioned;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
@@ -88,7 +87,7 @@ public final class Founder implements AutoCloseable {
 
   private void requireCurrent(String id) {
     if (!forksOwed.isEmpty() || machine.history().filter(h -> h.id().equals(id)).isEmpty()) {
-      throw new Refusal(Reason.UNAVAILABLE, "the voter is not in history " + id);
+      throw new Refusal(Reason.UNAVAILABLE, "the voter has not caught up with history " + id);
     }
   }
 
@@ -106,7 +105,8 @@ public final class Founder implements AutoCloseable {
   /// Refuses unless every voter has promised to fork, since any of them may lead next.
   private void endHistory() {
     List<Member> voters = host.config().voters();
-    if (askAll(voters, FORK, Versioned.write(new Fork(nextFork))).size() < voters.size()) {
+    var promises = RollCall.take(host, voters, FORK, _ -> new Fork(nextFork), Fork.class);
+    if (promises.size() < voters.size()) {
       throw new Refusal(Reason.UNAVAILABLE, "a loss can be accepted only while every voter runs");
     }
     nextFork = randomId();
@@ -115,7 +115,7 @@ public final class Founder implements AutoCloseable {
   private byte[] owe(Fork fork) throws IOException {
     forkMarks.add(fork.id());
     forksOwed.add(fork.id());
-    return new byte[0];
+    return Versioned.write(fork);
   }
 
   private Duration step() throws IOException {
@@ -136,14 +136,20 @@ public final class Founder implements AutoCloseable {
 
   private void foundIfAllAreBlank() {
     List<Member> founders = host.config().founders();
-    Map<String, byte[]> answers = askAll(founders, Allegiance.FOLLOWED, new byte[0]);
+    var answers =
+        RollCall.take(
+            host,
+            founders,
+            Allegiance.FOLLOWED,
+            _ -> new Command.Read(),
+            Allegiance.Followed.class);
     Optional<String> remembers =
         answers.entrySet().stream()
-            .filter(
-                node -> !Versioned.read(node.getValue(), Allegiance.Followed.class).id().isEmpty())
+            .filter(node -> !node.getValue().id().isEmpty())
             .map(Map.Entry::getKey)
-            .findFirst();
-    survivor = remembers.orElse(null);
+            .min(Comparator.naturalOrder());
+    // A deposed leader cannot commit, and the history that it heard of may be its successor's.
+    survivor = remembers.filter(_ -> commit(new Command.Read())).orElse(null);
     if (remembers.isPresent()) {
       return;
     }
@@ -158,27 +164,9 @@ public final class Founder implements AutoCloseable {
     commit(new Command.Found(randomId()));
   }
 
-  /// The answers that come in time, by node.
-  private Map<String, byte[]> askAll(List<Member> nodes, String method, byte[] request) {
-    Deadline deadline = host.scheduler().after(TIMEOUT);
-    Map<String, CompletableFuture<byte[]>> calls = new LinkedHashMap<>();
-    nodes.forEach(
-        node ->
-            calls.put(node.name(), host.transport().call(node.rpc(), method, request, deadline)));
-    Map<String, byte[]> answers = new LinkedHashMap<>();
-    calls.forEach(
-        (node, call) -> {
-          if (host.scheduler().await(call, deadline.remaining())
-              && !call.isCompletedExceptionally()) {
-            answers.put(node, call.resultNow());
-          }
-        });
-    return answers;
-  }
-
-  private void commit(Command command) {
+  private boolean commit(Command command) {
     byte[] entry = Versioned.write(new Envelope(Long.MAX_VALUE, command));
-    voter.offer(entry, host.scheduler().after(TIMEOUT));
+    return voter.offer(entry, host.scheduler().after(TIMEOUT));
   }
 
   private String randomId() {

@@ -12,6 +12,7 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
+import reach.rpc.Refusals;
 import reach.rpc.Transport;
 
 /// Sends one request to interchangeable peers until enough have answered. A peer that refuses or is
@@ -56,7 +57,7 @@ public final class Peers {
             pending.remove(name);
             setShunned(name, reply.isCompletedExceptionally());
             if (reply.isCompletedExceptionally()) {
-              refusal = Scheduler.asRefusal(reply.exceptionNow());
+              refusal = Refusals.of(reply.exceptionNow());
             } else {
               replies.put(name, reply.resultNow());
             }

@@ -7,6 +7,7 @@ import reach.base.Clock;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.rpc.Refusals;
 
 /// The source of time, threads and chance.
 public interface Scheduler {
@@ -37,18 +38,8 @@ public interface Scheduler {
       throw new Refusal(Reason.UNAVAILABLE, "timed out waiting for " + waitingFor);
     }
     if (future.isCompletedExceptionally()) {
-      throw asRefusal(future.exceptionNow());
+      throw Refusals.of(future.exceptionNow());
     }
     return future.resultNow();
-  }
-
-  /// A failure as a caller on another node would see it.
-  static Refusal asRefusal(Throwable failure) {
-    if (failure instanceof Refusal refusal) {
-      return refusal;
-    }
-    var refusal = new Refusal(Reason.UNAVAILABLE, failure.toString());
-    refusal.initCause(failure);
-    return refusal;
   }
 }

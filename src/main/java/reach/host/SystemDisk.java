@@ -8,10 +8,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import reach.base.SafeFiles;
 
 /// The real file system.
 public final class SystemDisk implements Disk {
@@ -70,9 +70,7 @@ public final class SystemDisk implements Disk {
 
   @Override
   public void sync(Path fileOrFolder) throws IOException {
-    try (var channel = FileChannel.open(fileOrFolder)) {
-      channel.force(true);
-    }
+    SafeFiles.sync(fileOrFolder);
   }
 
   @Override
@@ -82,12 +80,7 @@ public final class SystemDisk implements Disk {
 
   @Override
   public void delete(Path path) throws IOException {
-    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
-      for (String name : list(path)) {
-        delete(path.resolve(name));
-      }
-    }
-    Files.deleteIfExists(path);
+    SafeFiles.deleteTree(path);
   }
 
   @Override

@@ -3,9 +3,9 @@ package reach.log;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import reach.base.Checksum;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.host.Checksum;
 import reach.manifest.BlockId;
 
 /// A block, on disk and on the wire: immutable, little-endian.

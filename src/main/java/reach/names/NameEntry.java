@@ -4,7 +4,7 @@ import static reach.base.Checks.require;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
-import java.util.zip.CRC32C;
+import reach.base.Checksum;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.WireReader;
@@ -26,7 +26,7 @@ final class NameEntry {
     byte[] frame = Zstd.compress(names.packed(), ZSTD_LEVEL);
     var out = new WireWriter(frame.length + 32);
     out.writeVarint(VERSION);
-    out.writeInt(checksum(frame));
+    out.writeInt(Checksum.of(frame));
     out.writeBytes(frame);
     return out.toBytes();
   }
@@ -36,7 +36,7 @@ final class NameEntry {
     in.expectVersion("a name log entry", VERSION);
     int expected = in.readInt();
     byte[] frame = in.readBytes();
-    if (in.hasMore() || checksum(frame) != expected) {
+    if (in.hasMore() || Checksum.of(frame) != expected) {
       throw new Refusal(Reason.DAMAGED, "a name log entry fails its checksum");
     }
     return inflate(frame);
@@ -50,11 +50,5 @@ final class NameEntry {
     } catch (ZstdException e) {
       throw new Refusal(Reason.DAMAGED, "a name log entry does not inflate: " + e.getMessage());
     }
-  }
-
-  private static int checksum(byte[] frame) {
-    var crc = new CRC32C();
-    crc.update(frame);
-    return (int) crc.getValue();
   }
 }

@@ -71,10 +71,6 @@ final class ClusterFolder {
     return dir.resolve("nodes").resolve(member.name());
   }
 
-  Path authorityCertificate() {
-    return dir.resolve("ca.pem");
-  }
-
   String token() throws IOException {
     return Files.readString(dir.resolve("token")).strip();
   }

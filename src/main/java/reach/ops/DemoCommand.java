@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import org.apache.ratis.util.FileUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -18,6 +17,7 @@ import reach.api.PlanRequest;
 import reach.api.Selection;
 import reach.api.Target;
 import reach.api.When;
+import reach.base.SafeFiles;
 import reach.cli.AnswerText;
 import reach.client.ReachClient;
 import reach.cluster.Member;
@@ -115,7 +115,7 @@ public final class DemoCommand implements Callable<Integer> {
       if (ClusterFolder.holdsCluster(folder.dir())) {
         LocalCluster.stop(folder);
       }
-      FileUtils.deleteFully(folder.dir());
+      SafeFiles.deleteTree(folder.dir());
     } catch (IOException | InterruptedException e) {
       spec.commandLine().getErr().printf("reach: could not clean up %s: %s%n", folder.dir(), e);
     }

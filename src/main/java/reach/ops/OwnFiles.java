@@ -1,13 +1,13 @@
 package reach.ops;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import reach.base.SafeFiles;
 
 /// Writes files that only their owner can read, and that a reader never sees half written.
 final class OwnFiles {
@@ -20,10 +20,6 @@ final class OwnFiles {
 
   /// Creates or replaces a file with mode 600.
   static void write(Path file, String text) throws IOException {
-    Path partial = file.resolveSibling(file.getFileName() + ".partial");
-    Files.deleteIfExists(partial);
-    Files.createFile(partial, asFileAttribute(fromString("rw-------")));
-    Files.writeString(partial, text, StandardOpenOption.SYNC);
-    Files.move(partial, file, ATOMIC_MOVE);
+    SafeFiles.replace(file, text.getBytes(UTF_8), asFileAttribute(fromString("rw-------")));
   }
 }

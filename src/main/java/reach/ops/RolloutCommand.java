@@ -10,6 +10,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import reach.base.Columns;
 import reach.client.Connection;
 import reach.client.ReachClient;
 import tools.jackson.databind.JsonNode;
@@ -65,7 +66,7 @@ public final class RolloutCommand implements Runnable {
               .propertyStream()
               .map(setting -> List.of(setting.getKey(), setting.getValue().toString()))
               .toList();
-      Table.lines(rows).forEach(out::println);
+      Columns.ofText(rows).forEach(out::println);
     }
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import reach.base.Columns;
 import reach.manifest.ClusterStatus;
 
 /// A cluster's status, for people.
@@ -25,7 +26,7 @@ final class StatusText {
               String.valueOf(node.lag()),
               megabytes(node.diskBytes())));
     }
-    List<String> lines = new ArrayList<>(Table.lines(rows));
+    List<String> lines = new ArrayList<>(Columns.ofText(rows));
     lines.add("");
     lines.add(
         "Snapshot %d. The log keeps %s after snapshot %d. %s leads the catalog."

@@ -9,6 +9,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import reach.base.Columns;
 import reach.client.Connection;
 import reach.client.ReachClient;
 import reach.manifest.Token;
@@ -49,7 +50,7 @@ public final class TokenCommand {
       for (Named token : client.get(PATH, Listed.class).tokens()) {
         rows.add(List.of(token.name(), token.role()));
       }
-      Table.lines(rows).forEach(spec.commandLine().getOut()::println);
+      Columns.ofText(rows).forEach(spec.commandLine().getOut()::println);
     }
   }
 

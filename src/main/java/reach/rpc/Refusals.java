@@ -34,9 +34,12 @@ public final class Refusals {
         && (failure instanceof CompletionException || failure instanceof ExecutionException)) {
       return of(cause);
     }
-    return failure instanceof Refusal refusal
-        ? refusal
-        : new Refusal(Reason.UNAVAILABLE, failure.toString());
+    if (failure instanceof Refusal refusal) {
+      return refusal;
+    }
+    var refusal = new Refusal(Reason.UNAVAILABLE, failure.toString());
+    refusal.initCause(failure);
+    return refusal;
   }
 
   static byte[] encode(Refusal refusal) {

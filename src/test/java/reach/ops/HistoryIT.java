@@ -23,6 +23,7 @@ import reach.api.ReachRequest;
 import reach.api.Target;
 import reach.api.When;
 import reach.base.Refusal;
+import reach.base.SafeFiles;
 import reach.client.ReachClient;
 import reach.host.SystemDisk;
 
@@ -60,7 +61,7 @@ class HistoryIT {
     assertThat(replicas(1)).isEqualTo(replicas);
 
     down();
-    new SystemDisk().delete(data(0));
+    SafeFiles.deleteTree(data(0));
     Files.move(temp.resolve("lost"), data(0));
     up().succeeded();
     assertThat(count("old")).isEqualTo(2);
@@ -79,10 +80,10 @@ class HistoryIT {
     down();
 
     // n0 is old, n1 is empty, and n2 has lost its catalog but not its newer replicas.
-    new SystemDisk().delete(data(0));
+    SafeFiles.deleteTree(data(0));
     Files.move(temp.resolve("backup"), data(0));
     for (Path lost : List.of(data(1), data(2).resolve("catalog"))) {
-      new SystemDisk().delete(lost);
+      SafeFiles.deleteTree(lost);
     }
     List<Path> ahead = replicas(2);
     for (int node = 0; node < 3; node++) {

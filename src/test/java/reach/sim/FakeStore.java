@@ -7,11 +7,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import reach.base.Checksum;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.WireReader;
 import reach.base.WireWriter;
-import reach.host.Checksum;
 import reach.host.Disk;
 import reach.store.Store;
 

@@ -13,7 +13,7 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Address;
-import reach.host.Scheduler;
+import reach.rpc.Refusals;
 import reach.rpc.Transport;
 
 /// Delays, reorders, repeats and drops messages, and cuts links one way or both. A node's host name
@@ -122,7 +122,7 @@ final class SimNetwork {
                       : server.handlers.get(method).handle(request, server.process.after(timeout));
               answer(to, () -> reply.complete(bytes));
             } catch (Refusal | IOException failure) {
-              answer(to, () -> reply.completeExceptionally(Scheduler.asRefusal(failure)));
+              answer(to, () -> reply.completeExceptionally(Refusals.of(failure)));
             } catch (Exception bug) {
               world.fail(bug);
             }

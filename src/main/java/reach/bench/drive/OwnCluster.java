@@ -5,9 +5,8 @@ import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
+import reach.base.SafeFiles;
 
 /// A local cluster run by some checkout's own `reach up` and `reach down`, so that one version's
 /// benchmark can measure another.
@@ -64,11 +63,7 @@ public final class OwnCluster implements AutoCloseable {
   /// may be in the nodes' logs.
   public void cleanUp() throws IOException {
     if (delete) {
-      try (Stream<Path> files = Files.walk(dir)) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(file);
-        }
-      }
+      SafeFiles.deleteTree(dir);
     }
   }
 }

@@ -1,18 +1,19 @@
 package reach.bench.history;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.SafeFiles;
 
 /// A [Run] on disk: a version line and then JSON, in gzip, which supplies the checksum.
 ///
@@ -26,12 +27,12 @@ public final class RunFile {
   private RunFile() {}
 
   public static void write(Path file, Run run) throws IOException {
-    Path partial = file.resolveSibling(file.getFileName() + ".partial");
-    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(partial))) {
+    var zipped = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(zipped)) {
       out.write(VERSION);
       out.write(Json.write(run));
     }
-    Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+    SafeFiles.replace(file, zipped.toByteArray());
   }
 
   public static Run read(Path file) throws IOException {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import reach.base.Columns;
 import reach.bench.workload.QueryClass;
 
 /// Columns of text: the first aligned left, and the rest right.
@@ -49,20 +50,6 @@ public final class Table {
 
   @Override
   public String toString() {
-    int[] widths = new int[rows.getFirst().size()];
-    for (List<String> row : rows) {
-      for (int i = 0; i < row.size(); i++) {
-        widths[i] = Math.max(widths[i], row.get(i).length());
-      }
-    }
-    StringBuilder text = new StringBuilder();
-    for (List<String> row : rows) {
-      for (int i = 0; i < row.size(); i++) {
-        String padding = " ".repeat(widths[i] - row.get(i).length());
-        text.append(i == 0 ? row.get(i) + padding : "  " + padding + row.get(i));
-      }
-      text.append('\n');
-    }
-    return text.toString();
+    return String.join("\n", Columns.ofFigures(rows)) + "\n";
   }
 }

@@ -1,4 +1,4 @@
-package reach.control;
+package reach.host;
 
 import java.time.Duration;
 import java.util.HashMap;
@@ -10,11 +10,9 @@ import java.util.function.Function;
 import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.cluster.Member;
-import reach.host.Host;
-import reach.host.Versioned;
 
-/// Sends every node its heartbeat, in small bursts so that the catalog's own work fits between.
-final class RollCall {
+/// Calls many nodes, in small bursts so that the catalog's own work fits between.
+public final class RollCall {
   private static final int BURST = 25;
   private static final Duration BETWEEN_BURSTS = Duration.ofMillis(15);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
@@ -22,26 +20,29 @@ final class RollCall {
 
   private RollCall() {}
 
-  /// The answers that came in time, by node.
-  static Map<String, Heartbeat.Report> take(
-      Host host, List<Member> nodes, Function<Member, Heartbeat> heartbeats) {
+  /// The answers that came in time, by node. Both ways, the messages are [Versioned].
+  public static <T> Map<String, T> take(
+      Host host,
+      List<Member> nodes,
+      String method,
+      Function<Member, Object> requests,
+      Class<T> answerType) {
     Deadline deadline =
         host.scheduler().after(TIMEOUT.plusMillis((long) TIMEOUT_MILLIS_PER_NODE * nodes.size()));
     var calls = new LinkedHashMap<String, CompletableFuture<byte[]>>();
     for (Member node : nodes) {
-      byte[] request = Versioned.write(heartbeats.apply(node));
-      calls.put(
-          node.name(), host.transport().call(node.rpc(), Heartbeat.METHOD, request, deadline));
+      byte[] request = Versioned.write(requests.apply(node));
+      calls.put(node.name(), host.transport().call(node.rpc(), method, request, deadline));
       if (calls.size() % BURST == 0) {
         host.scheduler().pause(BETWEEN_BURSTS);
       }
     }
-    var answers = new HashMap<String, Heartbeat.Report>();
+    var answers = new HashMap<String, T>();
     calls.forEach(
         (node, call) -> {
           try {
             byte[] reply = host.scheduler().get(call, deadline, node);
-            answers.put(node, Versioned.read(reply, Heartbeat.Report.class));
+            answers.put(node, Versioned.read(reply, answerType));
           } catch (Refusal silent) {
             call.cancel(false);
           }

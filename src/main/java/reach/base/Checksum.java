@@ -1,8 +1,8 @@
-package reach.host;
+package reach.base;
 
 import java.util.zip.CRC32C;
 
-/// The checksum of blocks and of the manifest's checkpoints.
+/// The checksum of stored formats.
 public final class Checksum {
   private Checksum() {}
 
