@@ -22,6 +22,9 @@ final class Ingest {
           "text/csv\\s*(;\\s*(charset=\"?(utf-8|us-ascii)\"?|header=present)\\s*){0,2};?",
           Pattern.CASE_INSENSITIVE);
 
+  /// What curl and Python's urllib call a body that their user has not labelled.
+  private static final String UNLABELLED = "application/x-www-form-urlencoded";
+
   /// A guess that only decides when a batch starts; it is charged for the rows that it really has.
   private static final int TYPICAL_ROW_BYTES = 24;
 
@@ -56,7 +59,7 @@ final class Ingest {
 
   Reply accept(Exchange exchange) throws IOException {
     String type = exchange.context().header("Content-Type");
-    if (type != null && !CSV.matcher(type).matches()) {
+    if (type != null && !type.equals(UNLABELLED) && !CSV.matcher(type).matches()) {
       throw Problem.unsupported(
           "Content-Type must be text/csv in UTF-8, got " + Limits.quoted(type));
     }

@@ -119,7 +119,8 @@ final class Questions {
     require(
         !(body.has("snapshot") && body.has("min_snapshot")),
         "snapshot and min_snapshot cannot be given together");
-    int timeoutMs = (int) body.whole("timeout_ms", When.NOW.timeoutMs());
+    int timeoutMs =
+        (int) Math.min(body.whole("timeout_ms", When.NOW.timeoutMs()), Limits.TIMEOUT_MS);
     return new When(body.whole("snapshot"), body.whole("min_snapshot"), timeoutMs);
   }
 
@@ -129,7 +130,7 @@ final class Questions {
     all.put("snapshot", SNAPSHOT);
     all.put("min_snapshot", SNAPSHOT);
     all.put("exact", new Flag());
-    all.put("timeout_ms", new Whole(1, Limits.TIMEOUT_MS));
+    all.put("timeout_ms", new Whole(1, Long.MAX_VALUE));
     return new Fields(Map.copyOf(all));
   }
 }

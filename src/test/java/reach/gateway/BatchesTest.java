@@ -148,6 +148,7 @@ class BatchesTest extends WithGateway {
     assertThat(problem(typed("application/json"), 415)).contains("text/csv");
     problem(typed("text/csv; charset=iso-8859-1"), 415);
     server.assertNothingSaved();
+    json(typed("application/x-www-form-urlencoded"), 200);
     json(typed("Text/CSV;charset=UTF-8; header=present"), 200);
   }
 

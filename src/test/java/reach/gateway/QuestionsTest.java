@@ -49,6 +49,12 @@ class QuestionsTest {
   }
 
   @Test
+  void aVeryLongTimeoutIsCutToAnHour() throws IOException {
+    assertThat(plan("{\"k\": 1, \"timeout_ms\": 4294967296}").when().timeoutMs())
+        .isEqualTo(3_600_000);
+  }
+
+  @Test
   void absentAndNullFieldsTakeTheirDefaults() throws IOException {
     assertThat(plan("{\"k\": 1, \"candidates\": null, \"snapshot\": null}"))
         .isEqualTo(
