@@ -46,3 +46,12 @@ machine with no network changes them, and the rebuild that follows cannot succee
 
 A test unpacked a release that had no README and passed, because `release && exit` had turned off the shell's `set -e`
 inside the function.
+
+## A gateway's memory at 40M names
+
+On six processes, after 40M pairs that each brought a new 25-byte name and 42 plans, a gateway that was also a voter
+peaked at 3,362 MiB resident: 1,138 MiB of mapped names, 1,408 MiB of heap and about 820 MiB of index and JVM. Only 340 MB
+of the heap was live, but the collector was free to grow it to 2,048 MiB, which would make 4,000 MiB. So a gateway that
+holds no shards now gets 1,792 MiB, which bounds the same sum at about 3,750. I did not go lower, because the lanes and
+the calls in flight take shares of the heap, and running out of it ends the process, whereas mapped names can be paged
+out. The effect on throughput was not measured.

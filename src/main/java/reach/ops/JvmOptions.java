@@ -19,7 +19,7 @@ final class JvmOptions {
             List.of(
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
-                computes ? "-Xmx2g" : "-Xmx1g",
+                "-Xmx" + heapMebibytes(member) + "m",
                 computes ? "-Xms256m" : "-Xms64m",
                 "-XX:MaxDirectMemorySize=768m",
                 // Or each thread that wrote a large array keeps a direct buffer of that size.
@@ -42,6 +42,14 @@ final class JvmOptions {
     }
     blueprint.javaOptions().forEach(option -> options.add(quote(option)));
     return String.join("\n", options) + "\n";
+  }
+
+  /// With 40M names a gateway has about 1,950 MiB resident outside its heap.
+  private static int heapMebibytes(Member member) {
+    if (member.has(Role.SHARD)) {
+      return 2048;
+    }
+    return member.has(Role.GATEWAY) ? 1792 : 1024;
   }
 
   private static String quote(String option) {

@@ -49,6 +49,14 @@ class ConfigureTest {
   }
 
   @Test
+  void aGatewaysHeapLeavesRoomForItsNames() throws IOException {
+    configure(HOSTS).succeeded();
+
+    assertThat(node("a.example").resolve("jvm.options")).content().contains("-Xmx1792m\n");
+    assertThat(node("192.0.2.7-9000").resolve("jvm.options")).content().contains("-Xmx2048m\n");
+  }
+
+  @Test
   void httpsIsTheDefaultOnlyBeyondLoopback() throws IOException {
     configure(HOSTS);
     assertThat(NodeFile.load(node("a.example")).https()).isTrue();
