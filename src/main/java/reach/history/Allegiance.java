@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reach.base.Refusal;
 import reach.host.Host;
 import reach.host.Loop;
 import reach.host.Peers;
@@ -96,7 +97,16 @@ public final class Allegiance implements AutoCloseable {
 
   private Duration step() throws IOException {
     var call = new Peers.Call(Founder.NEWS, new byte[0], PATIENCE, host.scheduler().after(TIMEOUT));
-    var news = Versioned.read(voters.askOne(host.config().voters(), call), Founder.News.class);
+    try {
+      hear(Versioned.read(voters.askOne(host.config().voters(), call), Founder.News.class));
+    } catch (Refusal noLeader) {
+      LOG.debug("no news of the history: {}", noLeader.detail());
+    }
+    int nodes = host.config().founders().size();
+    return followed.isDone() ? PERIOD.plusMillis(10L * nodes) : UNSETTLED_PERIOD.plusMillis(nodes);
+  }
+
+  private void hear(Founder.News news) throws IOException {
     History current = news.history();
     if (current != null || followed.isDone()) {
       String id = current == null ? followed.resultNow() : followed.getNow(current.id());
@@ -104,8 +114,6 @@ public final class Allegiance implements AutoCloseable {
       followed.complete(id);
     }
     report(current == null ? blankCatalog(news) : compare(current));
-    int nodes = host.config().founders().size();
-    return followed.isDone() ? PERIOD.plusMillis(10L * nodes) : UNSETTLED_PERIOD.plusMillis(nodes);
   }
 
   private static Optional<String> blankCatalog(Founder.News news) {

@@ -6,15 +6,17 @@ import java.util.List;
 import reach.host.Disk;
 import reach.host.Host;
 
-/// Durable facts of one kind, each kept as the name of an empty file in `data/history`. So there is
-/// no content to tear or to damage.
+/// Durable facts of one kind, each kept as the name of an empty file in `data/history/CLUSTER-ID`.
+/// So there is no content to tear or to damage. Another cluster's disk counts as blank here, as the
+/// roles recognise its files themselves.
 ///
 ///     follows-ID        the history that this disk belongs to
 ///     next-ID-SNAPSHOT  the history that replaced it, and the last snapshot that they share
 ///     fork-ID           on a voter: the catalog must move on to this history before it serves
 record Marks(Disk disk, Path folder, String prefix) {
   static Marks of(Host host, String kind) {
-    return new Marks(host.disk(), host.config().data().resolve("history"), kind + "-");
+    Path folder = host.config().data().resolve("history").resolve(host.config().clusterId());
+    return new Marks(host.disk(), folder, kind + "-");
   }
 
   List<String> list() throws IOException {

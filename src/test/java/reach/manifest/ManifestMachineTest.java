@@ -141,14 +141,26 @@ class ManifestMachineTest {
     return HexFormat.of().parseHex(golden("checkpoint-v1.hex").replace("\n", ""));
   }
 
-  @Test
-  void storedCommandsReplayToTheGoldenCheckpoint() throws IOException {
-    for (String json : golden("commands-v1.jsonl").lines().toList()) {
+  private void replay(String file) throws IOException {
+    for (String json : golden(file).lines().toList()) {
       var stored = new WireWriter();
       stored.writeVarint(1);
       stored.writeText(json);
       assertThat(Versioned.read(machine.apply(stored.toBytes()), Outcome.class).detail()).isEmpty();
     }
+  }
+
+  @Test
+  void storedHistoriesKeepTheirFormat() throws IOException {
+    replay("history-v1.jsonl");
+    assertThat(new String(machine.save(), UTF_8))
+        .contains(
+            "\"history\":{\"id\":\"b\",\"ancestors\":[{\"id\":\"a\",\"through_snapshot\":0}]}");
+  }
+
+  @Test
+  void storedCommandsReplayToTheGoldenCheckpoint() throws IOException {
+    replay("commands-v1.jsonl");
     assertThat(machine.save()).isEqualTo(goldenCheckpoint());
     var restored = fresh();
     restored.restore(goldenCheckpoint());

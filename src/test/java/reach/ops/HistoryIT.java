@@ -55,7 +55,7 @@ class HistoryIT {
 
     // Forced to go on, the blank catalog's snapshot 1 and segment 0 would be others than n1's.
     down();
-    Files.createFile(Files.createDirectories(data(0).resolve("history")).resolve("fork-0123"));
+    Files.createFile(Files.createDirectories(marks(0)).resolve("fork-0123"));
     assertThat(up().err()).contains("n1 belongs to history");
     awaitRefusal(1, "n1 belongs to history");
     assertThat(replicas(1)).isEqualTo(replicas);
@@ -115,7 +115,7 @@ class HistoryIT {
     var disk = new SystemDisk();
     var newest = new HashSet<String>();
     for (int node = 0; node < 3; node++) {
-      List<String> marks = disk.list(data(node).resolve("history"));
+      List<String> marks = disk.list(marks(node));
       if (Files.exists(data(node).resolve("catalog/accept-loss"))
           || marks.stream().anyMatch(mark -> mark.startsWith("fork"))) {
         return false;
@@ -199,6 +199,10 @@ class HistoryIT {
 
   private Path node(int number) throws IOException {
     return folder().dir().resolve("nodes/n" + number);
+  }
+
+  private Path marks(int number) throws IOException {
+    return data(number).resolve("history").resolve(folder().blueprint().clusterId());
   }
 
   private Path data(int number) throws IOException {
