@@ -1,4 +1,5 @@
-/// Errors, deadlines and byte codecs that every other package shares. Depends on none of them.
+/// Errors, deadlines, byte codecs, checksums, durable file changes and text columns that every
+/// other package shares. Depends on none of them.
 @NullMarked
 package reach.base;
 

@@ -101,6 +101,8 @@ public final class Allegiance implements AutoCloseable {
       hear(Versioned.read(voters.askOne(host.config().voters(), call), Founder.News.class));
     } catch (Refusal noLeader) {
       LOG.debug("no news of the history: {}", noLeader.detail());
+      // The voters may be restarting on other disks, so what they last said no longer stands.
+      report(Optional.empty());
     }
     int nodes = host.config().founders().size();
     return followed.isDone() ? PERIOD.plusMillis(10L * nodes) : UNSETTLED_PERIOD.plusMillis(nodes);

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +30,16 @@ final class Readiness {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REPORT_EVERY = Duration.ofSeconds(15);
+
+  /// A running node takes a moment to notice that what it was stuck on has been repaired.
+  private static final Duration STUCK_FOR = Duration.ofSeconds(8);
+
   private static final int LOG_LINES = 12;
 
   private final ClusterFolder folder;
   private final Blueprint blueprint;
   private final Map<Member, Long> pids;
+  private final Map<Member, Deadline> stuck = new HashMap<>();
   private final Set<Member> missedOnce = new HashSet<>();
 
   Readiness(ClusterFolder folder, Blueprint blueprint, Map<Member, Long> pids) {
@@ -74,9 +80,10 @@ final class Readiness {
     List<String> unready = new ArrayList<>();
     for (int i = 0; i < members.size(); i++) {
       Optional<HttpResponse<String>> answer = probes.get(i).join();
-      answer.ifPresent(Readiness::refuseIfStuck);
+      Member member = members.get(i);
+      answer.ifPresent(response -> refuseIfStuck(member, response));
       if (answer.filter(ready -> ready.statusCode() == 200).isEmpty()) {
-        unready.add(members.get(i).name());
+        unready.add(member.name());
       }
     }
     return unready.isEmpty()
@@ -94,8 +101,10 @@ final class Readiness {
   }
 
   /// A gateway gives the cause in a problem document, and any other node as text.
-  private static void refuseIfStuck(HttpResponse<String> answer) {
-    if (answer.statusCode() == Reason.CONFLICT.status()) {
+  private void refuseIfStuck(Member member, HttpResponse<String> answer) {
+    if (answer.statusCode() != Reason.CONFLICT.status()) {
+      stuck.remove(member);
+    } else if (stuck.computeIfAbsent(member, _ -> Deadline.after(STUCK_FOR)).passed()) {
       String body = answer.body().strip();
       throw new Refusal(
           Reason.CONFLICT,

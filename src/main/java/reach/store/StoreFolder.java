@@ -7,13 +7,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.SafeFiles;
 
 /// The files of one store: its [StoreIndex], the runs that the index names, and subfolders of hard
 /// links that pin a checkpoint. Anything else is left over from a crash.
@@ -36,7 +36,7 @@ final class StoreFolder {
         throw new Refusal(Reason.DAMAGED, "the index of " + identity + " is missing");
       }
       new StoreIndex(identity, List.of()).write(dir);
-      StoreIndex.force(dir.toAbsolutePath().resolve(".."));
+      SafeFiles.sync(dir.toAbsolutePath().resolve(".."));
     }
     List<Pages.InFile> files = new ArrayList<>();
     try {
@@ -48,7 +48,7 @@ final class StoreFolder {
       for (Path path : list()) {
         if (!path.endsWith(StoreIndex.FILE)
             && files.stream().noneMatch(f -> f.path().equals(path))) {
-          deleteTree(path);
+          SafeFiles.deleteTree(path);
         }
       }
       return runs;
@@ -101,7 +101,7 @@ final class StoreFolder {
     @Override
     public void close() {
       try {
-        deleteTree(dir);
+        SafeFiles.deleteTree(dir);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -154,16 +154,6 @@ final class StoreFolder {
   private List<Path> list() throws IOException {
     try (Stream<Path> paths = Files.list(dir)) {
       return paths.toList();
-    }
-  }
-
-  private static void deleteTree(Path root) throws IOException {
-    if (Files.exists(root)) {
-      try (Stream<Path> paths = Files.walk(root)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.deleteIfExists(path);
-        }
-      }
     }
   }
 }

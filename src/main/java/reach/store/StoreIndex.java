@@ -1,17 +1,15 @@
 package reach.store;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
+import reach.base.Checksum;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.SafeFiles;
 import reach.base.WireReader;
 import reach.base.WireWriter;
 
@@ -33,7 +31,7 @@ record StoreIndex(String identity, List<Entry> runs) {
   static StoreIndex read(Path dir, String identity) throws IOException {
     byte[] bytes = Files.readAllBytes(dir.resolve(FILE));
     int end = bytes.length - 4;
-    if (end < 0 || (int) Pages.INTS.get(bytes, end) != checksum(bytes, end)) {
+    if (end < 0 || (int) Pages.INTS.get(bytes, end) != Checksum.of(bytes, 0, end)) {
       throw new Refusal(Reason.DAMAGED, "the index of " + identity + " fails its checksum");
     }
     WireReader in = new WireReader(Arrays.copyOf(bytes, end));
@@ -58,25 +56,10 @@ record StoreIndex(String identity, List<Entry> runs) {
       out.writeLong(run.salt);
       out.writeLong(run.bytes);
     }
-    out.writeInt(checksum(out.toBytes(), out.size()));
-    Path draft = dir.resolve(FILE + ".tmp");
-    Files.write(draft, out.toBytes());
-    force(draft);
+    out.writeInt(Checksum.of(out.toBytes()));
+
     // The runs' names must be durable before an index that needs them.
-    force(dir);
-    Files.move(draft, dir.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
-    force(dir);
-  }
-
-  static void force(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
-  }
-
-  private static int checksum(byte[] bytes, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, 0, length);
-    return (int) crc.getValue();
+    SafeFiles.sync(dir);
+    SafeFiles.replace(dir.resolve(FILE), out.toBytes());
   }
 }

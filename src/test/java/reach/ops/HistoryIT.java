@@ -68,6 +68,23 @@ class HistoryIT {
   }
 
   @Test
+  void restoringTheCatalogNeedsNoRestartOfTheOtherNodes() throws Exception {
+    up("--nodes", 2, "--port", Ports.findFree(2)).succeeded();
+    ingest("old");
+    awaitStored();
+    NodeProcesses.stop(List.of(NodeProcesses.running().get(node(0))));
+    Files.move(data(0), temp.resolve("lost"));
+    assertThat(up().err()).contains("the catalog has lost its data");
+    awaitRefusal(1, "the catalog has lost its data");
+
+    NodeProcesses.stop(List.of(NodeProcesses.running().get(node(0))));
+    SafeFiles.deleteTree(data(0));
+    Files.move(temp.resolve("lost"), data(0));
+    up().succeeded();
+    assertThat(count("old")).isEqualTo(2);
+  }
+
+  @Test
   void acceptingALossStrandsOnlyTheReplicasThatAreAhead() throws Exception {
     up("--nodes", 3, "--port", Ports.findFree(3)).succeeded();
     ingest("kept");
