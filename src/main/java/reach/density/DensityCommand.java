@@ -65,7 +65,7 @@ public final class DensityCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     require(plans > 0, "--plans must be positive, got " + plans);
-    require(groups >= 1 && groups <= 1_000, "--groups must be 1 to 1,000, got " + groups);
+    require(groups >= 1 && groups <= 400, "--groups must be 1 to 400, got " + groups);
     Study study =
         new Study(
             dir,

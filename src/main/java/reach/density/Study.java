@@ -143,14 +143,16 @@ final class Study {
             new Request(store.applied(), List.of(new Question.Growth(0, new Segments.All())))
                 .toBytes());
     long counted = Meter.cpuNanos();
+    Tally own = Reply.read(bytes).tallies().getFirst();
+    new SizeTable().add(own);
+    long added = Meter.cpuNanos();
+    Tally.Builder all = new Tally.Builder();
+    own.forEach((segment, size) -> all.add(segment, size * sharding.shards()));
     SizeTable sizes = new SizeTable();
-    Reply.read(bytes)
-        .tallies()
-        .getFirst()
-        .forEach((segment, size) -> sizes.add(segment, size * sharding.shards()));
+    sizes.add(all.build(own.households() * sharding.shards()));
     out.printf(
         "growth from zero: %.1f s at the shard, %,d MB, %.2f s at the solver%n",
-        (counted - start) / 1e9, bytes.length / 1_000_000, (Meter.cpuNanos() - counted) / 1e9);
+        (counted - start) / 1e9, bytes.length / 1_000_000, (added - counted) / 1e9);
     return sizes;
   }
 
