@@ -30,14 +30,14 @@ of 75 on 32 cores.
 | 64,000 | 101 µs | 348 µs |
 | 1,000,000 | 1,459 µs | 4,820 µs |
 
-The rest is calculated. A [production](../docs/production.md) plan makes about 650 calls and moves 20 MB, which is 40 ms
-of the solver's 190. A tree would move most of that, and the groups' overshoot of their shares, to mergers. It would add a hop to each round, and a node
+The rest is calculated. A [production](../docs/production.md) plan makes about 490 calls and moves 16 MB, which is 34 ms
+of the solver's 170. A tree would move most of that, and the groups' overshoot of their shares, to mergers. It would add a hop to each round, and a node
 whose pause stalls 14 groups and needs hedging of its own.
 
 ## Combining concurrent queries
 
-Not built. Putting eight queries' rounds in one call would save seven eighths of the fixed cost of a call: 24 ms of the
-solver's 190, and 0.4 ms of a group's 30. Different questions share little other work. In return each round would wait for
+Not built. Putting eight queries' rounds in one call would save seven eighths of the fixed cost of a call: 18 ms of the
+solver's 170, and 0.3 ms of a group's 30. Different questions share little other work. In return each round would wait for
 the slowest of the eight, and a hedge would repeat them all. The work that all queries do have in common, the read of the
 log and the round of growth, is already shared.
 

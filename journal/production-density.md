@@ -1,0 +1,50 @@
+# Production's density
+
+## The problem
+
+One production shard holds more than the whole benchmark. Nothing had shown that a store, or a solver asking 200 groups
+about 40M segments, works at that size. [The results](../docs/production.md) are in the manual.
+
+## How to stand in for 600 shards
+
+Planning on the one store would sample it 600 times too deeply. Sending it made-up questions would miss whatever the planner
+does only with many groups. So `Copies` answers the real planner as 200 groups, turning the circle for each shard. At
+production's rates of about 1 in 30,000, the 600 arcs hold different households. Steps of a 601st of the circle keep the
+picking, validating and reporting samples apart; steps of a 600th would lay them on each other.
+
+Names are numbered from households that are not in the store. Its own would have given early rows runs of consecutive
+numbers, which a real shard does not see.
+
+## What it found
+
+**Read-ahead would have broken it.** With its pages in memory the store was fine. From an empty cache, each missed page brought in
+the device's whole read-ahead, 8 MB on this machine. A node with 2 GB of cache for 64 GB would never have kept anything.
+
+| one shard, from an empty cache | plans | read in all | longest plan |
+|---|---|---|---|
+| plain mapping | 40 | 11 GB | 2.1 s |
+| `MADV_RANDOM`, and a second mapping for streaming | 100 | 0.5 GB | 0.67 s |
+
+Loading 5B pairs took 427 s and 269 ns a pair before that change, and 492 s and 318 ns after it. Other changes to the store came
+between the two runs, and the machine's load differed, so the cause of the difference is unknown. The second query lane went
+from two threads to as many as seven, so that a one-core node can wait for several pages at once. Its effect was not measured.
+
+**A share can be one row.** A group's share of a whole-pool probe is 3,400 pairs, and a row is 3,333. Some group then stops
+almost at once, and the round is asked again. With the planner of that hour the mix took 3.2 rounds, and up to 7. The later
+planner takes 2.5, and up to 5. The repeat sends about 1 kB to each group, so it was left.
+
+**Requests outweigh replies.** Ten of a plan's 12 MB out are the 24,000 segments of a probe's tier, sent 200 times.
+
+**Counting sizes afresh does not scale.** It reads every list of every run: 7 s and 86 MB for a shard. Gateways borrow sizes from a
+peer, but a restart of all of them would outlast the ten minutes allowed. This is open, and the manual states it. Asking more
+groups at once as memory allows, or keeping the table on the gateway's disk, would cure it; neither was tried.
+
+## Wrong guesses
+
+- That the heap would be the trouble. It is 155 MB for 5B pairs.
+- That sketches would cost the most. The counts do: 16 of a group's 29 ms.
+
+## Not measured
+
+A real group of 15B pairs, a page cache held to 2 GB, concurrent plans, a shard loaded segment by segment, an exact count from the
+disk, and small targets with production's number of distinct households.
