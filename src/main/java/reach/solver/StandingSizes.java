@@ -38,7 +38,10 @@ final class StandingSizes implements AutoCloseable {
   private static final Duration MAX_IDLE = Duration.ofSeconds(10);
   private static final int IDLE_PER_BUSY = 8;
   private static final Duration STEP_TIMEOUT = Duration.ofSeconds(20);
-  private static final Duration LEAP_TIMEOUT = Duration.ofMinutes(10);
+
+  /// Giving up loses all the counting so far, which for trillions of pairs takes a quarter of an
+  /// hour.
+  private static final Duration LEAP_TIMEOUT = Duration.ofHours(6);
 
   /// The growth over more snapshots than this may be too large to hold from all groups at once.
   private static final int MAX_STEP = 200;
