@@ -107,9 +107,9 @@ final class CatalogFaultTest {
       assertThat(only.readNames(0, soon())).isNotEmpty();
       voters.assertRepaired(voters.all());
 
-      // A folder in the way fails every write of a checkpoint, as a full disk would.
+      // A folder that is not empty fails every write of a checkpoint, as a full disk would.
       Replica before = voters.server(victim).replica().orElseThrow();
-      Path obstacle = Files.createDirectory(voters.dir(victim).resolve("checkpoint.tmp"));
+      Path obstacle = Files.createDirectories(voters.dir(victim).resolve("checkpoint.tmp/full"));
       voters.write(250);
       Voters.until(() -> voters.server(victim).replica().filter(before::equals).isEmpty());
       Files.delete(obstacle);
