@@ -29,6 +29,12 @@ final class Canvass implements AutoCloseable {
   /// little, and a thousand nodes that wait through a long one do not swamp the voters.
   private static final int AGE_PER_PAUSE = 16;
 
+  /// Asking twice is dear when a call carries much, and most dear when voters are slow because of
+  /// it. So each byte buys a voter more time, up to a limit.
+  private static final long GRACE_NANOS_PER_BYTE = 8_000;
+
+  private static final long MAX_GRACE_NANOS = MILLISECONDS.toNanos(900);
+  private static final int GRACES_BEFORE_RELAY = 3;
   private static final long RELAY_NANOS = MILLISECONDS.toNanos(1000);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
@@ -48,17 +54,20 @@ final class Canvass implements AutoCloseable {
   private final Map<Integer, CompletableFuture<byte[]>> calls = new HashMap<>();
   private final BlockingQueue<Finished> finished = new LinkedBlockingQueue<>();
   private final long[] askedAt;
+  private final long graceNanos;
   private final long begunAt = System.nanoTime();
   private int turn;
   private long askAt = begunAt;
-  private long relayAt = askAt + RELAY_NANOS;
+  private long relayAt;
   private String trouble = "no voter has answered";
 
+  /// @param replyBytes about how large the reply will be
   Canvass(
       List<Member> voters,
       Transport transport,
       String method,
       byte[] request,
+      int replyBytes,
       int first,
       Deadline deadline) {
     this.voters = voters;
@@ -66,6 +75,8 @@ final class Canvass implements AutoCloseable {
     this.method = method;
     this.request = request;
     this.deadline = deadline;
+    graceNanos = Math.min(MAX_GRACE_NANOS, GRACE_NANOS_PER_BYTE * (request.length + replyBytes));
+    putOffRelay();
     turn = first;
     askedAt = new long[voters.size()];
     Arrays.fill(askedAt, askAt - SILENCE_NANOS);
@@ -84,7 +95,8 @@ final class Canvass implements AutoCloseable {
       }
       calls.remove(done.slot());
       long now = System.nanoTime();
-      askAt = Math.min(askAt, now + Math.max(PAUSE_NANOS, (now - begunAt) / AGE_PER_PAUSE));
+      long pause = Math.max(PAUSE_NANOS, (now - begunAt) / AGE_PER_PAUSE);
+      askAt = Math.min(askAt, now + pause + (calls.isEmpty() ? 0 : graceNanos));
       try {
         Reply reply = new Reply(done.voter(), Refusals.await(done.call()));
         trouble = "no leader has committed the request";
@@ -110,7 +122,7 @@ final class Canvass implements AutoCloseable {
   /// node cannot.
   void relayThrough(int voter) {
     if (System.nanoTime() - relayAt >= 0 && !calls.containsKey(RELAY_SLOT)) {
-      relayAt = System.nanoTime() + RELAY_NANOS;
+      putOffRelay();
       send(RELAY_SLOT, voter, Protocol.RELAY);
     }
   }
@@ -120,8 +132,12 @@ final class Canvass implements AutoCloseable {
     calls.values().forEach(call -> call.cancel(false));
   }
 
+  private void putOffRelay() {
+    relayAt = System.nanoTime() + RELAY_NANOS + GRACES_BEFORE_RELAY * graceNanos;
+  }
+
   private void askNext() {
-    askAt = System.nanoTime() + SILENCE_NANOS;
+    askAt = System.nanoTime() + SILENCE_NANOS + graceNanos;
     for (int i = 0; i < voters.size(); i++) {
       int voter = (turn + i) % voters.size();
       if (!calls.containsKey(voter)) {

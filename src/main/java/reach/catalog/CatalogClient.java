@@ -13,6 +13,9 @@ import reach.rpc.Transport;
 
 /// Reaches the catalog through its voters' [Transport], from any node.
 public final class CatalogClient implements Catalog {
+  /// Replies of this size mean a bulk load, in which followers hear of each commit at once.
+  private static final int BULK_BYTES = 64 << 10;
+
   private final List<Member> voters;
   private final List<String> voterNames;
   private final Transport transport;
@@ -20,6 +23,9 @@ public final class CatalogClient implements Catalog {
 
   /// The voter that serves this client's names. Clients start at random ones, to spread the load.
   private volatile int reader;
+
+  /// The size of recent replies with names. It rises at once and falls slowly.
+  private volatile int replyBytes;
 
   public CatalogClient(List<Member> voters, Transport transport) {
     require(!voters.isEmpty(), "the catalog needs at least one voter");
@@ -47,11 +53,14 @@ public final class CatalogClient implements Catalog {
   @Override
   public List<byte[]> readNames(long from, Deadline deadline) {
     require(from >= 0, "from must not be negative, got " + from);
-    Canvass.Reply reply = askForNames(reader, from, deadline);
+    // Every gateway reads every name, which in bulk would starve the leader's own work.
+    boolean bulk = replyBytes > BULK_BYTES;
+    int first = bulk && reader == leader ? anyFollower() : reader;
+    Canvass.Reply reply = askForNames(first, from, deadline);
     reader = reply.voter();
     List<byte[]> entries = Protocol.decodeNames(reply.message());
     int newest = leader;
-    if (!entries.isEmpty() || reply.voter() == newest) {
+    if (!entries.isEmpty() || bulk || reply.voter() == newest) {
       return entries;
     }
     // A follower hears of a commit only with the leader's next message.
@@ -64,15 +73,24 @@ public final class CatalogClient implements Catalog {
 
   private Canvass.Reply askForNames(int first, long from, Deadline deadline) {
     byte[] request = Protocol.encodeNumber(from);
-    try (var canvass = new Canvass(voters, transport, Protocol.NAMES, request, first, deadline)) {
-      return canvass.next();
+    int usual = replyBytes;
+    try (var canvass =
+        new Canvass(voters, transport, Protocol.NAMES, request, usual, first, deadline)) {
+      Canvass.Reply reply = canvass.next();
+      replyBytes = Math.max(reply.message().length, usual - usual / 16);
+      return reply;
     }
+  }
+
+  private int anyFollower() {
+    int step = 1 + ThreadLocalRandom.current().nextInt(Math.max(1, voters.size() - 1));
+    return (leader + step) % voters.size();
   }
 
   private byte[] commit(Entry entry, Deadline deadline) {
     entry.checkSize();
     try (var canvass =
-        new Canvass(voters, transport, Protocol.COMMIT, entry.encode(), leader, deadline)) {
+        new Canvass(voters, transport, Protocol.COMMIT, entry.encode(), 0, leader, deadline)) {
       while (true) {
         Canvass.Reply reply = canvass.next();
         Outcome outcome = Outcome.decode(reply.message());
