@@ -36,7 +36,8 @@ planner takes 2.5, and up to 5. The repeat sends about 1 kB to each group, so it
 **Requests outweigh replies.** Ten of a plan's 12 MB out are the 24,000 segments of a probe's tier, sent 200 times.
 
 **Counting sizes afresh does not scale.** It reads every list of every run: 7 s and 86 MB for a shard. Gateways borrow sizes from a
-peer, but a restart of all of them would outlast the ten minutes allowed. This is open, and the manual states it. Asking more
+peer, but a restart of all of them would have outlasted the ten minutes first allowed, and started over for ever. The limit is now six hours;
+the wait itself is open, and the manual states it. Asking more
 groups at once as memory allows, or keeping the table on the gateway's disk, would cure it; neither was tried.
 
 ## Wrong guesses

@@ -33,7 +33,7 @@ sealed interface Pages {
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
   record InMemory(byte[] content) implements Pages {}
 
-  /// @param mapped for scattered reads, which fetch from the disk only the page that they need
+  /// @param mapped for scattered reads; of a large file they fetch only the page that they need
   /// @param streamed the same bytes, with the system's read-ahead
   record InFile(Path path, long salt, Arena arena, MemorySegment mapped, MemorySegment streamed)
       implements Pages {
@@ -42,8 +42,11 @@ sealed interface Pages {
       try (FileChannel file = FileChannel.open(path)) {
         Arena arena = Arena.ofShared();
         MemorySegment mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
-        ReadAhead.turnOff(mapped);
-        MemorySegment streamed = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
+        MemorySegment streamed = mapped;
+        if (ReadAhead.isWastedOn(file.size())) {
+          ReadAhead.turnOff(mapped);
+          streamed = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
+        }
         return new InFile(path, salt, arena, mapped, streamed);
       }
     }

@@ -4,10 +4,12 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.lang.management.ManagementFactory;
 
 /// The system reads up to megabytes around each mapped page that is missed. In a store that is far
 /// larger than memory, that pushes out the pages that every question needs.
@@ -21,7 +23,17 @@ final class ReadAhead {
               Linker.nativeLinker().defaultLookup().findOrThrow("madvise"),
               FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG, JAVA_INT));
 
+  /// The memory of the machine, or of the container that the node runs in.
+  private static final long MEMORY_BYTES =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+
   private ReadAhead() {}
+
+  /// Whether a file is so large that its store cannot be cached. In a store that can, reading ahead
+  /// is the quickest way to warm the cache.
+  static boolean isWastedOn(long fileBytes) {
+    return fileBytes > MEMORY_BYTES / 8;
+  }
 
   /// Only advice: if the system declines it, reads are the same.
   static void turnOff(MemorySegment mapped) {

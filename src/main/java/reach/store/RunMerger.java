@@ -3,20 +3,22 @@ package reach.store;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /// Merges consecutive runs into one, streaming, and forgets first snapshots below a horizon.
 final class RunMerger {
   private final Run[] inputs;
   private final RunWriter writer;
-  private final MergePace pace;
+  private final BooleanSupplier cancelled;
   private final Run.Span span;
   private final int[][] newOrdinals;
   private long[] row = new long[256];
 
-  private RunMerger(List<Run> runs, long horizon, PageWriter out, MergePace pace) {
-    this.pace = pace;
+  private RunMerger(List<Run> runs, long horizon, PageWriter out, BooleanSupplier cancelled) {
+    this.cancelled = cancelled;
     inputs = runs.toArray(Run[]::new);
     writer = new RunWriter(out, pairsOf(runs), runs.stream().mapToLong(Run::households).sum());
     long to = runs.getLast().span.to();
@@ -36,9 +38,9 @@ final class RunMerger {
     newOrdinals = runs.stream().map(run -> new int[run.households()]).toArray(int[][]::new);
   }
 
-  static Run merge(List<Run> runs, long horizon, PageWriter out, MergePace pace)
+  static Run merge(List<Run> runs, long horizon, PageWriter out, BooleanSupplier cancelled)
       throws IOException {
-    RunMerger merger = new RunMerger(runs, horizon, out, pace);
+    RunMerger merger = new RunMerger(runs, horizon, out, cancelled);
     merger.mergeRows();
     merger.mergePostings();
     return merger.writer.finish(merger.span);
@@ -75,7 +77,7 @@ final class RunMerger {
         readers[sources[i]].open();
       }
       mergeRow(readers, sources, count);
-      pace.step();
+      stopIfCancelled();
     }
   }
 
@@ -155,7 +157,13 @@ final class RunMerger {
       }
       writer.addPostings(segment, ordinals, length);
       segment = following;
-      pace.step();
+      stopIfCancelled();
+    }
+  }
+
+  private void stopIfCancelled() throws InterruptedIOException {
+    if (cancelled.getAsBoolean()) {
+      throw new InterruptedIOException("the store was closed during a merge");
     }
   }
 }

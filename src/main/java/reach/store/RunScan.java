@@ -16,6 +16,10 @@ final class RunScan {
   private static final double FAR_ROW = 300;
   private static final double ROW_PAIR = 1.7;
 
+  // Long rows come from many segments, whose filters no longer fit the processor's cache.
+  private static final double LONG_ROW = 500;
+  private static final double LONG_ROW_PAIR = 3.5;
+
   /// Receives pairs, a row or part of a posting list at a time. It may reorder the arrays.
   interface Sink {
     void row(RunScan scan, int ordinal, int[] labels, int count);
@@ -96,7 +100,9 @@ final class RunScan {
       return false;
     }
     double degree = (double) run.pairs / run.households();
-    double perRow = (share > 0.3 ? NEAR_ROW : FAR_ROW) + ROW_PAIR * degree;
+    double perRow =
+        (share > 0.3 ? NEAR_ROW : FAR_ROW)
+            + (degree > LONG_ROW ? LONG_ROW_PAIR : ROW_PAIR) * degree;
     double members = (to - from) * share;
     double byRows =
         selected == null

@@ -6,10 +6,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.question.Question;
 import reach.question.Request;
 
 /// A [Store] as a log-structured set of [Run]s. New snapshots become small runs in memory, a flush
@@ -22,11 +20,6 @@ public final class RunStore implements Store {
   private static final long CONGESTED_PAIRS = 4 * FLUSH_PAIRS;
   private static final int CONGESTED_RUNS = 48;
 
-  /// Merges give way to queries this recent, unless they have left more than a few runs.
-  private static final long BUSY_NANOS = 1_000_000_000;
-
-  private static final int FEW_RUNS = 16;
-
   /// Bounds the time and the spare disk that one merge takes.
   private static final long FILE_MERGE_PAIRS = 1_000_000_000;
 
@@ -36,7 +29,6 @@ public final class RunStore implements Store {
   private final ReentrantLock flushing = new ReentrantLock();
   private final ReentrantLock committing = new ReentrantLock();
   private volatile boolean closed;
-  private volatile long lastQueryNanos = System.nanoTime() - BUSY_NANOS;
 
   private RunStore(String identity, StoreFolder folder) throws IOException {
     this.identity = identity;
@@ -81,8 +73,7 @@ public final class RunStore implements Store {
     try {
       if (!inputs.isEmpty()) {
         PageWriter out = PageWriter.inMemory(RunMerger.pairsOf(inputs));
-        runs.replace(
-            inputs, RunMerger.merge(inputs, 0, out, new MergePace(() -> false, () -> false)));
+        runs.replace(inputs, RunMerger.merge(inputs, 0, out, () -> false));
       }
     } finally {
       runs.unclaim(inputs);
@@ -103,7 +94,7 @@ public final class RunStore implements Store {
   public void flush() throws IOException {
     flushing.lock();
     try {
-      mergeToFile(runs.claimMemory(), 0, () -> false);
+      mergeToFile(runs.claimMemory(), 0);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted before a flush");
@@ -114,22 +105,15 @@ public final class RunStore implements Store {
 
   @Override
   public boolean compact(long horizon) throws IOException {
-    return mergeToFile(
-        runs.claimDue(run -> !run.inMemory(), FILE_MERGE_PAIRS), horizon, this::mergesCanWait);
+    return mergeToFile(runs.claimDue(run -> !run.inMemory(), FILE_MERGE_PAIRS), horizon);
   }
 
-  private boolean mergesCanWait() {
-    return System.nanoTime() - lastQueryNanos < BUSY_NANOS
-        && files(runs.current()).size() <= FEW_RUNS;
-  }
-
-  private boolean mergeToFile(List<Run> inputs, long horizon, BooleanSupplier givesWay)
-      throws IOException {
+  private boolean mergeToFile(List<Run> inputs, long horizon) throws IOException {
     if (inputs.isEmpty()) {
       return false;
     }
     try (PageWriter out = PageWriter.toFile(folder.newRunPath())) {
-      Run merged = RunMerger.merge(inputs, horizon, out, new MergePace(() -> closed, givesWay));
+      Run merged = RunMerger.merge(inputs, horizon, out, () -> closed);
       committing.lock();
       try {
         folder.commit(files(runs.with(inputs, merged)), merged);
@@ -177,9 +161,6 @@ public final class RunStore implements Store {
   @Override
   public byte[] answer(byte[] bytes) {
     Request request = Request.read(bytes);
-    if (request.questions().stream().anyMatch(Question.Sample.class::isInstance)) {
-      lastQueryNanos = System.nanoTime();
-    }
     try (RunSet.View view = runs.view()) {
       if (request.snapshot() > through(view.runs)) {
         throw new Refusal(
