@@ -29,9 +29,26 @@ under random choice one line can hold most of the planners. Admitting a share fi
   join the line as if they had come 250 ms earlier. Inserting them three quarters of the way along was
   my first idea; it starves the last quarter if only targeted plans arrive.
 - The p99 rose from run to run, and I suspect merges: all replicas get their pairs together, so twelve
-  merges start together and take twelve cores. A merge now works a quarter of the time while plans are
-  running.
+  merges start together and take twelve cores. I made a merge work a quarter of the time while plans
+  were running.
 - The share went from a fifth to a quarter, to win back the idle cores.
 
-These three landed together in `10d8735` and were not measured apart. `docs/performance.md` has the
-result.
+These three landed together in `10d8735`.
+
+## Pacing lost
+
+| 2B wide pairs | p50 ms | p99 ms | plans/s |
+|---|---|---|---|
+| before, `d17163d` | 1,018, 1,222, 1,227 | 1,583, 1,899, 2,282 | 76.5, 63.8, 62.5 |
+| paced, `b0e3069` | 1,663, 1,300, 1,307 | 2,603, 2,398, 2,264 | 47.4, 59.7, 59.7 |
+
+These are separate benchmarks on different seeds, and the host took CPU from the first paced run. But
+ingest alone, measured just after the planners stopped, took 8 to 12 cores instead of 5: the merges had
+only been put off, and queries had paid for the extra runs meanwhile. On deep data a narrow pool read
+145M pairs a plan, and the p99 was 18.5, 15.4 and 4.6 s.
+
+`b0e3069` had also turned read-ahead off for every file, through a second mapping. That doubled the
+resident size, to 9 GB, and makes a cold store warm one page at a time. It may be the cause of the two
+bad deep runs, whose files had been loaded before 36 GB of others; I did not separate the causes.
+`9f110d5` removes the pacing and keeps read-ahead where a store fits in memory. `docs/performance.md` has
+the result.
