@@ -7,6 +7,10 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import reach.api.PlanAnswer;
@@ -22,6 +26,8 @@ import reach.api.When;
 public final class ReachClient implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration USUAL_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MIN_THREADS = 3;
+  private static final int IDLE_SECONDS = 10;
 
   /// Added to a question's own timeout, so that the gateway's refusal arrives and names the cause.
   private static final Duration GRACE = Duration.ofSeconds(2);
@@ -47,12 +53,29 @@ public final class ReachClient implements AutoCloseable {
     var builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
+            .executor(fewThreads())
             .connectTimeout(CONNECT_TIMEOUT);
     if (tls != null) {
       builder.sslContext(tls);
     }
     this.http = builder.build();
     this.failover = new Failover(http, new Gateways(gateways), token);
+  }
+
+  /// The default pool has a thread for each upload. Until the cipher is compiled each is busy, and
+  /// together they can starve the compiler for a minute.
+  private static Executor fewThreads() {
+    int threads = Math.max(MIN_THREADS, Runtime.getRuntime().availableProcessors());
+    var pool =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name("http-", 0).factory());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   public PlanAnswer plan(PlanRequest request) {
