@@ -25,9 +25,12 @@ final class Canvass implements AutoCloseable {
   private static final long SILENCE_NANOS = MILLISECONDS.toNanos(100);
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(20);
 
-  /// After a refusal, a request pauses for this fraction of its age. So a short election costs
-  /// little, and a thousand nodes that wait through a long one do not swamp the voters.
-  private static final int AGE_PER_PAUSE = 16;
+  /// Past the length of an election, a request asks less often the older it is. Otherwise hundreds
+  /// of nodes that wait for slow voters keep them slow.
+  private static final long ELECTION_NANOS = MILLISECONDS.toNanos(1000);
+
+  private static final int AGE_PER_PAUSE = 3;
+  private static final long MAX_BACK_OFF_NANOS = MILLISECONDS.toNanos(500);
 
   /// Asking twice is dear when a call carries much, and most dear when voters are slow because of
   /// it. So each byte buys a voter more time, up to a limit.
@@ -94,9 +97,10 @@ final class Canvass implements AutoCloseable {
         continue;
       }
       calls.remove(done.slot());
-      long now = System.nanoTime();
-      long pause = Math.max(PAUSE_NANOS, (now - begunAt) / AGE_PER_PAUSE);
-      askAt = Math.min(askAt, now + pause + (calls.isEmpty() ? 0 : graceNanos));
+      if (calls.isEmpty()) {
+        // While a call is open its voter may be merely slow, and hurrying would slow it further.
+        askAt = Math.min(askAt, System.nanoTime() + PAUSE_NANOS + backOffNanos());
+      }
       try {
         Reply reply = new Reply(done.voter(), Refusals.await(done.call()));
         trouble = "no leader has committed the request";
@@ -133,11 +137,18 @@ final class Canvass implements AutoCloseable {
   }
 
   private void putOffRelay() {
-    relayAt = System.nanoTime() + RELAY_NANOS + GRACES_BEFORE_RELAY * graceNanos;
+    long now = System.nanoTime();
+    long gap = Math.min(RELAY_NANOS + (now - begunAt), CALL_TIMEOUT.toNanos());
+    relayAt = now + gap + GRACES_BEFORE_RELAY * graceNanos;
+  }
+
+  private long backOffNanos() {
+    long overdue = System.nanoTime() - begunAt - ELECTION_NANOS;
+    return Math.clamp(overdue / AGE_PER_PAUSE, 0, MAX_BACK_OFF_NANOS);
   }
 
   private void askNext() {
-    askAt = System.nanoTime() + SILENCE_NANOS + graceNanos;
+    askAt = System.nanoTime() + SILENCE_NANOS + graceNanos + backOffNanos();
     for (int i = 0; i < voters.size(); i++) {
       int voter = (turn + i) % voters.size();
       if (!calls.containsKey(voter)) {

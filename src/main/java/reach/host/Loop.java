@@ -14,7 +14,7 @@ import reach.base.Refusal;
 public final class Loop implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Loop.class);
   private static final Duration RETRY = Duration.ofMillis(100);
-  private static final int RETRY_MILLIS_PER_NODE = 5;
+  private static final int RETRY_MILLIS_PER_NODE = 40;
   private static final Duration QUIET = Duration.ofSeconds(10);
   private static final Duration CLOSING = Duration.ofSeconds(2);
 
@@ -27,25 +27,25 @@ public final class Loop implements AutoCloseable {
 
   private final Scheduler scheduler;
   private final String name;
-  private final Duration retry;
+  private final long spreadMillis;
   private final Signal woken = new Signal();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private Deadline quietUntil;
   private volatile boolean closed;
 
   public Loop(Scheduler scheduler, String name) {
-    this(scheduler, name, RETRY);
+    this(scheduler, name, 0);
   }
 
   /// For a step that every node makes against the catalog, and that fails on all at once. The more
-  /// nodes there are, the less often each tries again.
+  /// nodes there are, the longer the time over which their retries are spread.
   public static Loop onEveryNode(Host host, String name) {
     long nodes = host.config().founders().size();
-    return new Loop(host.scheduler(), name, RETRY.plusMillis(RETRY_MILLIS_PER_NODE * nodes));
+    return new Loop(host.scheduler(), name, RETRY_MILLIS_PER_NODE * nodes);
   }
 
-  private Loop(Scheduler scheduler, String name, Duration retry) {
-    this.retry = retry;
+  private Loop(Scheduler scheduler, String name, long spreadMillis) {
+    this.spreadMillis = spreadMillis;
     this.scheduler = scheduler;
     this.name = name;
     quietUntil = scheduler.after(Duration.ZERO);
@@ -67,12 +67,18 @@ public final class Loop implements AutoCloseable {
           scheduler.await(wake, step.run());
         } catch (IOException | RuntimeException failure) {
           report(failure);
-          scheduler.pause(retry);
+          scheduler.pause(retry());
         }
       }
     } finally {
       ended.complete(null);
     }
+  }
+
+  private Duration retry() {
+    return spreadMillis == 0
+        ? RETRY
+        : RETRY.plusMillis(Math.floorMod(scheduler.randomLong(), spreadMillis));
   }
 
   private void report(Exception failure) {
