@@ -1,0 +1,90 @@
+# Going up in size
+
+The aim was 1,000 machines and 2B pairs. The largest run was 281 machines and 1B pairs. Three requests for machines were
+refused in half an hour, and about a tenth of those granted later never started. That left 35 minutes on real machines,
+with no time to rehearse a larger run. Every figure here is from one run; [the current ones](../docs/scale.md) are in the
+docs.
+
+## On one machine
+
+These runs shared 32 cores with other work, at load averages of 100 to 350, so only their CPU counts mean anything.
+
+**Four processes, 200 groups.** I expected calls to 200 groups to dominate a one-core gateway. They were under a tenth of
+its Java time. The surprise was the standing size table: every gateway paid about 55 ns for each pair loaded anywhere,
+and a restarted one recounted everything while calling itself ready. It now rests in proportion to its last step, and
+starts from a peer's table.
+
+**100 processes,** 200M wide pairs. Ready in 56 s. Kills and pauses of each role and of the leader brought no refusal.
+Compiling was 35% to 45% of all CPU during the load. That carried over to real machines: a one-core node spends 20 to 45 s
+of its first minutes in the compiler.
+
+**300 nodes in 32 processes,** with real sockets, TLS and folders. The first plans after the load waited 15 to 45 s, and 47
+were refused, while 23 gateways caught up on sizes at once. Most of that was their sharing one machine. But all of them
+began with the same six groups, so each now begins at a random one. I did not measure that change alone.
+
+**1,000 nodes in 32 processes,** 300 groups. Ready in 107 s, of which 68 went on starting nodes one after another. It
+loaded 200M pairs in 61 s; I ran no plans on it. Then I restarted all but three voters, and measured the wait:
+
+| over 11 s without a quorum | each voter | the shard nodes |
+|---|---|---|
+| retries every 20 to 100 ms | 7.1 core-s | 160 core-s |
+| retries that slow with age and cluster size | 4.6 core-s | 72 core-s |
+
+The second run never became healthy, which I first blamed on the change. I had restarted on stores from before a change
+of format that kept its version number, and the gateways stopped on the misread counts.
+
+## 21 machines
+
+Three gateways were the limit: each took about 0.7M pairs/s, with a quarter of its core going to the network. With 2M
+pairs/s offered, ingest fell 54 s behind and plans ran at 12 a second. The fault run on this cluster broke no promise.
+
+## 88 machines
+
+**The name log stalled the load.** The first 40 s loaded 10M pairs, and the catalog changed leader at least three times. A client
+asked another voter after 100 ms, whatever it was sending. So gateways sent their large name entries to all five voters,
+read names from all five, and each voter sent about 10 MB/s over the whole load. Large calls now get more time, and
+bulk reads spare the leader. The next load, of deep data, kept its leader throughout. It still began slowly, and ran at
+3.2M pairs/s overall, limited by every gateway replaying every name.
+
+**The load generator was sometimes the bottleneck.** In some runs one of three generators kept four cores busy and its
+acknowledgements took 40 s, while the other two saw 100 ms. I suspected a spin in the JDK's TLS. A thread dump showed 90
+threads in uncompiled AES, which left the compiler too little CPU to end it. The client now has one thread a core. The
+runs on 88 machines came before that fix: a second calm one had p99 4.2 s, and one with 800 planners 31 s. It did not
+recur on 281 machines, where each generator also had less to send.
+
+**Plans were limited by the shards:** 69% CPU at the median node and 100% at the three that held one group. A group's
+replicas share their machines with no other group, so a slow trio sets the pace for all. That is not fixed.
+
+## 281 machines
+
+**The catalog's leader is the bottleneck.** Start-up took about 150 s, against 23 to 45 s on 88 machines. During the load
+a commit took 1.5 s and the rate fell from 10M to 3.5M pairs/s for a minute, with shards and gateways nearly idle. A client
+that waited for a slow leader asked a follower every 20 ms, and had one relay the request each second, so a slow leader
+stayed slow.
+
+I made waiting clients back off, and stopped that load to try it. That was a mistake: the load had just recovered by
+itself, was running at about 20M pairs/s, and had 1.4B of its 2B pairs in. There was time for only 1B the second time.
+
+| | ready after | the load |
+|---|---|---|
+| before | about 150 s | 1.4B pairs in 180 s, with a minute at 3.5M pairs/s |
+| with back-off | 110 s | 1B pairs in 108 s, with 40 s at under 1M pairs/s and no later dip |
+
+So back-off helps and is not the cure. All voters were still busy for the first minute, and the compiler had a quarter of
+one's core. A cold voter on one core cannot take 281 nodes at once, and I would not expect it to take 1,000. Next I would
+have the leader serve many reads with one Raft entry, give out boot numbers in batches, and push names to gateways
+instead of being polled.
+
+Two more results point the same way. Pausing the leader for 7 s left its successor saturated for about 50 s, with shards
+at 20% CPU, plans at a fifth of their rate and acknowledgements at 2.3 s. And during the load each voter still sent 43 MB/s,
+which is several times what 61 gateways need to read 4M names. So the fix at 88 machines stopped the elections there, but
+I have not shown that it stopped the repeats, and I did not find their source.
+
+My schedule slipped here too. The kills landed in the last seconds of the calm window, and the step that should have
+killed the leader never identified it.
+
+## Wrong guesses
+
+- Fan-out from the log, and log disks. Log nodes stayed under 60% CPU, and the log peaked at 0.85 GB with ten machines down.
+- That more groups would be costly at the gateway. Following the sizes costs more than the calls do.
+- That a failing catalog test was my change. A new helper deleted the empty folder that the test used as its fault.
