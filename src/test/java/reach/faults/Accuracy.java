@@ -91,6 +91,15 @@ final class Accuracy {
     if (body.segments().stream().mapToLong(Reply.Pick::gain).sum() != body.reach()) {
       verdict.broke(Promise.HONEST_REPORTING, "the gains do not sum to the reach", call);
     }
+    if (body.exact() && !call.reply().gains().equals(model.gains(picks, question.target()))) {
+      verdict.broke(Promise.COMPLETENESS, "an exact plan's gains are not true", call);
+    }
+    // Sizes come from the solver's standing table, so this shows a wrong loan or step.
+    for (Reply.Pick pick : body.segments()) {
+      if (pick.size() != null && pick.size() != model.size(pick.id())) {
+        verdict.broke(Promise.COMPLETENESS, pick + " has " + model.size(pick.id()), call);
+      }
+    }
     long greedy = model.reach(model.greedy(question, included), question.target());
     double quality = greedy == 0 ? 1 : truth / (double) greedy;
     if (quality < MIN_QUALITY) {

@@ -75,10 +75,9 @@ final class Checker {
       repeats += samePicks == null ? 0 : 1;
       if (samePicks != null && !samePicks.reply().picks().equals(call.reply().picks())) {
         verdict.broke(Promise.DETERMINISM, "other picks than at " + samePicks.end() + " us", call);
-      } else if (sameFigures != null
-          && sameFigures.reply().body().reach() != call.reply().body().reach()) {
+      } else if (sameFigures != null && !sameFigures.reply().equals(call.reply())) {
         verdict.broke(
-            Promise.DETERMINISM, "other reach than at " + sameFigures.end() + " us", call);
+            Promise.DETERMINISM, "other figures than at " + sameFigures.end() + " us", call);
       }
     }
     verdict.note("repeated questions: " + repeats);

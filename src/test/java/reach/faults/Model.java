@@ -45,6 +45,23 @@ final class Model {
     return overlap(union(segments), audience(target));
   }
 
+  /// What each segment adds to those before it.
+  List<Long> gains(List<String> segments, @Nullable Target target) {
+    long[] uncovered = audience(target);
+    List<Long> gains = new ArrayList<>();
+    for (String segment : segments) {
+      long[] members = members(segment);
+      gains.add(overlap(members, uncovered));
+      remove(uncovered, members);
+    }
+    return gains;
+  }
+
+  long size(String segment) {
+    long[] members = members(segment);
+    return overlap(members, members);
+  }
+
   /// Extends `start` to at most `k` segments by exact greedy. Markers are too small to compete.
   List<String> greedy(Question question, List<String> start) {
     long[] uncovered = audience(question.target());
@@ -86,6 +103,10 @@ final class Model {
       remove(audience, union(target.noneOf()));
     }
     return audience;
+  }
+
+  private long[] members(String segment) {
+    return byName.containsKey(segment) ? byName.get(segment) : union(List.of(segment));
   }
 
   private long[] union(List<String> segments) {

@@ -102,6 +102,25 @@ class PromisesIT {
   }
 
   @Test
+  void noticesWrongSize() {
+    assertThat(lie(PromisesIT::isPlan, body -> add(pick(body, 0), "size", 1)))
+        .contains(Promise.COMPLETENESS);
+  }
+
+  @Test
+  void noticesGainCreditedToAnotherPick() {
+    assertThat(
+            lie(
+                call ->
+                    isPlan(call) && call.reply().body().exact() && call.reply().picks().size() > 1,
+                body -> {
+                  add(pick(body, 0), "gain", -1);
+                  add(pick(body, 1), "gain", 1);
+                }))
+        .contains(Promise.COMPLETENESS, Promise.DETERMINISM);
+  }
+
+  @Test
   void noticesInflatedReach() {
     assertThat(
             lie(
@@ -110,7 +129,7 @@ class PromisesIT {
                   long extra = body.get("reach").asLong() / 25;
                   add(body, "reach", extra);
                   add(body, "reach_high", extra);
-                  add((ObjectNode) body.get("segments").get(0), "gain", extra);
+                  add(pick(body, 0), "gain", extra);
                 }))
         .contains(Promise.HONEST_REPORTING);
   }
@@ -178,6 +197,10 @@ class PromisesIT {
         ? call
         : new Call(
             Kind.WATCH, call.url(), call.start(), call.end(), -1, call.question(), call.reply());
+  }
+
+  private static ObjectNode pick(ObjectNode body, int index) {
+    return (ObjectNode) body.get("segments").get(index);
   }
 
   private static void add(ObjectNode object, String field, long amount) {

@@ -22,7 +22,8 @@ record Reply(int status, boolean retryAfter, Body body) {
       @Nullable String detail,
       @Nullable List<String> unknownSegments) {}
 
-  record Pick(String id, long gain) {}
+  /// @param size null in histories that did not record it
+  record Pick(String id, long gain, @Nullable Long size) {}
 
   record Sketch(int spec, long sampledHouseholds) {}
 
@@ -41,6 +42,10 @@ record Reply(int status, boolean retryAfter, Body body) {
 
   boolean unknownSegments() {
     return status == 422 && body.unknownSegments != null && !body.unknownSegments.isEmpty();
+  }
+
+  List<Long> gains() {
+    return body.segments == null ? List.of() : body.segments.stream().map(Pick::gain).toList();
   }
 
   List<String> picks() {
