@@ -41,6 +41,27 @@ waits are pessimistic. Planners rested 200 ms between questions, and 500 ms with
 
 None broke one of the five promises, and no live gateway refused while one node was dead or paused.
 
+### The long run, and the last code
+
+These had 8 nodes to start with, 80 planners resting 500 ms, and 12 cores. The machine's load was 17 to 74 in the first.
+Each was run once.
+
+| seed | commit | minutes | faults | answers checked | worst error | worst quality | longest wait, one node out | broken |
+|---|---|---|---|---|---|---|---|---|
+| 11 | `b0e3069` | 30 | 93, of all 23 kinds | 184,660 | 1.15% | 96.2% | 3.13 s | nothing |
+| 12 | `0b7f69f` | 6 | 23, all different | 49,307 | 1.39% | 97.7% | 1.27 s | nothing |
+
+The 3.13 s was one of the run's first plans, on cold JVMs, and began 2 s before the leader was killed. In that run's other
+19 single failures, no call to a live gateway took over 1.6 s. The first run still paced its merges.
+
+Listing the promises again showed three holes in the checker. It compared repeats by picks and reach alone, never held an
+exact plan's gains to the model, and did not record sizes, so a wrong borrowed size table showed only if it changed the
+picks. All three are checked now, with planted lies. Seed 12 ran with them. Seed 11's history passed the first two
+afterwards, and has no sizes.
+
+By hand, on 8 nodes and both commits, all 900 sizes were right after a gateway restarted with its peer up, restarted with
+its peer paused, and woke from a pause longer than the pins. A token, a revocation and a 410 survived killing every node.
+
 ## What they found
 
 1. **Plans stopped short of `k`** although filling them added up to 1.0%, twice the stated limit. It took a rollout to a small
@@ -50,9 +71,13 @@ None broke one of the five promises, and no live gateway refused while one node 
    short, to 235 picks, 0.13% short, in 3 rounds.
 2. **One wait of 4.9 s** while a killed shard node restarted (seed 3), against 1.6 s + 3 s allowed. It was a plan pinned to a
    snapshot several minutes old. The machine's load was climbing towards 360 then. The cause is not known. The next longest
-   wait with one node dead or paused was 3.3 s.
+   wait with one node dead or paused was 3.3 s. It did not recur with seeds 11 and 12, on a quieter machine.
 3. **Waits for "nothing happens" go blind on a busy machine.** With the start-up gate weakened to a bare majority, five
    catalog tests that wait 3 s for a refusal still got one at a load of 250: no election finished in time. With 12 s, at a
    load near 100, all five noticed.
 4. In the harness: a killed node's command line vanishes before its ports close, so a relay could not bind. It now waits
    until the process is a zombie with one thread.
+5. **The cure for a lost catalog seemed to fail.** With all five voters' disks emptied and then put back, `up` gave up within
+   2 s and advised emptying every disk. The other nodes still repeated their last complaint, and `up` believed the first
+   409. `HistoryIT` had stopped every node first. Nothing was lost. Nodes now drop the complaint and `up` allows them 8 s;
+   the same steps then succeeded.
