@@ -50,5 +50,6 @@ only been put off, and queries had paid for the extra runs meanwhile. On deep da
 `b0e3069` had also turned read-ahead off for every file, through a second mapping. That doubled the
 resident size, to 9 GB, and makes a cold store warm one page at a time. It may be the cause of the two
 bad deep runs, whose files had been loaded before 36 GB of others; I did not separate the causes.
-`9f110d5` removes the pacing and keeps read-ahead where a store fits in memory. `docs/performance.md` has
-the result.
+`9f110d5` removes the pacing and keeps read-ahead where a store fits in memory. Ingest alone went back to 4.7 cores, and the
+deep p99 to under 4 s in all three runs. On wide data the p99 (2.25, 1.64, 2.07 s) is no better than `d17163d`'s, so
+the head start evened out the classes without moving the main number beyond the noise.

@@ -87,4 +87,4 @@ killed the leader never identified it.
 
 - Fan-out from the log, and log disks. Log nodes stayed under 60% CPU, and the log peaked at 0.85 GB with ten machines down.
 - That more groups would be costly at the gateway. Following the sizes costs more than the calls do.
-- That a failing catalog test was my change. A new helper deleted the empty folder that the test used as its fault.
+- That a failing catalog test was my change. `SafeFiles` now deleted the empty folder that the test used as its fault.
