@@ -30,3 +30,7 @@ the solver and format versions stayed at 1.
 
 A first try on a shared machine that had run out of memory gave a p99 of 131 s. It showed only that
 waits cannot be measured there.
+
+The comparison was repeated on `ea507ed`; `docs/performance.md` has it. On that noisier host the later commit was no
+faster at this size than `946665b` had been. The tuning in between bought safer plans, deep data and rare targets, and the
+checks that it added to each plan used up what the kernels gained.
