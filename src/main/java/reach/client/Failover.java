@@ -11,11 +11,9 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.channels.UnresolvedAddressException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -53,16 +51,14 @@ final class Failover {
 
   /// For a call that changes nothing when it is made again.
   byte[] repeatable(Call call) {
-    return new Race(call, gateways.next(), true).run().body();
+    return new Race(call, true).run().body();
   }
 
   /// For a call that must not take effect twice. It starts at a gateway that has just shown life.
   byte[] once(Call call) {
-    var probe = new Race(Call.bodiless("GET", "/healthz", call.timeout()), gateways.next(), true);
+    var probe = new Race(Call.bodiless("GET", "/healthz", call.timeout()), true);
     URI alive = probe.run().gateway();
-    List<URI> order = gateways.next();
-    Collections.swap(order, 0, order.indexOf(alive));
-    return new Race(call, order, false).run().body();
+    return new Race(call, false).startingAt(alive).run().body();
   }
 
   long refusalsSeen() {
@@ -80,11 +76,11 @@ final class Failover {
   /// The attempts of one call, all driven by the calling thread.
   private final class Race {
     private final Call call;
-    private final List<URI> order;
     private final boolean repeatable;
     private final Deadline deadline;
     private final Map<URI, Attempt> running = new LinkedHashMap<>();
     private final Map<URI, Deadline> resting = new HashMap<>();
+    private final Map<URI, Integer> attempts = new HashMap<>();
     private final Set<URI> unreachable = new HashSet<>();
 
     /// Holds at most one entry for each gateway.
@@ -94,11 +90,15 @@ final class Failover {
     private @Nullable Refusal lastRefusal;
     private @Nullable String lastFailure;
 
-    Race(Call call, List<URI> order, boolean repeatable) {
+    Race(Call call, boolean repeatable) {
       this.call = call;
-      this.order = order;
       this.repeatable = repeatable;
       this.deadline = Deadline.after(call.timeout());
+    }
+
+    Race startingAt(URI first) {
+      gateways.take(first::equals, _ -> 0).ifPresent(this::start);
+      return this;
     }
 
     Answer run() {
@@ -119,30 +119,33 @@ final class Failover {
         throw new Refusal(Reason.UNAVAILABLE, "interrupted while waiting for a gateway");
       } finally {
         running.values().forEach(attempt -> attempt.response().cancel(true));
+        running.keySet().forEach(gateways::release);
       }
     }
 
     private void startNext() {
       resting.values().removeIf(Deadline::passed);
-      for (URI gateway : order) {
-        if (!running.containsKey(gateway) && !resting.containsKey(gateway)) {
-          running.keySet().forEach(gateways::avoid);
-          long start = deadline.clock().nanos();
-          var response = http.sendAsync(call.to(gateway, token), BodyHandlers.ofByteArray());
-          running.put(gateway, new Attempt(response, start));
-          var _ = response.whenComplete((_, _) -> finished.add(gateway));
-          askAnother =
-              Deadline.after(gateways.patience(call.endpoint()).multipliedBy(running.size()));
-          order.remove(gateway);
-          order.addLast(gateway);
-          return;
-        }
-      }
+      gateways
+          .take(
+              gateway -> !running.containsKey(gateway) && !resting.containsKey(gateway),
+              gateway -> attempts.getOrDefault(gateway, 0))
+          .ifPresent(this::start);
+    }
+
+    private void start(URI gateway) {
+      running.keySet().forEach(gateways::avoid);
+      attempts.merge(gateway, 1, Integer::sum);
+      long start = deadline.clock().nanos();
+      var response = http.sendAsync(call.to(gateway, token), BodyHandlers.ofByteArray());
+      running.put(gateway, new Attempt(response, start));
+      var _ = response.whenComplete((_, _) -> finished.add(gateway));
+      askAnother = Deadline.after(gateways.patience(call.endpoint()).multipliedBy(running.size()));
     }
 
     /// Returns the gateway's answer, or null if the call should go on without it.
     private @Nullable Answer settle(URI gateway) {
       Attempt attempt = Objects.requireNonNull(running.remove(gateway));
+      gateways.release(gateway);
       askAnother = Deadline.after(Duration.ZERO);
       HttpResponse<byte[]> response;
       try {
@@ -180,8 +183,8 @@ final class Failover {
         unreachable.add(gateway);
       }
       // A wrong address or a stopped cluster is not worth a wait. An outage in mid-job is.
-      if (unreachable.size() == order.size() && !gateways.everAnswered()) {
-        String others = order.size() == 1 ? "" : ", and no other gateway either";
+      if (unreachable.size() == gateways.count() && !gateways.everAnswered()) {
+        String others = gateways.count() == 1 ? "" : ", and no other gateway either";
         throw new Refusal(Reason.UNAVAILABLE, lastFailure + others);
       }
     }

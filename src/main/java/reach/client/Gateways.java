@@ -8,13 +8,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import reach.base.Deadline;
 
-/// What a client has learned about its gateways: whose turn it is, which to avoid, and how long an
-/// answer usually takes.
+/// What a client has learned about its gateways: which are busy with its calls, whose turn it is,
+/// which to avoid, and how long an answer usually takes.
 final class Gateways {
   private static final Duration AVOID_FOR = Duration.ofSeconds(10);
   private static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
@@ -24,10 +28,11 @@ final class Gateways {
 
   private static final int WAITS_AVERAGED = 8;
 
-  private final List<URI> all;
+  /// The calls in flight on each gateway, with the one asked longest ago first.
+  private final SequencedMap<URI, Integer> inFlight = new LinkedHashMap<>();
+
   private final Map<URI, Deadline> avoided = new HashMap<>();
   private final Map<String, Duration> usualWaits = new HashMap<>();
-  private int turn;
 
   Gateways(List<URI> urls) {
     require(!urls.isEmpty(), "no gateway address was given");
@@ -39,19 +44,36 @@ final class Gateways {
               && url.getFragment() == null,
           "a gateway address looks like http://127.0.0.1:7400, not " + url);
     }
-    this.all = urls.stream().distinct().toList();
-    this.turn = ThreadLocalRandom.current().nextInt(all.size());
+    // Clients that start together must not all begin at the same gateway.
+    List<URI> shuffled = new ArrayList<>(urls);
+    Collections.shuffle(shuffled);
+    shuffled.forEach(url -> inFlight.put(url, 0));
   }
 
-  /// Every gateway, in the order that the next call should try them.
-  synchronized List<URI> next() {
+  synchronized int count() {
+    return inFlight.size();
+  }
+
+  /// Takes the best of the gateways that a call may ask, and counts the call against it until
+  /// [#release]. A small gateway solves one plan at a time, so an idle one comes before a busy one.
+  /// Equals take turns, which keeps their code compiled and their connections open.
+  ///
+  /// @param attempts how often this call has asked each; those asked least come first
+  synchronized Optional<URI> take(Predicate<URI> allowed, ToIntFunction<URI> attempts) {
     avoided.values().removeIf(Deadline::passed);
-    List<URI> order = new ArrayList<>(all);
-    order.sort(Comparator.comparing(avoided::containsKey));
-    turn = (turn + 1) & Integer.MAX_VALUE;
-    int trusted = all.size() - avoided.size();
-    Collections.rotate(trusted == 0 ? order : order.subList(0, trusted), turn);
-    return order;
+    Optional<URI> best =
+        inFlight.keySet().stream()
+            .filter(allowed)
+            .min(
+                Comparator.comparingInt(attempts)
+                    .thenComparing(avoided::containsKey)
+                    .thenComparing(inFlight::get));
+    best.ifPresent(gateway -> inFlight.putLast(gateway, inFlight.getOrDefault(gateway, 0) + 1));
+    return best;
+  }
+
+  synchronized void release(URI gateway) {
+    inFlight.merge(gateway, -1, Integer::sum);
   }
 
   synchronized void avoid(URI gateway) {

@@ -96,6 +96,9 @@ public final class Node implements AutoCloseable {
     Founder founder = own(Founder.start(unbound, allegiance, machine));
     CatalogServer voter = founder.voter();
     own(Controller.start(unbound.with(founder.transport()), manifest, machine, voter::isLeader));
+    Gauge.builder("reach.catalog.leader", () -> voter.isLeader() ? 1 : 0)
+        .description("1 while this node leads the catalog")
+        .register(meters);
     return voter::ready;
   }
 

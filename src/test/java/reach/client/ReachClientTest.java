@@ -75,11 +75,27 @@ class ReachClientTest {
     List<URI> urls =
         List.of(URI.create("http://a"), URI.create("http://b"), URI.create("http://c"));
     var gateways = new Gateways(urls);
-    assertThat(urls.stream().map(_ -> gateways.next().getFirst()))
+    assertThat(urls.stream().map(_ -> briefCall(gateways)))
         .containsExactlyInAnyOrderElementsOf(urls);
 
     gateways.avoid(urls.getFirst());
-    assertThat(urls.stream().map(_ -> gateways.next().getLast())).containsOnly(urls.getFirst());
+    assertThat(urls.stream().map(_ -> briefCall(gateways))).doesNotContain(urls.getFirst());
+  }
+
+  @Test
+  void busyGatewayIsPassedOverUntilItsCallEnds() {
+    var gateways = new Gateways(List.of(URI.create("http://a"), URI.create("http://b")));
+    URI busy = gateways.take(_ -> true, _ -> 0).orElseThrow();
+    assertThat(List.of(briefCall(gateways), briefCall(gateways))).doesNotContain(busy);
+
+    gateways.release(busy);
+    assertThat(briefCall(gateways)).isEqualTo(busy);
+  }
+
+  private static URI briefCall(Gateways gateways) {
+    URI gateway = gateways.take(_ -> true, _ -> 0).orElseThrow();
+    gateways.release(gateway);
+    return gateway;
   }
 
   @Test

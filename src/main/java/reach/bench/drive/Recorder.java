@@ -9,13 +9,15 @@ import java.util.concurrent.locks.LockSupport;
 import reach.bench.history.Batch;
 import reach.bench.history.Exchange;
 import reach.bench.history.Run;
+import reach.generate.Part;
 import reach.generate.Recipe;
 
 /// What planners and producers share while they run: the clock, the highest snapshot seen, and the
 /// record so far.
 final class Recorder {
-  /// A uniform sample of this many answers keep their picks, which are most of a history's size.
-  private static final int KEPT_PLANS = 10_000;
+  /// A uniform sample of this many answers, over all machines, keep their picks, which are most of
+  /// a history's size.
+  private static final int KEPT_PLANS = 4_000;
 
   private static final int KEPT_BROKEN = 1_000;
 
@@ -24,11 +26,12 @@ final class Recorder {
   private final List<Batch> batches = new ArrayList<>();
   private final List<Exchange> exchanges = new ArrayList<>();
   private final List<String> broken = new ArrayList<>();
-  private final int[] withPicks = new int[KEPT_PLANS];
+  private final int[] withPicks;
   private final Random random = new Random(KEPT_PLANS);
 
   /// The clock reads zero when the warm-up ends.
-  Recorder(Duration warmUp, long snapshot) {
+  Recorder(Duration warmUp, long snapshot, Part part) {
+    withPicks = new int[Math.ceilDiv(KEPT_PLANS, part.count())];
     zeroNanos = System.nanoTime() + warmUp.toNanos();
     seen = new AtomicLong(snapshot);
   }
@@ -57,10 +60,10 @@ final class Recorder {
 
   synchronized void add(Exchange exchange) {
     int index = exchanges.size();
-    int slot = index < KEPT_PLANS ? index : random.nextInt(index + 1);
-    exchanges.add(slot < KEPT_PLANS ? exchange : exchange.withoutPicks());
-    if (slot < KEPT_PLANS) {
-      if (index >= KEPT_PLANS) {
+    int slot = index < withPicks.length ? index : random.nextInt(index + 1);
+    exchanges.add(slot < withPicks.length ? exchange : exchange.withoutPicks());
+    if (slot < withPicks.length) {
+      if (index >= withPicks.length) {
         exchanges.set(withPicks[slot], exchanges.get(withPicks[slot]).withoutPicks());
       }
       withPicks[slot] = index;

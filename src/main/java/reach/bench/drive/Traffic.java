@@ -42,7 +42,7 @@ public record Traffic(
     long windowMicros = window.toNanos() / 1_000;
     try (ReachClient asking = connect.get();
         ReachClient sending = connect.get()) {
-      Recorder recorder = new Recorder(warmUp, asking.snapshot());
+      Recorder recorder = new Recorder(warmUp, asking.snapshot(), part);
       Producers producers =
           new Producers(
               sending, feed, pairsPerSecond, turn -> part.item(firstBatch, turn), recorder);
