@@ -12,9 +12,9 @@ public interface Catalog {
   byte[] submit(byte[] command, Deadline deadline);
 
   /// Commits one opaque entry of at most [#MAX_NAME_ENTRY_BYTES] to the name log, which is kept
-  /// forever. A retry may append it twice.
+  /// forever. A retry may append it twice, and a deputy leaves out names that the log already has.
   ///
-  /// @return a length of the name log, in entries, that includes this one
+  /// @return a length of the name log, in entries, that includes this one's names
   long appendNames(byte[] entry, Deadline deadline);
 
   /// Committed entries of the name log from index `from` on, a few megabytes at most. It may lag,

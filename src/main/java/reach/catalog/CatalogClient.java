@@ -37,17 +37,25 @@ public final class CatalogClient implements Catalog {
 
   @Override
   public byte[] submit(byte[] command, Deadline deadline) {
-    return commit(new Entry(Kind.COMMAND, command), deadline);
+    return submitAll(List.of(command), deadline).results().getFirst();
+  }
+
+  /// As [#submit], for any number of commands.
+  public Receipt submitAll(List<byte[]> commands, Deadline deadline) {
+    Protocol.checkSizes(commands);
+    return Receipt.fromBytes(
+        commit(new Entry(Kind.COMMANDS, Protocol.encodeList(commands)), deadline));
   }
 
   @Override
   public long appendNames(byte[] entry, Deadline deadline) {
+    Protocol.checkNames(entry);
     return Protocol.decodeNumber(commit(new Entry(Kind.NAMES, entry), deadline));
   }
 
   @Override
   public long nameLogLength(Deadline deadline) {
-    return Protocol.decodeNumber(commit(new Entry(Kind.NAME_COUNT, new byte[0]), deadline));
+    return submitAll(List.of(), deadline).nameLogLength();
   }
 
   @Override
@@ -58,7 +66,7 @@ public final class CatalogClient implements Catalog {
     int first = bulk && reader == leader ? anyFollower() : reader;
     Canvass.Reply reply = askForNames(first, from, deadline);
     reader = reply.voter();
-    List<byte[]> entries = Protocol.decodeNames(reply.message());
+    List<byte[]> entries = Protocol.decodeList(reply.message());
     int newest = leader;
     if (!entries.isEmpty() || bulk || reply.voter() == newest) {
       return entries;
@@ -68,7 +76,7 @@ public final class CatalogClient implements Catalog {
     if (reply.voter() != newest) {
       leader = reply.voter();
     }
-    return Protocol.decodeNames(reply.message());
+    return Protocol.decodeList(reply.message());
   }
 
   private Canvass.Reply askForNames(int first, long from, Deadline deadline) {
@@ -88,7 +96,6 @@ public final class CatalogClient implements Catalog {
   }
 
   private byte[] commit(Entry entry, Deadline deadline) {
-    entry.checkSize();
     try (var canvass =
         new Canvass(voters, transport, Protocol.COMMIT, entry.encode(), 0, leader, deadline)) {
       while (true) {

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import reach.base.Deadline;
@@ -13,12 +15,16 @@ import reach.catalog.Protocol.Entry;
 import reach.catalog.Protocol.Kind;
 import reach.catalog.Protocol.Outcome;
 import reach.cluster.NodeConfig;
+import reach.host.Deputies;
 import reach.rpc.Transport;
 
 /// One voter of the catalog. It repairs itself from the others after any fault of its own.
 public final class CatalogServer implements AutoCloseable {
   /// Bounds the bytes of names that a small command can find ahead of it in the log.
   private static final int NAME_BYTES_IN_FLIGHT = 3 * Catalog.MAX_NAME_ENTRY_BYTES;
+
+  /// An entry costs the leader far more than a command in it, and a large cluster always has some.
+  private static final Duration LARGE_CLUSTER_SPACING = Duration.ofMillis(10);
 
   /// A voter's ties to the rest of the cluster.
   ///
@@ -32,12 +38,15 @@ public final class CatalogServer implements AutoCloseable {
   private final Peers relays;
   private final Supervisor supervisor;
   private final Thread thread;
+  private final GroupCommit groups;
   private final Semaphore nameBytes = new Semaphore(NAME_BYTES_IN_FLIGHT, true);
 
   private CatalogServer(NodeConfig config, Machine machine, Links links, Tuning tuning) {
     peers = new Peers(config, links.voters());
     relays = new Peers(config, links.clients());
     supervisor = new Supervisor(peers, machine, tuning, links.beforeLoss());
+    boolean large = !new Deputies(config).all().isEmpty();
+    groups = new GroupCommit(large ? LARGE_CLUSTER_SPACING : Duration.ZERO, this::commitGroup);
     thread = Thread.ofPlatform().daemon().name("catalog-supervisor").unstarted(supervisor);
   }
 
@@ -79,12 +88,7 @@ public final class CatalogServer implements AutoCloseable {
 
   /// Commits a command if this voter leads, and says whether it has applied it.
   public boolean offer(byte[] command, Deadline deadline) {
-    try {
-      return running().commit(new Entry(Kind.COMMAND, command).encode(), deadline).committed();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      return false;
-    }
+    return propose(new Entry(Kind.COMMAND, command), deadline).committed();
   }
 
   @Override
@@ -104,10 +108,16 @@ public final class CatalogServer implements AutoCloseable {
   private byte[] commit(byte[] request, Deadline deadline) throws InterruptedException {
     // Decoded before it is logged: an entry that cannot be applied would stop every voter.
     Entry entry = Entry.decode(request);
-    entry.checkSize();
-    if (entry.kind() != Kind.NAMES) {
-      return running().commit(request, deadline).encode();
+    Replica replica = running();
+    if (!replica.isLeader()) {
+      return Outcome.redirect(replica.leader()).encode();
     }
+    if (entry.kind() == Kind.COMMANDS) {
+      Receipt receipt = groups.submit(Protocol.decodeList(entry.payload()), deadline);
+      return new Outcome(true, replica.leader(), receipt.toBytes()).encode();
+    }
+    require(entry.kind() == Kind.NAMES, "a caller cannot commit an entry of kind " + entry.kind());
+    Protocol.checkNames(entry.payload());
     int bytes = entry.payload().length;
     if (!nameBytes.tryAcquire(bytes, deadline.remaining().toNanos(), NANOSECONDS)) {
       throw new Refusal(Reason.OVERLOADED, "names arrive faster than the catalog commits them");
@@ -116,6 +126,23 @@ public final class CatalogServer implements AutoCloseable {
       return running().commit(request, deadline).encode();
     } finally {
       nameBytes.release(bytes);
+    }
+  }
+
+  private Receipt commitGroup(List<byte[]> commands, Deadline deadline) {
+    Outcome outcome = propose(new Entry(Kind.COMMANDS, Protocol.encodeList(commands)), deadline);
+    if (!outcome.committed()) {
+      throw new Refusal(Reason.UNAVAILABLE, "the voter no longer leads");
+    }
+    return Receipt.fromBytes(outcome.result());
+  }
+
+  private Outcome propose(Entry entry, Deadline deadline) {
+    try {
+      return running().commit(entry.encode(), deadline);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return Outcome.redirect("");
     }
   }
 
@@ -142,7 +169,7 @@ public final class CatalogServer implements AutoCloseable {
       // Cut off or catching up, it could lag for long. A refusal sends the reader to another voter.
       throw new Refusal(Reason.UNAVAILABLE, "the voter has not caught up with a leader");
     }
-    return fromDisk(replica, disk -> Protocol.encodeNames(disk.names().read(from)));
+    return fromDisk(replica, disk -> Protocol.encodeList(disk.names().read(from)));
   }
 
   private byte[] checkpoint() {

@@ -166,6 +166,10 @@ final class CatalogState extends BaseStateMachine {
   private byte[] apply(Entry entry) {
     return switch (entry.kind()) {
       case COMMAND -> machine.apply(entry.payload());
+      case COMMANDS -> {
+        List<byte[]> commands = Protocol.decodeList(entry.payload());
+        yield new Receipt(commands.stream().map(machine::apply).toList(), names).toBytes();
+      }
       case NAME_COUNT -> Protocol.encodeNumber(names);
       case NAMES -> {
         try {

@@ -51,7 +51,7 @@ record Peers(NodeConfig config, Transport transport) {
     for (long next = names.length(); next < checkpoint.names(); next = names.length()) {
       byte[] request = Protocol.encodeNumber(next);
       List<byte[]> entries =
-          Protocol.decodeNames(
+          Protocol.decodeList(
               call(voter, Protocol.COPY_NAMES, request, Deadline.after(FETCH_TIMEOUT)));
       if (entries.isEmpty()) {
         throw new Refusal(Reason.UNAVAILABLE, voter + " no longer has name entry " + next);

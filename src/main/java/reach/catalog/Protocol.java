@@ -11,7 +11,7 @@ import reach.base.WireReader;
 import reach.base.WireWriter;
 
 /// The calls that voters serve, and their messages. Every message starts with [#VERSION].
-final class Protocol {
+public final class Protocol {
   static final int VERSION = 1;
 
   /// An [Entry] in, an [Outcome] out.
@@ -32,11 +32,12 @@ final class Protocol {
   /// Nothing in, the newest [Checkpoint] out, or nothing if there is none.
   static final String CHECKPOINT = "catalog.checkpoint";
 
-  /// The largest command for the [Machine].
+  /// The most that one caller's commands for the [Machine] may take.
   static final int MAX_COMMAND_BYTES = 3 << 20;
 
   /// A kind is stored as its place in this list.
-  private static final List<Kind> KINDS = List.of(Kind.COMMAND, Kind.NAMES, Kind.NAME_COUNT);
+  private static final List<Kind> KINDS =
+      List.of(Kind.COMMAND, Kind.NAMES, Kind.NAME_COUNT, Kind.COMMANDS);
 
   private Protocol() {}
 
@@ -44,22 +45,34 @@ final class Protocol {
   enum Kind {
     COMMAND,
     NAMES,
-    NAME_COUNT
+    /// Found only in logs that release 0.1.0 wrote.
+    NAME_COUNT,
+    /// A list of commands, whose result is a [Receipt].
+    COMMANDS
+  }
+
+  /// Refuses commands that are too large for one entry, and otherwise returns their size.
+  static int checkSizes(List<byte[]> commands) {
+    return checkSize(
+        "commands", commands.stream().mapToLong(c -> c.length).sum(), MAX_COMMAND_BYTES);
+  }
+
+  static void checkNames(byte[] entry) {
+    checkSize("names", entry.length, Catalog.MAX_NAME_ENTRY_BYTES);
+  }
+
+  private static int checkSize(String content, long bytes, int limit) {
+    if (bytes > limit) {
+      throw new Refusal(
+          Reason.TOO_LARGE,
+          "a catalog entry of %s may have %d bytes, got %d".formatted(content, limit, bytes));
+    }
+    return (int) bytes;
   }
 
   /// The content of one Raft entry. Ratis stores it under a checksum.
   @SuppressWarnings("ArrayRecordComponent")
   record Entry(Kind kind, byte[] payload) {
-    void checkSize() {
-      int limit = kind == Kind.COMMAND ? MAX_COMMAND_BYTES : Catalog.MAX_NAME_ENTRY_BYTES;
-      if (payload.length > limit) {
-        throw new Refusal(
-            Reason.TOO_LARGE,
-            "a catalog entry of kind %s may have %d bytes, got %d"
-                .formatted(kind, limit, payload.length));
-      }
-    }
-
     byte[] encode() {
       WireWriter out = writer(payload.length);
       out.writeVarint(KINDS.indexOf(kind));
@@ -97,25 +110,25 @@ final class Protocol {
     }
   }
 
-  static byte[] encodeNumber(long number) {
+  public static byte[] encodeNumber(long number) {
     WireWriter out = writer(0);
     out.writeVarint(number);
     return out.toBytes();
   }
 
-  static long decodeNumber(byte[] message) {
+  public static long decodeNumber(byte[] message) {
     long number = reader(message).readVarint();
     require(number >= 0, "an index or term must not be negative, got " + number);
     return number;
   }
 
-  static byte[] encodeNames(List<byte[]> entries) {
+  public static byte[] encodeList(List<byte[]> entries) {
     WireWriter out = writer(entries.stream().mapToInt(entry -> entry.length + 4).sum());
     entries.forEach(out::writeBytes);
     return out.toBytes();
   }
 
-  static List<byte[]> decodeNames(byte[] message) {
+  public static List<byte[]> decodeList(byte[] message) {
     WireReader in = reader(message);
     List<byte[]> entries = new ArrayList<>();
     while (in.hasMore()) {

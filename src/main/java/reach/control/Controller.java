@@ -6,6 +6,7 @@ import java.util.function.BooleanSupplier;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
+import reach.host.Deputies;
 import reach.host.Host;
 import reach.host.Loop;
 import reach.host.SharedRead;
@@ -29,6 +30,7 @@ public final class Controller implements AutoCloseable {
   private final BooleanSupplier isLeader;
   private final SharedRead<ClusterStatus> round;
   private final Loop loop;
+  private final List<Member> deputies;
   private int greeted;
 
   private Controller(
@@ -38,6 +40,7 @@ public final class Controller implements AutoCloseable {
     this.isLeader = isLeader;
     round =
         new SharedRead<>(host.scheduler(), "a roll call", new Rounds(host, manifest, machine)::run);
+    deputies = new Deputies(host.config()).all();
     loop = new Loop(host.scheduler(), "controller");
   }
 
@@ -78,8 +81,9 @@ public final class Controller implements AutoCloseable {
       round.get(host.scheduler().after(TIMEOUT));
       return PERIOD.plusMillis(nodes.size() / 2);
     }
-    // A voter that takes over must not have to open a thousand connections just then.
-    Member next = nodes.get(Math.floorMod(greeted++, nodes.size()));
+    // A voter that takes over must not have to open its connections just then.
+    List<Member> called = deputies.isEmpty() ? nodes : deputies;
+    Member next = called.get(Math.floorMod(greeted++, called.size()));
     var _ =
         host.transport()
             .call(next.rpc(), Transport.PING, new byte[0], host.scheduler().after(PERIOD));

@@ -10,6 +10,7 @@ import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.host.Host;
 import reach.host.Loop;
+import reach.host.RollCall;
 import reach.host.Versioned;
 import reach.log.LogNode;
 import reach.manifest.BootNumber;
@@ -22,6 +23,7 @@ import reach.shard.StoreOpener;
 /// roles if it has them.
 public final class DataPlane implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofMillis(500);
+  private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(5);
 
   private final Host host;
   private final ManifestClient manifest;
@@ -54,7 +56,9 @@ public final class DataPlane implements AutoCloseable {
   public static DataPlane start(
       Host host, ManifestClient manifest, StoreOpener opener, BooleanSupplier otherRolesReady) {
     var plane = new DataPlane(host, manifest, opener, otherRolesReady);
-    plane.booting.start(plane::keepBootCurrent);
+    plane.booting.start(plane::keepCurrent);
+    RollCall.relay(host);
+    PageRelay.serve(host, manifest);
     host.transport()
         .serve(
             Heartbeat.METHOD,
@@ -72,22 +76,27 @@ public final class DataPlane implements AutoCloseable {
   }
 
   /// A repeated or delayed command can give the node a number that it never heard.
-  private Duration keepBootCurrent() {
+  private Duration keepCurrent() {
     if (boot.get() == 0 || boot.get() < bootInManifest) {
       boot.renew();
       log.ifPresent(LogNode::auditSoon);
+    }
+    if (manifest.layoutIsOld()) {
+      manifest.head(host.scheduler().after(VIEW_TIMEOUT));
     }
     return PERIOD;
   }
 
   private Heartbeat.Report answer(Heartbeat heartbeat) {
     manifest.hear(heartbeat.bulletin());
+    if (manifest.layoutIsOld()) {
+      booting.wake();
+    }
     bootInManifest = heartbeat.boot();
     totals = heartbeat.totals();
     shards.ifPresent(node -> node.setSpare(heartbeat.spareGroups()));
     return new Heartbeat.Report(
         boot.get(),
-        manifest.layout().view().version(),
         otherRolesReady.getAsBoolean(),
         log.map(LogNode::report).orElse(null),
         shards.map(ShardNode::report).orElse(null));

@@ -23,7 +23,6 @@ record Heartbeat(Bulletin bulletin, long boot, List<Integer> spareGroups, Totals
   /// @param otherRolesReady whether its catalog and gateway, if it has them, are ready
   record Report(
       long boot,
-      long viewVersion,
       boolean otherRolesReady,
       LogNode.@Nullable Report log,
       @Nullable ShardReport shard) {}

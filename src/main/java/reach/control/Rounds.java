@@ -16,10 +16,12 @@ import reach.host.RollCall;
 import reach.manifest.Bulletin;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
+import reach.manifest.Ledger;
 import reach.manifest.ManifestClient;
 import reach.manifest.ManifestMachine;
 import reach.manifest.Placement;
 import reach.manifest.Progress;
+import reach.sketch.SketchSpec;
 
 /// The leader's work, one round at a time: tick, poll every node, and commit what follows.
 final class Rounds {
@@ -39,6 +41,7 @@ final class Rounds {
   private final ManifestClient manifest;
   private final ManifestMachine machine;
   private final Timekeeper time;
+  private final RollCall rollCall;
   private final Absences silentLogs;
   private final Absences goneLogs;
   private final Absences goneShards;
@@ -52,6 +55,8 @@ final class Rounds {
     this.machine = machine;
     time = new Timekeeper(host, manifest);
     Duration dead = Duration.ofSeconds(host.config().deadSeconds());
+    // Nodes behind dead deputies must be reached well before they are given up.
+    rollCall = new RollCall(host, dead.dividedBy(4));
     silentLogs = new Absences(host.scheduler(), SILENT_AFTER);
     goneLogs = new Absences(host.scheduler(), dead);
     goneShards = new Absences(host.scheduler(), dead);
@@ -62,18 +67,15 @@ final class Rounds {
   ClusterStatus run() {
     host.scheduler().pause(notBefore.remaining());
     ManifestMachine.State state = currentState();
+    upgradeSpec();
     if (continuousUntil.passed()) {
       List.of(silentLogs, goneLogs, goneShards).forEach(Absences::reset);
       last = Optional.empty();
     }
     List<Member> nodes = state.layout().members();
     var answers =
-        RollCall.take(
-            host,
-            nodes,
-            Heartbeat.METHOD,
-            node -> heartbeat(state, node.name()),
-            Heartbeat.Report.class);
+        rollCall.take(
+            nodes, Heartbeat.METHOD, node -> heartbeat(state, node.name()), Heartbeat.Report.class);
     var survey = new Survey(state, answers, time.recentSnapshot());
     notBefore = host.scheduler().after(MIN_SPACING.plusMillis(nodes.size() / 2));
     continuousUntil = host.scheduler().after(CONTINUITY);
@@ -111,17 +113,21 @@ final class Rounds {
     return state;
   }
 
+  /// A build has only its own solver, so after an upgrade no plan is answered until this commits.
+  private void upgradeSpec() {
+    Ledger.ActiveSpec newest = machine.newestSpec();
+    if (newest.spec().solver() < SketchSpec.SOLVER_VERSION
+        && commit(new Command.ActivateSpec(newest.number() + 1, newest.spec().upgraded()))) {
+      LOG.info("Moved to solver version {}", SketchSpec.SOLVER_VERSION);
+    }
+  }
+
   private Heartbeat heartbeat(ManifestMachine.State state, String node) {
-    var view = state.layout().view();
-    long nodesView =
-        last.map(round -> round.survey().answers().get(node))
-            .map(Heartbeat.Report::viewVersion)
-            .orElse(view.version());
     var bulletin =
         new Bulletin(
             host.name(),
             state.progress(),
-            nodesView < view.version() ? view : null,
+            state.layout().view().version(),
             last.map(Last::silentLogs).orElse(List.of()),
             last.map(Last::backedUp).orElse(false));
     return new Heartbeat(

@@ -40,7 +40,7 @@ public final class Loop implements AutoCloseable {
   /// For a step that every node makes against the catalog, and that fails on all at once. The more
   /// nodes there are, the longer the time over which their retries are spread.
   public static Loop onEveryNode(Host host, String name) {
-    long nodes = host.config().founders().size();
+    long nodes = new Deputies(host.config()).crowd();
     return new Loop(host.scheduler(), name, RETRY_MILLIS_PER_NODE * nodes);
   }
 

@@ -9,7 +9,6 @@ import reach.base.Refusal;
 import reach.cluster.Role;
 import reach.host.Scheduler;
 import reach.host.SharedRead;
-import reach.host.Versioned;
 import reach.manifest.Block;
 import reach.manifest.ManifestClient;
 import reach.manifest.Page;
@@ -100,7 +99,6 @@ final class Tail {
   }
 
   private Page fetch(long after) {
-    byte[] request = Versioned.write(new Page.Request(after));
-    return Page.fromBytes(manifest.askLeader(Page.METHOD, request, scheduler.after(TIMEOUT)));
+    return manifest.page(after, scheduler.after(TIMEOUT));
   }
 }

@@ -1,7 +1,9 @@
 package reach.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reach.cluster.Member;
 import reach.sketch.SketchSpec;
 
@@ -41,8 +43,15 @@ public sealed interface Command {
 
   record RevokeToken(Token token) implements Command {}
 
-  /// Names the catalog's history, unless it has one.
-  record Found(String history) implements Command {}
+  /// Names the catalog's history and its first spec, unless it has a history.
+  ///
+  /// @param spec absent in records of release 0.1.0, whose first spec was always the same
+  record Found(String history, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SketchSpec spec)
+      implements Command {
+    public Found(String history) {
+      this(history, SketchSpec.DEFAULT);
+    }
+  }
 
   /// Ends the present history at the newest snapshot, and begins this one. A repeat does nothing.
   record Fork(String history) implements Command {}

@@ -14,6 +14,7 @@ import reach.catalog.Catalog;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
+import reach.host.DeputyCalls;
 import reach.host.Peers;
 import reach.host.Scheduler;
 import reach.host.SharedRead;
@@ -30,15 +31,17 @@ public final class ManifestClient implements Ledger {
   private static final Duration TOKENS_TRUSTED = Duration.ofSeconds(1);
   private static final Duration BULLETIN_TRUSTED = Duration.ofSeconds(5);
   private static final Duration LEADER_PATIENCE = Duration.ofMillis(150);
+  private static final Duration DEPUTY_PATIENCE = Duration.ofMillis(250);
 
   private final Catalog catalog;
   private final List<Member> voters;
   private final Scheduler scheduler;
   private final Peers peers;
+  private final DeputyCalls deputies;
   private final SharedRead<Head> head;
   private volatile Layout layout;
   private volatile Progress progress = Progress.START;
-  private volatile Bulletin bulletin = new Bulletin("", Progress.START, null, List.of(), false);
+  private volatile Bulletin bulletin = new Bulletin("", Progress.START, 0, List.of(), false);
   private volatile Deadline bulletinExpiry;
   private volatile Deadline tokensExpiry;
 
@@ -52,6 +55,7 @@ public final class ManifestClient implements Ledger {
     this.scheduler = scheduler;
     voters = config.voters();
     peers = new Peers(transport, scheduler);
+    deputies = new DeputyCalls(config, transport, scheduler);
     layout = Layout.first(config);
     bulletinExpiry = scheduler.after(Duration.ZERO);
     tokensExpiry = bulletinExpiry;
@@ -163,6 +167,21 @@ public final class ManifestClient implements Ledger {
     return outcome;
   }
 
+  /// The committed blocks after a snapshot, from the leader's memory.
+  public Page page(long after, Deadline deadline) {
+    byte[] request = Versioned.write(new Page.Request(after));
+    return deputies.ask(
+        new Peers.Call(Page.DEPUTY_METHOD, request, DEPUTY_PATIENCE, deadline),
+        Page::fromBytes,
+        () -> pageFromLeader(after, deadline));
+  }
+
+  /// As [#page], but never through a deputy.
+  public Page pageFromLeader(long after, Deadline deadline) {
+    byte[] request = Versioned.write(new Page.Request(after));
+    return Page.fromBytes(askLeader(Page.METHOD, request, deadline));
+  }
+
   /// Calls a method that only the catalog's leader answers, trying each voter once.
   public byte[] askLeader(String method, byte[] request, Deadline deadline) {
     String leader = bulletin.leader();
@@ -173,7 +192,7 @@ public final class ManifestClient implements Ledger {
   }
 
   public void hear(Bulletin news) {
-    learn(news.progress(), Optional.ofNullable(news.view()));
+    learn(news.progress(), Optional.empty());
     bulletin = news;
     bulletinExpiry = scheduler.after(BULLETIN_TRUSTED);
   }
@@ -181,6 +200,11 @@ public final class ManifestClient implements Ledger {
   private synchronized void learn(Progress seen, Optional<View> view) {
     view.filter(v -> v.version() > layout.view().version()).ifPresent(v -> layout = layout.with(v));
     progress = progress.latest(seen);
+  }
+
+  /// Whether the leader has told of a newer layout, which the next [#head] would bring.
+  public boolean layoutIsOld() {
+    return layout.view().version() < bulletin.viewVersion();
   }
 
   /// The newest layout heard of.

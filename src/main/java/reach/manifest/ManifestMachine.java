@@ -44,14 +44,20 @@ public final class ManifestMachine implements Machine {
   public record State(Progress progress, Layout layout, Map<String, Long> boots, Page log) {}
 
   private Layout layout;
-  private Timeline timeline = Timeline.START;
+  private Timeline timeline;
   private BlockLog log = new BlockLog();
   private TreeMap<String, Long> boots = new TreeMap<>();
   private long epoch;
   private volatile @Nullable History history;
 
   public ManifestMachine(NodeConfig config) {
+    this(config, SketchSpec.DEFAULT);
+  }
+
+  /// @param spec governs until the history is founded
+  ManifestMachine(NodeConfig config, SketchSpec spec) {
     layout = Layout.first(config);
+    timeline = new Timeline(0, 0, List.of(), List.of(new ActiveSpec(1, 0, spec)));
   }
 
   @Override
@@ -109,11 +115,21 @@ public final class ManifestMachine implements Machine {
           change(ViewChanges.addToken(layout.view(), decidedOn, token));
       case Command.RevokeToken(Token token) ->
           change(ViewChanges.revokeToken(layout.view(), token));
-      case Command.Found(String id) -> history = history().orElse(new History(id, List.of()));
-      case Command.Fork(String id) ->
-          history = history().orElse(new History(id, List.of())).fork(id, log.snapshot());
+      case Command.Found(String id, var spec) -> found(id, spec);
+      case Command.Fork(String id) -> history = found(id, null).fork(id, log.snapshot());
     }
     return 0;
+  }
+
+  /// The first spec comes from the log, so that a build with other defaults replays it alike.
+  private History found(String id, @Nullable SketchSpec spec) {
+    History founded = history;
+    if (founded == null) {
+      founded = new History(id, List.of());
+      timeline = timeline.begunWith(spec == null ? Timeline.FIRST_RELEASED_SPEC : spec);
+      history = founded;
+    }
+    return founded;
   }
 
   private long activate(int number, SketchSpec spec) {
@@ -149,6 +165,10 @@ public final class ManifestMachine implements Machine {
   public synchronized Progress progress() {
     return new Progress(
         log.snapshot(), timeline.horizon(), log.truncated(), timeline.timeMillis(), epoch);
+  }
+
+  public synchronized ActiveSpec newestSpec() {
+    return timeline.specs().getLast();
   }
 
   public synchronized State state() {

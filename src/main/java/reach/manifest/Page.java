@@ -12,6 +12,9 @@ public record Page(long after, long newest, List<Block> blocks) {
   /// The call that a log node makes to the catalog's leader for the blocks after a snapshot.
   public static final String METHOD = "manifest.page";
 
+  /// The same call, made to a deputy.
+  public static final String DEPUTY_METHOD = "deputy.page";
+
   public static final int MAX_BLOCKS = 2_048;
 
   private static final int VERSION = 1;
@@ -21,6 +24,12 @@ public record Page(long after, long newest, List<Block> blocks) {
 
   public long last() {
     return after + blocks.size();
+  }
+
+  /// The part of this page that follows a snapshot.
+  public Page from(long snapshot) {
+    long start = Math.clamp(snapshot, after, last());
+    return new Page(start, newest, blocks.subList((int) (start - after), blocks.size()));
   }
 
   public byte[] toBytes() {

@@ -11,8 +11,8 @@ import reach.sketch.SketchSpec;
 ///
 /// @param marks which snapshot was the newest at moments within the pin period, oldest first
 record Timeline(long timeMillis, long horizon, List<Mark> marks, List<ActiveSpec> specs) {
-  static final Timeline START =
-      new Timeline(0, 0, List.of(), List.of(new ActiveSpec(1, 0, SketchSpec.DEFAULT)));
+  /// The first spec of every cluster whose log does not name one. It is part of the stored format.
+  static final SketchSpec FIRST_RELEASED_SPEC = new SketchSpec(0, 40_000, 12, 600_000, 1);
 
   /// Every query reads the specs, so they are kept few.
   static final int MAX_SPECS = 1_000;
@@ -37,6 +37,12 @@ record Timeline(long timeMillis, long horizon, List<Mark> marks, List<ActiveSpec
       first++;
     }
     return new Timeline(toMillis, oldest, kept, List.copyOf(specs.subList(first, specs.size())));
+  }
+
+  Timeline begunWith(SketchSpec spec) {
+    var replaced =
+        specs.stream().map(s -> s.number() == 1 ? new ActiveSpec(1, 0, spec) : s).toList();
+    return new Timeline(timeMillis, horizon, marks, replaced);
   }
 
   Timeline with(ActiveSpec spec) {

@@ -19,17 +19,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Refusal;
 import reach.catalog.Catalog;
-import reach.catalog.CatalogClient;
 import reach.catalog.CatalogServer;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.control.Controller;
 import reach.control.DataPlane;
+import reach.deputy.Deputy;
+import reach.deputy.DeputyCatalog;
 import reach.gateway.Backend;
 import reach.gateway.Gateway;
 import reach.history.Allegiance;
 import reach.history.Founder;
 import reach.host.Host;
+import reach.host.RollCall;
 import reach.log.BlockWriter;
 import reach.manifest.ManifestClient;
 import reach.manifest.ManifestMachine;
@@ -73,11 +75,13 @@ public final class Node implements AutoCloseable {
     own(FolderLock.take(Files.createDirectories(config.data()), LOCK_PATIENCE));
     NettyTransport network = own(NettyTransport.start(config));
     Host unbound = Host.of(config, network, meters);
+    RollCall.relay(unbound);
     Allegiance allegiance = own(Allegiance.start(unbound, this::storedSnapshot));
     Transport transport = allegiance.transport();
     Host host = unbound.with(transport);
-    Catalog catalog = new CatalogClient(config.voters(), transport);
+    Catalog catalog = new DeputyCatalog(host);
     ManifestClient manifest = new ManifestClient(config, catalog, transport);
+    own(Deputy.start(host));
 
     BooleanSupplier voterReady =
         config.self().has(Role.CATALOG) ? startVoter(unbound, allegiance, manifest) : () -> true;

@@ -22,6 +22,11 @@ public record SketchSpec(
     within("sketch_pairs", sketchPairs, 1_000, 4_000_000);
   }
 
+  /// The same seed and settings, for this build's solver.
+  public SketchSpec upgraded() {
+    return new SketchSpec(seed, coveredHouseholds, degreeCap, sketchPairs, SOLVER_VERSION);
+  }
+
   private static void within(String name, int value, int min, int max) {
     require(
         value >= min && value <= max,

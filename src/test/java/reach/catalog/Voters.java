@@ -61,6 +61,7 @@ final class Voters implements AutoCloseable {
   private final Path root;
   private final CatalogServer[] servers;
   private final ListMachine[] machines;
+  private final Transport[] transports;
   private final List<String> words = new ArrayList<>();
   private final List<byte[]> names = new ArrayList<>();
   private final Random random = new Random(7);
@@ -70,6 +71,7 @@ final class Voters implements AutoCloseable {
     this.root = root;
     servers = new CatalogServer[count];
     machines = new ListMachine[count];
+    transports = new Transport[count];
     Authority authority = Authority.create("test");
     List<ServerSocket> held = new ArrayList<>();
     for (int i = 0; i < count; i++) {
@@ -105,6 +107,10 @@ final class Voters implements AutoCloseable {
     return servers[voter];
   }
 
+  Transport transport(int voter) {
+    return transports[voter];
+  }
+
   Path dir(int voter) {
     return root.resolve("data" + voter).resolve("catalog");
   }
@@ -126,6 +132,7 @@ final class Voters implements AutoCloseable {
               1);
       machines[i] = new ListMachine();
       Transport transport = network.join(self.rpc());
+      transports[i] = transport;
       var links = new CatalogServer.Links(transport, transport, () -> {});
       servers[i] = CatalogServer.start(config, machines[i], links, BRISK);
     }

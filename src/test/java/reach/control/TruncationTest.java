@@ -25,7 +25,7 @@ class TruncationTest {
   private void answer(String node, long boot, long position, boolean verified) {
     var claim = new ShardReport.Claim(0, position, position, verified);
     var shard = new ShardReport(List.of(claim), List.of(0), false, 0);
-    answers.put(node, new Heartbeat.Report(boot, 0, true, null, shard));
+    answers.put(node, new Heartbeat.Report(boot, true, null, shard));
   }
 
   private Survey survey() {

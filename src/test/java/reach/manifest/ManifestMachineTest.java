@@ -21,7 +21,7 @@ class ManifestMachineTest {
   private final ManifestMachine machine = fresh();
 
   private static ManifestMachine fresh() {
-    return new ManifestMachine(Configs.of(4, 4, 2));
+    return new ManifestMachine(Configs.of(4, 4, 2), Timeline.FIRST_RELEASED_SPEC);
   }
 
   private Outcome apply(Command command) {
@@ -156,6 +156,18 @@ class ManifestMachineTest {
     assertThat(new String(machine.save(), UTF_8))
         .contains(
             "\"history\":{\"id\":\"b\",\"ancestors\":[{\"id\":\"a\",\"through_snapshot\":0}]}");
+  }
+
+  @Test
+  void theLogAndNotTheBuildDecidesTheFirstSpec() throws IOException {
+    var other = new SketchSpec(5, 500, 3, 9_000, 7);
+    machine.restore(new ManifestMachine(Configs.of(5, 4, 3), other).save());
+    replay("history-v1.jsonl");
+    assertThat(machine.newestSpec().spec()).isEqualTo(new SketchSpec(0, 40_000, 12, 600_000, 1));
+    machine.restore(fresh().save());
+    replay("found-v1.jsonl");
+    apply(new Command.Found("b"));
+    assertThat(machine.newestSpec().spec()).isEqualTo(other);
   }
 
   @Test

@@ -14,7 +14,9 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.log.BlockWriter;
 import reach.manifest.Command;
+import reach.manifest.Ledger;
 import reach.manifest.Token;
+import reach.sketch.SketchSpec;
 
 /// The block writer and the manifest's client, as a gateway uses them.
 class GatewayViewTest {
@@ -93,6 +95,27 @@ class GatewayViewTest {
               .isInstanceOf(Refusal.class);
           cluster.network.heal();
           assertThat(authenticate(cluster, other, secret)).isEmpty();
+        });
+  }
+
+  @Test
+  void aSpecOfAnOlderSolverGetsASuccessorAndOneOfANewerStays() {
+    play(
+        cluster -> {
+          SimNode gateway = cluster.node("n0");
+          var older = new SketchSpec(7, 500, 3, 9_000, SketchSpec.SOLVER_VERSION - 1);
+          var retired = cluster.on(gateway, n -> n.manifest.activate(older, soon(n)));
+          cluster.passSeconds(3);
+          var head = cluster.on(gateway, n -> n.manifest.head(soon(n)));
+          assertThat(head.specAt(retired.sinceSnapshot())).isEqualTo(retired);
+          assertThat(head.specs().getLast())
+              .isEqualTo(
+                  new Ledger.ActiveSpec(
+                      retired.number() + 1, retired.sinceSnapshot() + 1, older.upgraded()));
+          var newer = new SketchSpec(7, 500, 3, 9_000, SketchSpec.SOLVER_VERSION + 1);
+          var kept = cluster.on(gateway, n -> n.manifest.activate(newer, soon(n)));
+          cluster.passSeconds(3);
+          assertThat(cluster.raft.truth.newestSpec()).isEqualTo(kept);
         });
   }
 

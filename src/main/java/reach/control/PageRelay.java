@@ -1,0 +1,50 @@
+package reach.control;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import reach.base.Deadline;
+import reach.host.Combiner;
+import reach.host.Deputies;
+import reach.host.Host;
+import reach.host.Scheduler;
+import reach.host.Versioned;
+import reach.manifest.ManifestClient;
+import reach.manifest.Page;
+
+/// On a deputy, looks blocks up for other log nodes. Those that are near each other in the log
+/// share one look-up.
+final class PageRelay {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  private final Scheduler scheduler;
+  private final ManifestClient manifest;
+  private final Combiner<Long, Page> lookUps;
+
+  private PageRelay(Scheduler scheduler, Duration spacing, ManifestClient manifest) {
+    this.scheduler = scheduler;
+    this.manifest = manifest;
+    lookUps = new Combiner<>(scheduler, "a page of the log", spacing, this::lookUpAll);
+  }
+
+  static void serve(Host host, ManifestClient manifest) {
+    var relay = new PageRelay(host.scheduler(), new Deputies(host.config()).spacing(), manifest);
+    host.transport().serve(Page.DEPUTY_METHOD, relay::answer);
+  }
+
+  private byte[] answer(byte[] request, Deadline deadline) {
+    return lookUps.get(Versioned.read(request, Page.Request.class).after(), 0, deadline).toBytes();
+  }
+
+  private List<Page> lookUpAll(List<Long> starts) {
+    var pages = new HashMap<Long, Page>();
+    Page page = null;
+    for (long after : starts.stream().sorted().distinct().toList()) {
+      if (page == null || (after >= page.last() && page.last() < page.newest())) {
+        page = manifest.pageFromLeader(after, scheduler.after(TIMEOUT));
+      }
+      pages.put(after, page.from(after));
+    }
+    return starts.stream().map(pages::get).toList();
+  }
+}

@@ -1,0 +1,127 @@
+package reach.deputy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import reach.base.Deadline;
+import reach.catalog.CatalogClient;
+import reach.catalog.GroupCommit;
+import reach.catalog.Protocol;
+import reach.catalog.Receipt;
+import reach.cluster.Member;
+import reach.cluster.Role;
+import reach.host.Deputies;
+import reach.host.Host;
+import reach.host.Loop;
+import reach.host.Peers;
+import reach.names.NameSieve;
+import reach.rpc.Transport;
+
+/// A node's part in the tree between a large cluster and its catalog. Every node runs it: deputies
+/// serve the others, voters sift the deputies' new names, and all keep their connections open.
+public final class Deputy implements AutoCloseable {
+  /// A list of commands in, a [Receipt] out.
+  static final String SUBMIT = "deputy.submit";
+
+  /// An entry of the name log in, a length out.
+  static final String APPEND_NAMES = "deputy.append-names";
+
+  /// An index in, a list of entries out.
+  static final String POLL_NAMES = "deputy.poll-names";
+
+  /// As [#POLL_NAMES], for an entry that is known to exist.
+  static final String FETCH_NAMES = "deputy.fetch-names";
+
+  /// As [#APPEND_NAMES], from a deputy to a voter.
+  private static final String SIFT_NAMES = "deputy.sift-names";
+
+  private static final Duration SIFT_PATIENCE = Duration.ofSeconds(1);
+  private static final int PATIENT_BYTES_PER_MILLI = 300;
+  private static final Duration SIFT_SPACING = Duration.ofMillis(20);
+  private static final Duration GREETING_PERIOD = Duration.ofSeconds(8);
+
+  private final Host host;
+  private final CatalogClient catalog;
+  private final Peers voters;
+  private final Loop greeting;
+
+  private Deputy(Host host) {
+    this.host = host;
+    catalog = new CatalogClient(host.config().voters(), host.transport());
+    voters = new Peers(host.transport(), host.scheduler());
+    greeting = new Loop(host.scheduler(), "greeting");
+  }
+
+  /// Does nothing in a cluster without deputies.
+  public static Deputy start(Host host) {
+    var node = new Deputy(host);
+    var deputies = new Deputies(host.config());
+    Member self = host.config().self();
+    if (deputies.all().isEmpty()) {
+      return node;
+    }
+    if (deputies.all().contains(self)) {
+      node.serveNodes(deputies.spacing());
+    }
+    if (self.has(Role.CATALOG)) {
+      var sieve = new NameSieve(host.scheduler(), SIFT_SPACING, node.catalog::appendNames);
+      node.serve(SIFT_NAMES, (entry, until) -> Protocol.encodeNumber(sieve.append(entry, until)));
+    }
+    var above = new ArrayList<>(deputies.of(self));
+    if (self.has(Role.LOG) || self.has(Role.CATALOG)) {
+      above.addAll(host.config().voters());
+    }
+    node.greeting.start(() -> node.greet(above));
+    return node;
+  }
+
+  private void serveNodes(Duration spacing) {
+    var commits = new GroupCommit(spacing, catalog::submitAll);
+    var names = new NameCache(host.scheduler(), spacing, catalog);
+    var sieve = new NameSieve(host.scheduler(), spacing, this::siftAtVoter);
+    serve(
+        SUBMIT,
+        (request, deadline) -> {
+          Receipt receipt = commits.submit(Protocol.decodeList(request), deadline);
+          names.learn(receipt.nameLogLength());
+          return receipt.toBytes();
+        });
+    serve(APPEND_NAMES, (entry, deadline) -> Protocol.encodeNumber(sieve.append(entry, deadline)));
+    serve(
+        POLL_NAMES,
+        (request, deadline) ->
+            Protocol.encodeList(names.read(Protocol.decodeNumber(request), deadline)));
+    serve(
+        FETCH_NAMES,
+        (request, deadline) -> {
+          long from = Protocol.decodeNumber(request);
+          names.learn(from + 1);
+          return Protocol.encodeList(names.read(from, deadline));
+        });
+  }
+
+  /// Every deputy asks the voters in the same order, so that one sieve sees all names.
+  private long siftAtVoter(byte[] entry, Deadline deadline) {
+    Duration patience = SIFT_PATIENCE.plusMillis(entry.length / PATIENT_BYTES_PER_MILLI);
+    var call = new Peers.Call(SIFT_NAMES, entry, patience, deadline);
+    return Protocol.decodeNumber(voters.askOne(host.config().voters(), call));
+  }
+
+  private void serve(String method, Transport.Handler handler) {
+    host.transport().serve(method, handler);
+  }
+
+  /// A failover then costs no handshake, and finds no route that has gone cold.
+  private Duration greet(List<Member> peers) {
+    Deadline deadline = host.scheduler().after(GREETING_PERIOD);
+    for (Member peer : peers) {
+      var _ = host.transport().call(peer.rpc(), Transport.PING, new byte[0], deadline);
+    }
+    return GREETING_PERIOD;
+  }
+
+  @Override
+  public void close() {
+    greeting.stop();
+  }
+}

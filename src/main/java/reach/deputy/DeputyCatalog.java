@@ -1,0 +1,75 @@
+package reach.deputy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import reach.base.Deadline;
+import reach.catalog.Catalog;
+import reach.catalog.CatalogClient;
+import reach.catalog.Protocol;
+import reach.catalog.Receipt;
+import reach.host.DeputyCalls;
+import reach.host.Host;
+import reach.host.Peers;
+
+/// The catalog as a node reaches it: through its deputies, if it has any.
+public final class DeputyCatalog implements Catalog {
+  private static final Duration PATIENCE = Duration.ofMillis(300);
+
+  /// Names can be megabytes, which are dear to send twice.
+  private static final Duration NAMES_PATIENCE = Duration.ofMillis(800);
+
+  private static final int PATIENT_BYTES_PER_MILLI = 200;
+
+  private final CatalogClient voters;
+  private final DeputyCalls deputies;
+
+  /// The longest that the name log is known to be, which tells a deputy that its cache is behind.
+  private final AtomicLong knownLength = new AtomicLong();
+
+  public DeputyCatalog(Host host) {
+    voters = new CatalogClient(host.config().voters(), host.transport());
+    deputies = new DeputyCalls(host.config(), host.transport(), host.scheduler());
+  }
+
+  @Override
+  public byte[] submit(byte[] command, Deadline deadline) {
+    return submitAll(List.of(command), deadline).results().getFirst();
+  }
+
+  @Override
+  public long nameLogLength(Deadline deadline) {
+    return submitAll(List.of(), deadline).nameLogLength();
+  }
+
+  @Override
+  public long appendNames(byte[] entry, Deadline deadline) {
+    Duration patience = NAMES_PATIENCE.plusMillis(entry.length / PATIENT_BYTES_PER_MILLI);
+    long length =
+        deputies.ask(
+            new Peers.Call(Deputy.APPEND_NAMES, entry, patience, deadline),
+            Protocol::decodeNumber,
+            () -> voters.appendNames(entry, deadline));
+    knownLength.accumulateAndGet(length, Math::max);
+    return length;
+  }
+
+  @Override
+  public List<byte[]> readNames(long from, Deadline deadline) {
+    String method = from < knownLength.get() ? Deputy.FETCH_NAMES : Deputy.POLL_NAMES;
+    return deputies.ask(
+        new Peers.Call(method, Protocol.encodeNumber(from), NAMES_PATIENCE, deadline),
+        Protocol::decodeList,
+        () -> voters.readNames(from, deadline));
+  }
+
+  private Receipt submitAll(List<byte[]> commands, Deadline deadline) {
+    Receipt receipt =
+        deputies.ask(
+            new Peers.Call(Deputy.SUBMIT, Protocol.encodeList(commands), PATIENCE, deadline),
+            Receipt::fromBytes,
+            () -> voters.submitAll(commands, deadline));
+    knownLength.accumulateAndGet(receipt.nameLogLength(), Math::max);
+    return receipt;
+  }
+}

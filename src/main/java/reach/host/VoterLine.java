@@ -1,0 +1,57 @@
+package reach.host;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.Function;
+import reach.base.Deadline;
+
+/// One rare kind of call that every node makes to the voters, such as at its start. In a large
+/// cluster it goes through [Deputies], which spares the voters a handshake with every node.
+///
+/// A deputy passes each request on unchanged, after it arrived. Equal requests share one call, and
+/// a refusal goes to all that wait.
+public final class VoterLine {
+  private static final Duration PATIENCE = Duration.ofMillis(200);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RELAY_SPACING = Duration.ofMillis(300);
+  private static final Duration RELAY_PATIENCE = Duration.ofMillis(1_500);
+
+  private final Host host;
+  private final String method;
+  private final String relayed;
+  private final Peers voters;
+  private final DeputyCalls deputies;
+
+  /// Also passes on the calls of any node that asks.
+  public VoterLine(Host host, String method) {
+    this.host = host;
+    this.method = method;
+    relayed = method + ".relayed";
+    voters = new Peers(host.transport(), host.scheduler());
+    deputies = new DeputyCalls(host.config(), host.transport(), host.scheduler());
+    var relay = new Combiner<>(host.scheduler(), method, RELAY_SPACING, this::passOn);
+    host.transport().serve(relayed, (request, until) -> relay.get(request, request.length, until));
+  }
+
+  /// The first reply from any voter.
+  public byte[] ask(byte[] request) {
+    Deadline deadline = host.scheduler().after(TIMEOUT);
+    var call = new Peers.Call(relayed, request, RELAY_PATIENCE, deadline);
+    return deputies.ask(call, Function.identity(), () -> askVoters(request, deadline));
+  }
+
+  private List<byte[]> passOn(List<byte[]> requests) {
+    Deadline deadline = host.scheduler().after(TIMEOUT);
+    var replies = new HashMap<ByteBuffer, byte[]>();
+    return requests.stream()
+        .map(each -> replies.computeIfAbsent(ByteBuffer.wrap(each), _ -> askVoters(each, deadline)))
+        .toList();
+  }
+
+  private byte[] askVoters(byte[] request, Deadline deadline) {
+    return voters.askOne(
+        host.config().voters(), new Peers.Call(method, request, PATIENCE, deadline));
+  }
+}
