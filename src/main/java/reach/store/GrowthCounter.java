@@ -3,6 +3,7 @@ package reach.store;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import reach.base.Radix;
 import reach.question.Question;
 import reach.question.Segments;
 import reach.question.Tally;

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import reach.base.Radix;
 import reach.question.Question;
 import reach.sketch.Sketch;
 import reach.sketch.SketchBuilder;

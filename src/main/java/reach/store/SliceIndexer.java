@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import reach.base.Radix;
 import reach.base.WireReader;
 import reach.sketch.HouseholdOrder;
 

@@ -1,13 +1,13 @@
-package reach.store;
+package reach.base;
 
 /// A stable sort of longs by their non-negative high halves, in as few passes as those need.
-final class Radix {
+public final class Radix {
   private static final int MAX_DIGIT_BITS = 12;
 
   private Radix() {}
 
   /// Sorts the first `count` values, and returns the array that then holds them.
-  static long[] sortByHighHalf(long[] values, int count) {
+  public static long[] sortByHighHalf(long[] values, int count) {
     long any = 0;
     for (int i = 0; i < count; i++) {
       any |= values[i];
