@@ -24,7 +24,7 @@ public final class CatalogServer implements AutoCloseable {
   private static final int NAME_BYTES_IN_FLIGHT = 3 * Catalog.MAX_NAME_ENTRY_BYTES;
 
   /// An entry costs the leader far more than a command in it, and a large cluster always has some.
-  private static final Duration LARGE_CLUSTER_SPACING = Duration.ofMillis(10);
+  private static final Duration LARGE_CLUSTER_SPACING = Duration.ofMillis(15);
 
   /// A voter's ties to the rest of the cluster.
   ///

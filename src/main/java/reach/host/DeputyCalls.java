@@ -21,11 +21,14 @@ import reach.rpc.Transport;
 /// Deputies also fail while they are overloaded or the catalog has no leader, which are the worst
 /// moments for a thousand nodes to connect to the voters. So a node is slow to give up on them.
 public final class DeputyCalls {
-  /// How long deputies may fail while none answers a ping, while one does, and when a node starts.
+  /// How long deputies may fail while none answers a ping, and while one does.
   private static final Duration SILENT_TRUST = Duration.ofSeconds(3);
 
   private static final Duration TRUST = Duration.ofSeconds(20);
-  private static final Duration FIRST_TRUST = Duration.ofSeconds(30);
+
+  /// Until the first answer they get this many times as long, since the cluster may be starting.
+  private static final int STARTING_FACTOR = 10;
+
   private static final Duration RETRY = Duration.ofMillis(250);
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
   private static final int PATIENCES_PER_ATTEMPT = 4;
@@ -107,7 +110,7 @@ public final class DeputyCalls {
     long now = scheduler.clock().nanos();
     Duration trust = silent.size() == deputies.size() ? SILENT_TRUST : TRUST;
     long waited = now - waitingSince.computeIfAbsent(method, _ -> now);
-    return waited < (everAnswered ? trust : FIRST_TRUST).toNanos();
+    return waited < trust.toNanos() * (everAnswered ? 1 : STARTING_FACTOR);
   }
 
   private synchronized void ping(Predicate<Member> which) {

@@ -5,12 +5,15 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
@@ -43,21 +46,29 @@ public final class Layout {
     var unplaced =
         new Layout(config.founders(), new View(0, List.of(), List.of(), List.of(), List.of()));
     var placements = new ArrayList<Placement>();
-    var load = new HashMap<String, Integer>();
+    List<Member> ring = unplaced.ring(Role.SHARD);
+    // By load and then by place in the ring, which is the order of preference.
+    int[] load = new int[ring.size()];
+    var free =
+        new TreeSet<Integer>(
+            Comparator.<Integer>comparingInt(at -> load[at]).thenComparingInt(at -> at));
+    IntStream.range(0, ring.size()).forEach(free::add);
     for (int group = 0; group < config.sharding().groups(); group++) {
-      var holders = new ArrayList<String>();
-      while (holders.size() < unplaced.copies(Role.SHARD)) {
-        Member next =
-            Collections.min(
-                unplaced.ring(Role.SHARD).stream()
-                    .filter(m -> !holders.contains(m.name()))
-                    .toList(),
-                Comparator.comparing((Member m) -> unplaced.sharesDomain(m, holders))
-                    .thenComparing(m -> load.getOrDefault(m.name(), 0)));
-        holders.add(next.name());
-        load.merge(next.name(), 1, Integer::sum);
+      var chosen = new ArrayList<Integer>();
+      var domains = new HashSet<String>();
+      while (chosen.size() < unplaced.copies(Role.SHARD)) {
+        int next =
+            free.stream()
+                .filter(at -> !domains.contains(ring.get(at).domain()))
+                .findFirst()
+                .orElse(free.first());
+        free.remove(next);
+        load[next]++;
+        chosen.add(next);
+        domains.add(ring.get(next).domain());
       }
-      placements.add(Placement.settled(holders));
+      free.addAll(chosen);
+      placements.add(Placement.settled(chosen.stream().map(at -> ring.get(at).name()).toList()));
     }
     return unplaced.with(new View(0, List.of(), List.of(), placements, List.of()));
   }

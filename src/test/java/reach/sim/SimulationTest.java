@@ -18,12 +18,21 @@ class SimulationTest {
 
   @Test
   void randomFaultsBreakNoPromiseAndTheClusterRecovers() {
+    runSeeds(Cluster.Shape.SMALL, Long.getLong("sim.seeds", 50));
+  }
+
+  @Test
+  void norDoTheyWhenHeartbeatsAndLookUpsGoThroughDeputies() {
+    runSeeds(new Cluster.Shape(48, 3, 8, 40, 2, 6, 7), Long.getLong("sim.large.seeds", 3));
+  }
+
+  private static void runSeeds(Cluster.Shape shape, long seeds) {
     long first = Long.getLong("sim.first", 0);
     List<AssertionError> failures =
-        LongStream.range(first, first + Long.getLong("sim.seeds", 50))
+        LongStream.range(first, first + seeds)
             .parallel()
             .boxed()
-            .flatMap(SimulationTest::failureOf)
+            .flatMap(seed -> failureOf(seed, shape))
             .toList();
     if (!failures.isEmpty()) {
       var summary = failures.stream().map(f -> f.getMessage().lines().findFirst().orElseThrow());
@@ -31,9 +40,9 @@ class SimulationTest {
     }
   }
 
-  private static Stream<AssertionError> failureOf(long seed) {
+  private static Stream<AssertionError> failureOf(long seed, Cluster.Shape shape) {
     try {
-      run(seed, PlantedBug.NONE);
+      Cluster.simulate(seed, shape, PlantedBug.NONE, Nemesis::run);
       return Stream.empty();
     } catch (AssertionError failure) {
       return Stream.of(failure);
