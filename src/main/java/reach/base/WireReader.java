@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /// Reads what [WireWriter] wrote. A short or garbled message is refused as [Reason#MALFORMED], and
-/// never allocates more than its own size.
+/// never allocates more than 32 times its own size.
 public final class WireReader {
   private final ByteBuffer buffer;
 
@@ -79,6 +79,27 @@ public final class WireReader {
     long[] values = new long[readCount(8)];
     buffer.asLongBuffer().get(values);
     buffer.position(buffer.position() + 8 * values.length);
+    return values;
+  }
+
+  public int[] readPacked() {
+    long count = readVarint();
+    long width = readVarint();
+    require(
+        width > 0 && width < 32 && count >= 0 && count <= buffer.remaining() / 4 * 32L / width,
+        "packed values run past the end of their message");
+    int[] values = new int[Math.toIntExact(count)];
+    long pending = 0;
+    int bits = 0;
+    for (int i = 0; i < values.length; i++) {
+      if (bits < width) {
+        pending |= Integer.toUnsignedLong(buffer.getInt()) << bits;
+        bits += 32;
+      }
+      values[i] = (int) (pending & ((1L << width) - 1));
+      pending >>>= width;
+      bits -= (int) width;
+    }
     return values;
   }
 

@@ -62,6 +62,32 @@ public final class WireWriter {
     buffer.position(buffer.position() + 8 * values.length);
   }
 
+  /// Writes the first `count` non-negative values, each in as many bits as the largest needs.
+  public void writePacked(int[] values, int count) {
+    int any = 1;
+    for (int i = 0; i < count; i++) {
+      any |= values[i];
+    }
+    int width = 32 - Integer.numberOfLeadingZeros(any);
+    writeVarint(count);
+    writeVarint(width);
+    ByteBuffer out = room((int) ((long) count * width >>> 3) + 4);
+    long pending = 0;
+    int bits = 0;
+    for (int i = 0; i < count; i++) {
+      pending |= (long) values[i] << bits;
+      bits += width;
+      if (bits >= 32) {
+        out.putInt((int) pending);
+        pending >>>= 32;
+        bits -= 32;
+      }
+    }
+    if (bits > 0) {
+      out.putInt((int) pending);
+    }
+  }
+
   public int size() {
     return buffer.position();
   }

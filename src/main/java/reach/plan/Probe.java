@@ -86,7 +86,7 @@ final class Probe {
   }
 
   private int[] measure(int[] segments) {
-    return Arrays.stream(segments).map(new Coverage(measuring)::take).toArray();
+    return measuring.gainsOf(segments);
   }
 
   private int[] greedy(Coverage coverage) {

@@ -37,6 +37,6 @@ record Rematch(Problem problem, Draft draft, int[] entrants, Sketch sketch) {
   }
 
   private static int covered(Sketch sample, IntStream labels) {
-    return labels.map(new Coverage(sample)::take).sum();
+    return IntStream.of(sample.gainsOf(labels.toArray())).sum();
   }
 }

@@ -3,6 +3,7 @@ package reach.plan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 import reach.question.Tally;
@@ -11,14 +12,11 @@ import reach.question.Tally;
 public final class SizeTable {
   private static final int PAGE_BITS = 16;
   private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
-  private static final int BLOCK_BITS = 5;
-
-  /// A pool with more than one segment in this many is searched from the table's side.
-  private static final int DENSE_POOL = 40;
+  private static final int BLOCK_BITS = 6;
 
   private int[][] pages = new int[0][];
 
-  /// At least the largest size in each block of numbers, so that a search can skip most blocks.
+  /// At least the largest size in each block of 64 numbers, so that a search can skip most blocks.
   private int[] blockMax = new int[0];
 
   private int limit;
@@ -98,25 +96,21 @@ public final class SizeTable {
   /// The pool's segments that are larger than all but `count` of them.
   public Leaders leaders(RoaringBitmap pool, int count) {
     Race race = new Race(count);
-    if (pool.getLongCardinality() < limit / DENSE_POOL) {
-      pool.forEach((int segment) -> race.offer(segment, sizeOf(segment)));
-    } else {
-      for (int first = 0; first < limit; first += 1 << BLOCK_BITS) {
-        if (blockMax[first >>> BLOCK_BITS] > race.cutoff) {
-          offerBlock(race, pool, first);
-        }
+    long[] blocks = BitSetUtil.toLongArray(pool);
+    for (int block = 0; block < Math.min(blocks.length, blockMax.length); block++) {
+      if (blocks[block] != 0 && blockMax[block] > race.cutoff) {
+        offerBlock(race, block << BLOCK_BITS, blocks[block]);
       }
     }
     race.trim();
     return new Leaders(race.entries, race.cutoff);
   }
 
-  private void offerBlock(Race race, RoaringBitmap pool, int first) {
+  private void offerBlock(Race race, int first, long inPool) {
     int[] page = pages[first >>> PAGE_BITS];
-    for (int segment = first; segment < first + (1 << BLOCK_BITS); segment++) {
-      if (page[segment & PAGE_MASK] > race.cutoff && pool.contains(segment)) {
-        race.offer(segment, page[segment & PAGE_MASK]);
-      }
+    for (long rest = inPool; rest != 0; rest &= rest - 1) {
+      int segment = first + Long.numberOfTrailingZeros(rest);
+      race.offer(segment, page[segment & PAGE_MASK]);
     }
   }
 

@@ -45,6 +45,10 @@ public record Arc(long start, long length) {
     return new Arc((start + distance) & (CIRCLE - 1), length);
   }
 
+  public boolean contains(Arc part) {
+    return isWhole() || hashOf(part.start) + part.length <= length;
+  }
+
   /// The sampling hash of a household at this position.
   public long hashOf(long position) {
     return (position - start) & (CIRCLE - 1);

@@ -1,19 +1,22 @@
 package reach.sketch;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import reach.base.Radix;
 
 /// What each segment of a sketch would add, kept exact as segments are taken. Not thread-safe.
 ///
-/// The sketch's distinct labels are numbered as columns. Taking segments costs the sketch's size
-/// once in all, because a household leaves the gains of its segments only when first covered.
+/// The sketch's labels are numbered as columns. Taking segments costs the sketch's size once in
+/// all, because a household leaves the gains of its segments only when first covered.
 public final class Coverage {
-  /// Up to this label, a table is cheaper than a hash map.
-  private static final int TABLE_LABELS = 1 << 16;
+  /// If all labels are below this, each is its own column.
+  private static final int DIRECT_LABELS = 1 << 14;
 
   private final Sketch sketch;
-  private final Int2IntOpenHashMap columnOfLabel;
-  private final IntArrayList labelOfColumn = new IntArrayList();
+
+  /// Ascending.
+  private final int[] labelOfColumn;
+
   private final int[] pairColumns;
   private final int[] columnStarts;
   private final int[] columnRows;
@@ -22,18 +25,23 @@ public final class Coverage {
 
   public Coverage(Sketch sketch) {
     this.sketch = sketch;
-    columnOfLabel = new Int2IntOpenHashMap(largeLabels(sketch) / 2, 0.6f);
-    columnOfLabel.defaultReturnValue(-1);
-    pairColumns = numberColumns();
-    gains = new int[labelOfColumn.size()];
-    for (int column : pairColumns) {
-      gains[column]++;
+    int pairs = sketch.pairs();
+    int highest = -1;
+    for (int pair = 0; pair < pairs; pair++) {
+      highest = Math.max(highest, sketch.labels[pair]);
+    }
+    boolean direct = highest < DIRECT_LABELS;
+    pairColumns = direct ? sketch.labels : new int[pairs];
+    labelOfColumn = direct ? IntStream.rangeClosed(0, highest).toArray() : numberColumns();
+    gains = new int[labelOfColumn.length];
+    for (int pair = 0; pair < pairs; pair++) {
+      gains[pairColumns[pair]]++;
     }
     columnStarts = new int[gains.length + 1];
     for (int column = 1; column < gains.length; column++) {
       columnStarts[column + 1] = columnStarts[column] + gains[column - 1];
     }
-    columnRows = new int[pairColumns.length];
+    columnRows = new int[pairs];
     for (int row = 0; row < sketch.households(); row++) {
       for (int pair = sketch.starts[row]; pair < sketch.starts[row + 1]; pair++) {
         columnRows[columnStarts[pairColumns[pair] + 1]++] = row;
@@ -42,38 +50,30 @@ public final class Coverage {
     covered = new boolean[sketch.households()];
   }
 
-  private static int largeLabels(Sketch sketch) {
-    int count = 0;
-    for (int pair = 0; pair < sketch.pairs(); pair++) {
-      count += sketch.labels[pair] >= TABLE_LABELS ? 1 : 0;
-    }
-    return count;
-  }
-
+  /// Fills in each pair's column, and returns the columns' labels. Sorting beats hashing, because
+  /// most labels occur once.
   private int[] numberColumns() {
-    int[] columns = new int[sketch.pairs()];
-    int[] table = new int[TABLE_LABELS];
-    for (int pair = 0; pair < columns.length; pair++) {
-      int label = sketch.labels[pair];
-      if (label >= TABLE_LABELS) {
-        columns[pair] = columnFor(label);
-      } else {
-        if (table[label] == 0) {
-          table[label] = columnFor(label) + 1;
-        }
-        columns[pair] = table[label] - 1;
-      }
+    long[] pairs = new long[pairColumns.length];
+    for (int pair = 0; pair < pairs.length; pair++) {
+      pairs[pair] = (long) sketch.labels[pair] << 32 | pair;
     }
-    return columns;
+    int[] labels = new int[pairs.length];
+    int column = -1;
+    int previous = -1;
+    for (long entry : Radix.sortByHighHalf(pairs, pairs.length)) {
+      int label = (int) (entry >>> 32);
+      column += (previous - label) >>> 31;
+      labels[column] = label;
+      pairColumns[(int) entry] = column;
+      previous = label;
+    }
+    return Arrays.copyOf(labels, column + 1);
   }
 
-  private int columnFor(int label) {
-    int column = columnOfLabel.putIfAbsent(label, labelOfColumn.size());
-    if (column >= 0) {
-      return column;
-    }
-    labelOfColumn.add(label);
-    return labelOfColumn.size() - 1;
+  /// A label's column, or a negative number.
+  private int columnOf(int label) {
+    boolean direct = label < labelOfColumn.length && labelOfColumn[label] == label;
+    return direct ? label : Arrays.binarySearch(labelOfColumn, label);
   }
 
   public int columns() {
@@ -81,7 +81,7 @@ public final class Coverage {
   }
 
   public int label(int column) {
-    return labelOfColumn.getInt(column);
+    return labelOfColumn[column];
   }
 
   /// The sampled households in a column's segment, covered or not.
@@ -91,13 +91,13 @@ public final class Coverage {
 
   /// The sampled households in a label's segment, covered or not.
   public int sizeOfLabel(int label) {
-    int column = columnOfLabel.get(label);
+    int column = columnOf(label);
     return column < 0 ? 0 : size(column);
   }
 
   /// Covers a segment's households, and returns how many were not covered before.
   public int take(int label) {
-    int column = columnOfLabel.get(label);
+    int column = columnOf(label);
     if (column < 0) {
       return 0;
     }

@@ -48,22 +48,19 @@ public final class Sketch {
   /// The sketch of all the parts' pairs. Associative, commutative and idempotent.
   public static Sketch merge(List<Sketch> parts) {
     Terms terms = parts.getFirst().terms;
-    SketchBuilder merged = new SketchBuilder(terms);
+
     for (Sketch part : parts) {
       // Empty sketches are checked too: an idle shard can hold outdated terms.
       if (!part.terms.equals(terms)) {
         throw new Refusal(Reason.MISMATCH, "cannot merge %s with %s".formatted(terms, part.terms));
       }
-      merged.addAll(part);
     }
-    return merged.build();
+    return SketchBuilder.holding(terms, parts).build();
   }
 
   /// Joins sketches of consecutive pieces of one arc, which need no sorting.
   public static Sketch concatenate(Terms terms, List<Sketch> pieces) {
-    SketchBuilder joined = new SketchBuilder(terms);
-    pieces.forEach(joined::addAll);
-    return joined.buildInOrder();
+    return SketchBuilder.holding(terms, pieces).buildInOrder();
   }
 
   public Terms terms() {
@@ -135,7 +132,7 @@ public final class Sketch {
 
   /// One of two halves of the households, split by the lowest bit of their sampling hash.
   public Sketch half(boolean first) {
-    SketchBuilder kept = new SketchBuilder(terms);
+    SketchBuilder kept = new SketchBuilder(terms, rows * 3 / 5, pairs() * 3 / 5);
     for (int row = 0; row < rows; row++) {
       if (((hashes[row] & 1) == 0) == first) {
         kept.addRow(this, row);
@@ -153,6 +150,16 @@ public final class Sketch {
     return kept.buildInOrder();
   }
 
+  /// The households that each of some distinct labels adds to those before it in the list.
+  public int[] gainsOf(int[] ordered) {
+    Ranks ranks = new Ranks(ordered);
+    int[] gains = new int[ordered.length + 1];
+    for (int row = 0; row < rows; row++) {
+      gains[ranks.lowest(labels, starts[row], starts[row + 1])]++;
+    }
+    return Arrays.copyOf(gains, ordered.length);
+  }
+
   int degree(int row) {
     return starts[row + 1] - starts[row];
   }
@@ -161,42 +168,34 @@ public final class Sketch {
     return Math.min(degree(row), Math.max(1, budget / 4));
   }
 
-  /// Writes the terms, the counts, and then each row: its hash, placement, degree and label gaps.
+  /// Writes the terms, and then the rows' hashes, placements, degrees and labels.
   public void write(WireWriter out) {
     arc().write(out);
     out.writeInt(terms.cap());
     out.writeLong(terms.snapshot());
     out.writeLongs(Arrays.copyOf(hashes, rows));
     out.writeInts(Arrays.copyOf(placements, rows));
-    out.writeVarint(pairs());
-    for (int row = 0; row < rows; row++) {
-      out.writeVarint(degree(row));
-      int previous = 0;
-      for (int pair = starts[row]; pair < starts[row + 1]; pair++) {
-        out.writeVarint(labels[pair] - previous);
-        previous = labels[pair];
-      }
-    }
+    int[] degrees = new int[rows];
+    Arrays.setAll(degrees, this::degree);
+    out.writePacked(degrees, rows);
+    out.writePacked(labels, pairs());
   }
 
   public static Sketch read(WireReader in) {
     Terms terms = new Terms(Arc.read(in), in.readInt(), in.readLong());
     long[] hashes = in.readLongs();
     int[] placements = in.readInts();
-    require(hashes.length == placements.length, "a sketch's columns differ in length");
-    int[] starts = new int[hashes.length + 1];
-    int[] labels = new int[in.readCount(1)];
-    int pair = 0;
-    for (int row = 0; row < hashes.length; row++) {
-      int degree = in.readCount(1);
-      require(degree <= labels.length - pair, "a sketch has more pairs than it states");
-      int label = 0;
-      for (int i = 0; i < degree; i++) {
-        label += (int) in.readVarint();
-        labels[pair++] = label;
-      }
-      starts[row + 1] = pair;
+    int[] degrees = in.readPacked();
+    int[] labels = in.readPacked();
+    int rows = hashes.length;
+    require(
+        placements.length == rows && degrees.length == rows, "a sketch's columns differ in length");
+    int[] starts = new int[rows + 1];
+    for (int row = 0; row < rows; row++) {
+      require(
+          degrees[row] <= labels.length - starts[row], "a sketch has fewer pairs than its rows");
+      starts[row + 1] = starts[row] + degrees[row];
     }
-    return new Sketch(terms, hashes.length, hashes, placements, starts, labels);
+    return new Sketch(terms, rows, hashes, placements, starts, labels);
   }
 }

@@ -2,20 +2,42 @@ package reach.sketch;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /// Samples, unites and caps pairs that arrive in any order. Not thread-safe.
 public final class SketchBuilder {
   private final Sketch.Terms terms;
   private final LowestLabels lowest;
-  private final LongArrayList hashes = new LongArrayList();
-  private final IntArrayList placements = new IntArrayList();
-  private final IntArrayList starts = IntArrayList.of(0);
-  private final IntArrayList labels = new IntArrayList();
+  private final LongArrayList hashes;
+  private final IntArrayList placements;
+  private final IntArrayList starts;
+  private final IntArrayList labels;
 
   public SketchBuilder(Sketch.Terms terms) {
+    this(terms, 0, 0);
+  }
+
+  /// A builder with room for this many rows and pairs. It grows if there are more.
+  public SketchBuilder(Sketch.Terms terms, int rows, int pairs) {
     this.terms = terms;
     lowest = new LowestLabels(terms.cap());
+    hashes = new LongArrayList(rows);
+    placements = new IntArrayList(rows);
+    starts = new IntArrayList(rows + 1);
+    labels = new IntArrayList(pairs);
+    starts.add(0);
+  }
+
+  /// A builder with the rows of sketches that start where its own does, and are no longer.
+  static SketchBuilder holding(Sketch.Terms terms, List<Sketch> parts) {
+    SketchBuilder all =
+        new SketchBuilder(
+            terms,
+            parts.stream().mapToInt(Sketch::households).sum(),
+            parts.stream().mapToInt(Sketch::pairs).sum());
+    parts.forEach(all::addAll);
+    return all;
   }
 
   /// Adds some of a household's segments, if the household is sampled. May reorder `row`.
@@ -26,8 +48,7 @@ public final class SketchBuilder {
     }
   }
 
-  /// Adds the rows of a sketch that starts where this one does, and is no longer.
-  void addAll(Sketch part) {
+  private void addAll(Sketch part) {
     int base = labels.size();
     hashes.addElements(hashes.size(), part.hashes, 0, part.households());
     placements.addElements(placements.size(), part.placements, 0, part.households());

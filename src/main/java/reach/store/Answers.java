@@ -2,41 +2,67 @@ package reach.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import reach.question.Audience;
 import reach.question.Question;
 import reach.question.Reply;
 import reach.question.Request;
+import reach.question.Segments;
 import reach.question.Tally;
+import reach.sketch.Arc;
 import reach.sketch.Sketch;
 
-/// Answers a request from one view of a store.
+/// Answers a request from one view of a store. For one thread.
 final class Answers {
-  private Answers() {}
+  private final RunSet.View view;
+  private final long snapshot;
+  private final Selectors selectors = new Selectors();
+  private final List<Crowd> crowds = new ArrayList<>();
+  private long scannedPairs;
+
+  private Answers(RunSet.View view, long snapshot) {
+    this.view = view;
+    this.snapshot = snapshot;
+  }
 
   static Reply to(Request request, long digest, RunSet.View view, String identity) {
-    long snapshot = request.snapshot();
+    Answers answers = new Answers(view, request.snapshot());
     List<Sketch> sketches = new ArrayList<>();
     List<Tally> tallies = new ArrayList<>();
-    Selectors selectors = new Selectors();
-    long scannedPairs = 0;
     for (Question question : request.questions()) {
       switch (question) {
-        case Question.Sample sample -> {
-          AudienceScan audience =
-              new AudienceScan(view, snapshot, sample.audience(), sample.arc(), selectors);
-          sketches.add(Sampler.sample(audience, sample, selectors.of(sample.segments()), snapshot));
-          scannedPairs += audience.scannedPairs();
-        }
-        case Question.Count count -> {
-          AudienceScan audience =
-              new AudienceScan(view, snapshot, count.audience(), count.arc(), selectors);
-          tallies.add(
-              Counter.count(
-                  audience, count.segments(), selectors.of(count.segments()), view.households));
-          scannedPairs += audience.scannedPairs();
-        }
-        case Question.Growth growth -> tallies.add(GrowthCounter.count(view, growth, snapshot));
+        case Question.Sample sample -> sketches.add(answers.sample(sample));
+        case Question.Count count -> tallies.add(answers.count(count));
+        case Question.Growth growth ->
+            tallies.add(GrowthCounter.count(view, growth, request.snapshot()));
       }
     }
-    return new Reply(identity, snapshot, digest, scannedPairs, sketches, tallies);
+    return new Reply(identity, request.snapshot(), digest, answers.scannedPairs, sketches, tallies);
+  }
+
+  private Sketch sample(Question.Sample question) {
+    AudienceScan audience = scan(question.audience(), question.arc());
+    Sketch sketch = Sampler.sample(audience, question, selectors.of(question.segments()), snapshot);
+    scannedPairs += audience.scannedPairs();
+    return sketch;
+  }
+
+  /// A count also shows who is left uncovered, which is what a probe asks about next.
+  private Tally count(Question.Count question) {
+    AudienceScan audience = scan(question.audience(), question.arc());
+    Counter counter = new Counter(question.segments(), view.households);
+    Tally tally = counter.count(audience, selectors.of(question.segments()));
+    scannedPairs += audience.scannedPairs();
+    if (question.segments() instanceof Segments.Ranked(int[] segments)) {
+      Crowd crowd = audience.crowd();
+      double sampled = Math.max(1, question.arc().rate() * view.households);
+      crowds.add(crowd);
+      crowds.add(crowd.without(segments, counter.counted, counter.total() / sampled));
+    }
+    return tally;
+  }
+
+  private AudienceScan scan(Audience audience, Arc arc) {
+    Crowd known = crowds.stream().filter(c -> c.answers(audience, arc)).findFirst().orElse(null);
+    return new AudienceScan(view, snapshot, audience, arc, selectors, known);
   }
 }

@@ -4,7 +4,10 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import reach.question.Audience;
 import reach.sketch.Arc;
 
@@ -23,20 +26,35 @@ final class AudienceScan {
   private final Selector excluded;
   private final int households;
   private final Arc arc;
+  private final Audience audience;
+  private final @Nullable Crowd known;
   private long done;
+
+  /// The members' share of each piece so far, times its length.
+  private double memberLength;
 
   final List<RunScan> runs;
 
   /// The audience's households in the current piece.
   final Members members;
 
-  AudienceScan(RunSet.View view, long snapshot, Audience audience, Arc arc, Selectors selectors) {
+  /// @param known the audience's households, if they were found before
+  AudienceScan(
+      RunSet.View view,
+      long snapshot,
+      Audience audience,
+      Arc arc,
+      Selectors selectors,
+      @Nullable Crowd known) {
+    this.audience = audience;
+    this.known = known;
     this.arc = arc;
     households = view.households;
     runs =
         view.runs.stream()
             .filter(run -> run.span.tagAt(snapshot) >= 0 && run.pairs > 0)
-            .map(run -> new RunScan(run, snapshot))
+            .map(
+                run -> new RunScan(run, snapshot, known == null ? null : known.ordinals().get(run)))
             .toList();
     int[] allOf = audience.allOf();
     if (allOf.length > 0) {
@@ -50,8 +68,21 @@ final class AudienceScan {
       conditions.add(new Condition(selectors.of(audience.anyOf()), 1));
     }
     excluded = selectors.of(audience.noneOf());
-    members =
-        audience.isEveryone() ? Members.EVERYONE : Members.of(households, conditions.isEmpty());
+    if (audience.isEveryone()) {
+      members = Members.EVERYONE;
+    } else {
+      members = known != null ? known.members() : Members.of(households, conditions.isEmpty());
+    }
+  }
+
+  /// What a finished scan found.
+  Crowd crowd() {
+    Map<Run, IntArrayList> ordinals = new HashMap<>();
+    for (RunScan scan : runs) {
+      scan.allSelected().ifPresent(selected -> ordinals.put(scan.run, selected));
+    }
+    return new Crowd(
+        audience, arc, members.withShare(memberLength / (double) Math.max(1, done)), ordinals);
   }
 
   /// How much of the arc the pieces so far cover.
@@ -82,10 +113,11 @@ final class AudienceScan {
       run.range(start, start + length);
     }
     done += length;
-    if (members != Members.EVERYONE) {
+    if (members != Members.EVERYONE && known == null) {
       members.startRange((double) length / Arc.CIRCLE * households, conditions.isEmpty());
       findMembers();
     }
+    memberLength += members.share() * (double) length;
   }
 
   void scan(Selector selector, RunScan.Sink sink) {
@@ -118,7 +150,7 @@ final class AudienceScan {
     }
     if ((long) found.size() * FewHouseholds.LOOK_UP_COST
         < runs.stream().mapToLong(RunScan::households).sum()) {
-      FewHouseholds.select(runs, ordinals, found.size());
+      FewHouseholds.select(runs, ordinals, found);
     }
     return found;
   }

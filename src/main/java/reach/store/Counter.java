@@ -15,10 +15,14 @@ final class Counter implements RunScan.Sink {
 
   private final boolean ranked;
   private final int[] counts;
-  private final long[] counted;
+  private final Segments segments;
   private long pairs;
 
-  private Counter(Segments segments, int households) {
+  /// The bits of the households that were counted.
+  final long[] counted;
+
+  Counter(Segments segments, int households) {
+    this.segments = segments;
     ranked = segments instanceof Segments.Ranked;
     counts = new int[segments instanceof Segments.Ranked(int[] numbers) ? numbers.length : 1];
     found = new IntArrayList[counts.length];
@@ -26,23 +30,25 @@ final class Counter implements RunScan.Sink {
     counted = new long[households / 64 + 1];
   }
 
-  static Tally count(AudienceScan audience, Segments segments, Selector selector, int households) {
-    Counter counter = new Counter(segments, households);
-
+  Tally count(AudienceScan audience, Selector selector) {
     while (!audience.finished()) {
-      audience.advance(4 * PIECE_PAIRS, PIECE_PAIRS / (double) (counter.pairs + 1));
+      audience.advance(4 * PIECE_PAIRS, PIECE_PAIRS / (double) (pairs + 1));
       if (segments instanceof Segments.All) {
-        audience.runs.forEach(run -> run.scanHouseholds(audience.members, counter));
+        audience.runs.forEach(run -> run.scanHouseholds(audience.members, this));
       } else {
-        audience.scan(selector, counter);
+        audience.scan(selector, this);
       }
-      counter.countPiece();
+      countPiece();
     }
     Tally.Builder tally = new Tally.Builder();
-    for (int label = 0; label < counter.counts.length; label++) {
-      tally.add(label, counter.counts[label]);
+    for (int label = 0; label < counts.length; label++) {
+      tally.add(label, counts[label]);
     }
     return tally.build();
+  }
+
+  int total() {
+    return Arrays.stream(counts).sum();
   }
 
   @Override

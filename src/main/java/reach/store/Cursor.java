@@ -11,6 +11,10 @@ final class Cursor {
   static final int BATCH = 16;
 
   private static final int MAX_AHEAD_PAGES = 32;
+  private static final int MAX_PREFETCH_BYTES = 1024;
+
+  /// A reader of rows is still going straight on when it steps over a block's table.
+  private static final int STRIDE_BYTES = 64 + Run.BLOCK * Run.ENTRY_BYTES;
 
   /// A move of less than this is no jump. A merge steps between a block's table and its rows.
   private static final long NEAR_BYTES = 256 << 10;
@@ -53,12 +57,17 @@ final class Cursor {
     return (int) (from - first);
   }
 
-  /// Starts to bring an offset into the processor's cache. A scattered read mostly waits for
-  /// memory, and the waits of a batch of these overlap.
-  void prefetch(long from) {
+  /// Starts to bring the front of a range into the processor's cache. A scattered read mostly waits
+  /// for memory, and the waits of a batch of these overlap. Any range is safe.
+  void prefetch(long from, long length) {
     if (pages instanceof Pages.InFile file) {
-      touched += file.touch(from);
+      touched += file.touch(from, Math.clamp(length, 1, MAX_PREFETCH_BYTES));
     }
+  }
+
+  /// A guess at the int at an offset. It is unchecked, so it may only steer a [#prefetch].
+  int peek(long from) {
+    return pages instanceof Pages.InFile file ? file.peek(from) : 0;
   }
 
   int intAt(long from) {
@@ -108,7 +117,7 @@ final class Cursor {
 
   private void load(long from, int length) {
     Pages.InFile file = (Pages.InFile) pages;
-    boolean straightOn = from >= first && from <= end + 64;
+    boolean straightOn = from >= first && from <= end + STRIDE_BYTES;
     aheadPages = straightOn ? Math.min(MAX_AHEAD_PAGES, 2 * aheadPages + 1) : 0;
     lastJump = Math.abs(from - first) < NEAR_BYTES ? lastJump : from;
     long firstPage = from / Pages.CONTENT_BYTES;

@@ -67,7 +67,7 @@ final class GrowthCounter {
           && rows.minTag <= through) {
         households++;
       }
-      int count = rows.read(after, through);
+      int count = rows.read(after, through, selector.limit());
       count = selector.label(rows.segments, count);
       for (int i = 0; i < count; i++) {
         add(rows.segments[i], 1);

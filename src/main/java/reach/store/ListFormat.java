@@ -10,6 +10,9 @@ package reach.store;
 final class ListFormat {
   static final int CHUNK = 128;
 
+  /// Two gaps of this many bits fit one eight-byte read, wherever in a byte they start.
+  private static final int MAX_PAIRED_WIDTH = 28;
+
   private final Cursor data;
   private final Cursor skips;
   private long table;
@@ -67,10 +70,26 @@ final class ListFormat {
 
   /// Opens the list at the cursor's offset.
   void open() {
-    count = data.readVarint();
+    int length = data.readVarint();
+    open(data.offset, length);
+  }
+
+  /// Opens a list whose [#start] and length are known, without reading it.
+  void open(long start, int length) {
+    count = length;
     chunks = (count + CHUNK - 1) / CHUNK;
-    table = data.offset;
+    table = start;
     body = chunks > 1 ? table + 8L * chunks : table;
+  }
+
+  /// Where the open list goes on after its length.
+  long start() {
+    return table;
+  }
+
+  /// A guess at where one of the open list's chunks is, which may only steer a prefetch.
+  long peekChunk(int chunk) {
+    return chunk == 0 ? body : body + skips.peek(table + 8L * chunk - 4);
   }
 
   /// Moves the cursor past the open list.
@@ -126,19 +145,38 @@ final class ListFormat {
     return (int) entry;
   }
 
-  /// Decodes the chunk at the cursor, moves past it, and returns its length.
-  int next(int chunk, int previous, int[] into, int start) {
+  /// Decodes the chunk at the cursor, moves past it, and returns how many values it decoded. It may
+  /// stop at any value from `limit` up.
+  int next(int chunk, int previous, int[] into, int start, int limit) {
     int length = Math.min(CHUNK, count - chunk * CHUNK);
     int head = data.at(data.offset, 1);
     int width = data.bytes[head];
     int packedBytes = (length * width + 7) >>> 3;
     int at = data.at(data.offset, 1 + packedBytes) + 1;
     data.offset += 1 + packedBytes;
-    byte[] bytes = data.bytes;
-    long mask = (1L << width) - 1;
+    return unpack(data.bytes, at, width, previous, into, start, length, limit);
+  }
+
+  private static int unpack(
+      byte[] bytes, int at, int width, int previous, int[] into, int start, int length, int limit) {
+    int mask = (int) ((1L << width) - 1);
     int value = previous;
-    for (int i = 0, bit = 0; i < length; i++, bit += width) {
-      value += (int) (((long) Pages.LONGS.get(bytes, at + (bit >>> 3)) >>> (bit & 7)) & mask) + 1;
+    int i = 0;
+    int bit = 0;
+    if (width <= MAX_PAIRED_WIDTH) {
+      for (; i < length - 1; i += 2, bit += 2 * width) {
+        long gaps = (long) Pages.LONGS.get(bytes, at + (bit >>> 3)) >>> (bit & 7);
+        value += ((int) gaps & mask) + 1;
+        into[start + i] = value;
+        value += ((int) (gaps >>> width) & mask) + 1;
+        into[start + i + 1] = value;
+        if (value >= limit) {
+          return i + 2;
+        }
+      }
+    }
+    for (; i < length; i++, bit += width) {
+      value += ((int) ((long) Pages.LONGS.get(bytes, at + (bit >>> 3)) >>> (bit & 7)) & mask) + 1;
       into[start + i] = value;
     }
     return length;
@@ -146,10 +184,16 @@ final class ListFormat {
 
   /// Decodes the whole open list into an array with room for it, and moves past it.
   void readAll(int[] into, int start) {
-    int previous = seek(0);
-    for (int chunk = 0, at = start; chunk < chunks; chunk++) {
-      at += next(chunk, previous, into, at);
+    readBelow(Integer.MAX_VALUE, into, start);
+  }
+
+  /// Decodes the open list's values below a limit, and perhaps more, and counts them.
+  int readBelow(int limit, int[] into, int start) {
+    int at = start;
+    for (int chunk = 0, previous = seek(0); chunk < chunks && previous < limit; chunk++) {
+      at += next(chunk, previous, into, at, limit);
       previous = into[at - 1];
     }
+    return at - start;
   }
 }

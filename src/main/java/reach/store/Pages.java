@@ -24,6 +24,9 @@ sealed interface Pages {
   VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  ValueLayout.OfInt UNALIGNED_INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
   static int checksum(CRC32C crc, byte[] content, int at, long page, long salt) {
     crc.reset();
     crc.update(content, at, CONTENT_BYTES);
@@ -68,14 +71,26 @@ sealed interface Pages {
       }
     }
 
-    /// Loads a byte from across the page that holds an offset, and returns their meaningless sum.
-    int touch(long offset) {
-      long page = offset / CONTENT_BYTES * PAGE_BYTES;
+    /// Loads a byte from each cache line of the pages that hold a range, as far as the file goes,
+    /// and returns their meaningless sum.
+    int touch(long from, int length) {
+      long last = Math.min(pages() - 1, (from + length - 1) / CONTENT_BYTES);
       int sum = 0;
-      for (int line = 0; line < PAGE_BYTES; line += 64) {
-        sum += mapped.get(ValueLayout.JAVA_BYTE, page + line);
+      for (long page = Math.max(0, from) / CONTENT_BYTES; page <= last; page++) {
+        long at = page * PAGE_BYTES;
+        sum +=
+            mapped.get(ValueLayout.JAVA_BYTE, at)
+                + mapped.get(ValueLayout.JAVA_BYTE, at + 64)
+                + mapped.get(ValueLayout.JAVA_BYTE, at + 128)
+                + mapped.get(ValueLayout.JAVA_BYTE, at + 192);
       }
       return sum;
+    }
+
+    /// The int at an offset, unchecked, and wrong if it spans two pages.
+    int peek(long offset) {
+      long at = offset + offset / CONTENT_BYTES * (PAGE_BYTES - CONTENT_BYTES);
+      return at < 0 || at + 4 > mapped.byteSize() ? 0 : mapped.get(UNALIGNED_INT, at);
     }
 
     Refusal damaged(String how) {

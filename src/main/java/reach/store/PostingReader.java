@@ -5,10 +5,12 @@ final class PostingReader {
   /// The segment after the last.
   static final int END = Integer.MAX_VALUE;
 
+  /// An entry may end in a long list, but most lists start this near its front.
+  private static final int ENTRY_FRONT_BYTES = 200;
+
   private final Run run;
   private final Cursor cursor;
   private int entry = -1;
-  private long listOffset;
 
   /// The current segment, and its open list of ordinals.
   int segment = -1;
@@ -54,12 +56,13 @@ final class PostingReader {
 
   void prefetchEntry(int ahead) {
     if (ahead > entry) {
-      cursor.prefetch(run.index.postingOffsets()[ahead]);
+      long[] offsets = run.index.postingOffsets();
+      prefetch(offsets[ahead], Math.min(offsets[ahead + 1] - offsets[ahead], ENTRY_FRONT_BYTES));
     }
   }
 
-  void prefetchList(long offset) {
-    cursor.prefetch(offset);
+  void prefetch(long offset, long length) {
+    cursor.prefetch(offset, length);
   }
 
   /// Moves forward to a segment in its [#entryOf], and says whether the run has it.
@@ -71,17 +74,6 @@ final class PostingReader {
       next();
     }
     return segment == wanted;
-  }
-
-  /// Where the current list is, for [#reopen].
-  long listOffset() {
-    return listOffset;
-  }
-
-  /// Opens a list that was found before. The reader cannot move on from there.
-  void reopen(long offset) {
-    cursor.offset = offset;
-    list.open();
   }
 
   private void enter(int newEntry) {
@@ -97,7 +89,7 @@ final class PostingReader {
 
   private void openList() {
     segment += cursor.readVarint();
-    listOffset = cursor.offset;
+
     list.open();
   }
 }

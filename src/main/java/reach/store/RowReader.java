@@ -19,6 +19,7 @@ final class RowReader {
   private long entry;
   private long pairsOffset;
   private int lastBlock;
+
   private int[] places = IntArrays.EMPTY_ARRAY;
 
   /// The segments that were last read.
@@ -107,26 +108,43 @@ final class RowReader {
     return false;
   }
 
-  /// Prefetches the entries and then the rows of the batch of ordinals that starts at `from`.
-  void prefetch(int[] ordinals, int from, int end) {
-    int to = Math.min(end, from + Cursor.BATCH);
-    if (ordinals[to - 1] - ordinals[from] < 2 * Cursor.BATCH) {
-      return;
+  /// Moves to `ordinals[next]`, for a caller that reads the entries of the first `end` in turn.
+  void visit(int[] ordinals, int next, int end) {
+    if (next % Cursor.BATCH == 0 && !run.inMemory()) {
+      for (int i = next; i < Math.min(end, next + Cursor.BATCH); i++) {
+        if (i == next || ordinals[i] / Run.BLOCK != ordinals[i - 1] / Run.BLOCK) {
+          moveTo(ordinals[i]);
+          table.prefetch(entry, Run.ENTRY_BYTES);
+        }
+      }
     }
-    for (int i = from; i < to; i++) {
-      moveTo(ordinals[i]);
-      table.prefetch(entry);
-
-      rows.prefetch(guessRowOffset());
-    }
+    moveTo(ordinals[next]);
   }
 
-  /// Where the current row would be if the rows of its block were equally long.
-  private long guessRowOffset() {
-    long[] tables = run.index.blockOffsets();
-    int block = ordinal / Run.BLOCK;
-    long first = block == 0 ? 0 : tables[block - 1] + Run.BLOCK * Run.ENTRY_BYTES;
-    return first + (tables[block] - first) * (ordinal % Run.BLOCK) / Run.BLOCK;
+  /// As [#visit], and opens the row.
+  void visitRow(int[] ordinals, int next, int end) {
+    visit(ordinals, next, end);
+    if (next % Cursor.BATCH == 0 && !run.inMemory()) {
+      int last = Math.min(end, next + Cursor.BATCH) - 1;
+      // Rows that are close together are covered by the cursor's reading ahead.
+      if (ordinals[last] - ordinals[next] >= 2 * Cursor.BATCH) {
+        for (int i = last; i >= next; i--) {
+          moveTo(ordinals[i]);
+          prefetchRow();
+        }
+      }
+    }
+    open();
+  }
+
+  private void prefetchRow() {
+    int back = table.peek(entry + 12);
+    int nextBack = endsBlock() ? 0 : table.peek(entry + Run.ENTRY_BYTES + 12);
+    rows.prefetch(run.index.blockOffsets()[ordinal / Run.BLOCK] - back, back - nextBack);
+  }
+
+  private boolean endsBlock() {
+    return (ordinal + 1) % Run.BLOCK == 0 || ordinal + 1 == run.households();
   }
 
   /// Opens the current household's row.
@@ -143,12 +161,13 @@ final class RowReader {
   }
 
   /// Reads the open row's segments with a tag above `after` and up to `through`, and counts them.
-  int read(int after, int through) {
+  /// It may leave out those from `limit` up.
+  int read(int after, int through, int limit) {
     if (minTag > through || maxTag <= after) {
       return 0;
     }
     if (minTag > after && maxTag <= through) {
-      return readSegments();
+      return readSegments(limit);
     }
     int count = readTagged();
     int kept = 0;
@@ -161,7 +180,7 @@ final class RowReader {
 
   /// Reads all of the open row's segments and tags, and counts them.
   int readTagged() {
-    int count = readSegments();
+    int count = readSegments(Integer.MAX_VALUE);
     tags = IntArrays.grow(tags, count, 0);
     Arrays.fill(tags, 0, count, minTag);
     if (maxTag > minTag) {
@@ -175,10 +194,9 @@ final class RowReader {
     return count;
   }
 
-  private int readSegments() {
+  private int readSegments(int limit) {
     segments = IntArrays.grow(segments, list.count, 0);
-    list.readAll(segments, 0);
-    return list.count;
+    return list.readBelow(limit, segments, 0);
   }
 
   /// Drops the ascending packed pairs whose segment the open row has, and counts the rest. Reads
@@ -192,7 +210,7 @@ final class RowReader {
       int segment = (int) (packed[i] >>> 32);
       if (chunk < 0 || (segment > segments[length - 1] && chunk < list.chunks() - 1)) {
         chunk = list.chunkOf(segment, chunk + 1);
-        length = list.next(chunk, list.seek(chunk), segments, 0);
+        length = list.next(chunk, list.seek(chunk), segments, 0, Integer.MAX_VALUE);
         at = 0;
       }
       while (at < length && segments[at] < segment) {
@@ -208,8 +226,7 @@ final class RowReader {
   /// Copies what follows the open row's tag range, undecoded.
   void copyPairs(PageWriter out) {
     long block = run.index.blockOffsets()[ordinal / Run.BLOCK];
-    boolean last = (ordinal + 1) % Run.BLOCK == 0 || ordinal + 1 == run.households();
-    long end = last ? block : block - table.intAt(entry + Run.ENTRY_BYTES + 12);
+    long end = endsBlock() ? block : block - table.intAt(entry + Run.ENTRY_BYTES + 12);
     int length = (int) (end - pairsOffset);
     int at = rows.at(pairsOffset, length);
     out.reserve(length);

@@ -1,6 +1,7 @@
 package reach.store;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /// Finds one run's pairs for a range of positions, a set of households and a [Selector]. It reads
@@ -20,6 +21,12 @@ final class RunScan {
   private static final double LONG_ROW = 500;
   private static final double LONG_ROW_PAIR = 3.5;
 
+  /// Bounds the ordinals that are kept for later questions.
+  private static final int MAX_REMEMBERED = 200_000;
+
+  /// A gap takes about this much.
+  private static final int POSTING_BYTES = 2;
+
   /// Receives pairs, a row or part of a posting list at a time. It may reorder the arrays.
   interface Sink {
     void row(RunScan scan, int ordinal, int[] labels, int count);
@@ -32,7 +39,13 @@ final class RunScan {
   private final PostingReader postings;
   private final int maxTag;
   private final int[] chunk = new int[ListFormat.CHUNK];
+  private final long[] guesses = new long[Cursor.BATCH];
   private @Nullable IntArrayList selected;
+  private final @Nullable IntArrayList among;
+
+  /// The selected ordinals of all earlier ranges, unless one was scanned without any.
+  private @Nullable IntArrayList earlier = new IntArrayList();
+
   private int to;
 
   /// The first ordinal of the range.
@@ -40,7 +53,9 @@ final class RunScan {
 
   long scannedPairs;
 
-  RunScan(Run run, long snapshot) {
+  /// @param among ordinals that include every member's, if they are known
+  RunScan(Run run, long snapshot, @Nullable IntArrayList among) {
+    this.among = among;
     this.run = run;
     rows = new RowReader(run);
     postings = new PostingReader(run);
@@ -49,9 +64,29 @@ final class RunScan {
 
   /// Limits later scans to the positions from `start` up to `end`.
   void range(long start, long end) {
+    endRange();
     from = rows.ordinalAt(start);
     to = rows.ordinalAt(end);
+    if (among != null) {
+      selected = among.clone();
+      selected.removeIf((int ordinal) -> ordinal < from || ordinal >= to);
+    }
+  }
+
+  /// Ends the scan, and gives ordinals that include every member's, if it came to know them.
+  Optional<IntArrayList> allSelected() {
+    endRange();
+    return Optional.ofNullable(earlier);
+  }
+
+  private void endRange() {
+    if (earlier != null && selected != null && earlier.size() < MAX_REMEMBERED) {
+      earlier.addAll(selected);
+    } else if (from < to) {
+      earlier = null;
+    }
     selected = null;
+    from = to;
   }
 
   /// How many households the range has.
@@ -130,17 +165,12 @@ final class RunScan {
   private void scanRows(Members members, Selector selector, Sink sink) {
     IntArrayList ordinals = select(members);
     for (int i = 0; i < ordinals.size(); i++) {
-      if (i % Cursor.BATCH == 0) {
-        rows.prefetch(ordinals.elements(), i, ordinals.size());
-      }
-      int ordinal = ordinals.getInt(i);
-      rows.moveTo(ordinal);
-      rows.open();
-      int count = rows.read(-1, maxTag);
+      rows.visitRow(ordinals.elements(), i, ordinals.size());
+      int count = rows.read(-1, maxTag, selector.limit());
       scannedPairs += count;
       count = selector.label(rows.segments, count);
       if (count > 0) {
-        sink.row(this, ordinal, rows.segments, count);
+        sink.row(this, rows.ordinal(), rows.segments, count);
       }
     }
   }
@@ -161,18 +191,13 @@ final class RunScan {
         lists.pairs() > (selected == null ? 2L * run.households() : run.households() / 2);
     long[] marks = many && members.share() < 1 ? marks(select(members)) : null;
     for (int i = 0; i < lists.labels().size(); i++) {
-      if (i % Cursor.BATCH == 0) {
-        for (int ahead = i; ahead < Math.min(lists.labels().size(), i + Cursor.BATCH); ahead++) {
-          postings.prefetchList(lists.offsets().getLong(ahead));
-        }
+      if (i % Cursor.BATCH == 0 && !run.inMemory()) {
+        prefetch(lists, i, Math.min(lists.labels().size(), i + Cursor.BATCH));
       }
-      postings.reopen(lists.offsets().getLong(i));
-      int next =
-          from == 0
-              ? 0
-              : list.chunkOf(from, (int) ((long) list.chunks() * from / run.households()));
+      list.open(lists.starts().getLong(i), lists.counts().getInt(i));
+      int next = from == 0 ? 0 : list.chunkOf(from, likelyChunk());
       for (int previous = list.seek(next); next < list.chunks() && previous < to - 1; next++) {
-        int count = list.next(next, previous, chunk, 0);
+        int count = list.next(next, previous, chunk, 0, to);
         previous = chunk[count - 1];
         scannedPairs += count;
         if (chunk[0] < from || previous >= to) {
@@ -186,6 +211,24 @@ final class RunScan {
           sink.postings(this, lists.labels().getInt(i), chunk, count);
         }
       }
+    }
+  }
+
+  /// The chunk of the open list in which the range would start if its ordinals were evenly spread.
+  private int likelyChunk() {
+    return (int) (postings.list.count * ((double) from / run.households()) / ListFormat.CHUNK);
+  }
+
+  private void prefetch(Selector.Lists lists, int first, int end) {
+    for (int i = first; i < end; i++) {
+      postings.list.open(lists.starts().getLong(i), lists.counts().getInt(i));
+      guesses[i - first] = postings.list.peekChunk(likelyChunk());
+    }
+    double share = (double) (to - from) / run.households();
+    for (int i = first; i < end; i++) {
+      int count = lists.counts().getInt(i);
+      long wanted = Math.min(count, ListFormat.CHUNK + (long) (share * count));
+      postings.prefetch(guesses[i - first], POSTING_BYTES * wanted);
     }
   }
 

@@ -1,7 +1,7 @@
 package reach.store;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 import reach.base.Radix;
@@ -17,7 +17,8 @@ final class Sampler implements RunScan.Sink {
   /// Bounds the pairs that a piece holds before the cap.
   private static final double PIECE_PAIRS = 2_000_000;
 
-  private final LongArrayList postings = new LongArrayList();
+  private long[] postings = new long[1024];
+  private int postingCount;
   private SketchBuilder piece;
   private int[] labels = new int[64];
   private long uncappedPairs;
@@ -33,22 +34,31 @@ final class Sampler implements RunScan.Sink {
 
     List<Sketch> pieces = new ArrayList<>();
     long cost = 0;
+    long rows = 0;
     while (!audience.finished() && cost <= question.share()) {
+      long before = audience.done();
       audience.advance(
           FIRST_PIECE_PAIRS,
           Math.min(
               PIECE_PAIRS / (sampler.uncappedPairs + 1),
               Math.max(0.1, 1.1 * question.share() / (cost + 1) - 1)));
+      double growth = (double) (audience.done() - before) / (double) Math.max(1, before);
+      // The pieces so far show how much room this one needs.
+      sampler.piece = new SketchBuilder(terms, room(rows, growth), room(cost, growth));
       for (RunScan run : audience.runs) {
         run.scan(audience.members, selector, sampler);
         sampler.addPostings(run);
       }
       pieces.add(sampler.piece.build());
-      sampler.piece = new SketchBuilder(terms);
+      rows += pieces.getLast().households();
       cost += pieces.getLast().cost(question.budget());
     }
     return Sketch.concatenate(terms.withLength(audience.done()), pieces)
         .justOver(question.share(), question.budget());
+  }
+
+  private static int room(long soFar, double growth) {
+    return (int) Math.min(PIECE_PAIRS, 1.4 * (double) soFar * growth);
   }
 
   @Override
@@ -60,27 +70,39 @@ final class Sampler implements RunScan.Sink {
 
   @Override
   public void postings(RunScan scan, int label, int[] ordinals, int count) {
+    postings = LongArrays.grow(postings, postingCount + count, postingCount);
     for (int i = 0; i < count; i++) {
-      postings.add(RunWriter.pack(ordinals[i] - scan.from, label));
+      postings[postingCount + i] = RunWriter.pack(ordinals[i] - scan.from, label);
     }
+    postingCount += count;
   }
 
   /// Regroups the postings of one run into rows.
   private void addPostings(RunScan scan) {
-    int count = postings.size();
+    int count = postingCount;
     if (count == 0) {
       return;
     }
-    long[] sorted = Radix.sortByHighHalf(postings.elements(), count);
-    for (int next = 0; next < count; ) {
-      int offset = (int) (sorted[next] >>> 32);
+    long[] sorted = Radix.sortByHighHalf(postings, count);
+    int[] ordinals = new int[Math.min(count, scan.households()) + 1];
+    int rows = 0;
+    for (int i = 0, previous = -1; i < count; i++) {
+      int offset = (int) (sorted[i] >>> 32);
+      ordinals[rows] = scan.from + offset;
+      rows += (previous - offset) >>> 31;
+      previous = offset;
+    }
+
+    for (int row = 0, next = 0; row < rows; row++) {
+      int offset = ordinals[row] - scan.from;
       int length = 0;
       for (; next < count && (int) (sorted[next] >>> 32) == offset; next++) {
         labels = IntArrays.grow(labels, length + 1, length);
         labels[length++] = (int) sorted[next];
       }
-      row(scan, scan.from + offset, labels, length);
+      scan.rows.visit(ordinals, row, rows);
+      row(scan, ordinals[row], labels, length);
     }
-    postings.clear();
+    postingCount = 0;
   }
 }

@@ -1,6 +1,5 @@
 package reach.store;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -9,40 +8,61 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
+import reach.base.Radix;
 import reach.question.Segments;
+import reach.sketch.NumberFilter;
+import reach.sketch.Ranks;
 
 /// A question's [Segments], made ready for either way through a run: a test for each segment of a
 /// row, or the places of their posting lists. Each is built when first needed. For one thread.
 final class Selector {
-  private static final int FILTER_BITS_PER_SEGMENT = 32;
-
-  /// A larger pool is tested in a bitmap of all segments.
-  private static final int MAX_HASHED = 50_000;
+  /// A larger pool's filter would no longer fit the processor's cache.
+  private static final int MAX_FILTERED = 50_000;
 
   /// The posting lists that a run has for the selected segments.
-  record Lists(LongArrayList offsets, IntArrayList labels, IntArrayList counts, long pairs) {}
+  ///
+  /// @param starts each list's [ListFormat#start]
+  record Lists(LongArrayList starts, IntArrayList labels, IntArrayList counts, long pairs) {}
+
+  private interface Labeller {
+    int label(int[] row, int count);
+  }
 
   private final Segments segments;
   private final long size;
+  private final int limit;
   private final Map<Run, Lists> listsByRun = new HashMap<>();
   private final Map<Run, Double> rowCosts = new HashMap<>();
   private long @Nullable [] ascending;
-  private long @Nullable [] filter;
-  private final Int2IntOpenHashMap ranks = new Int2IntOpenHashMap();
+  private @Nullable Labeller labeller;
 
   Selector(Segments segments) {
     this.segments = segments;
-    size =
-        switch (segments) {
-          case Segments.Ranked(int[] numbers) -> numbers.length;
-          case Segments.Pool(RoaringBitmap numbers) -> numbers.getLongCardinality();
-          case Segments.All() -> Long.MAX_VALUE;
-        };
+    switch (segments) {
+      case Segments.Ranked(int[] numbers) -> {
+        size = numbers.length;
+        limit = Arrays.stream(numbers).max().orElse(-1) + 1;
+      }
+      case Segments.Pool(RoaringBitmap numbers) -> {
+        size = numbers.getLongCardinality();
+        limit = size == 0 ? 0 : numbers.last() + 1;
+      }
+      case Segments.All() -> {
+        size = Long.MAX_VALUE;
+        limit = Integer.MAX_VALUE;
+      }
+    }
   }
 
   /// How many segments are selected; [Long#MAX_VALUE] for all.
   long size() {
     return size;
+  }
+
+  /// No segment from this number up is selected. Large segments tend to have low numbers, so a
+  /// shortlist often needs only the front of a row.
+  int limit() {
+    return limit;
   }
 
   /// Adds to what reading a run's rows has cost for these segments, and returns the sum.
@@ -54,53 +74,39 @@ final class Selector {
     return listsByRun.containsKey(run);
   }
 
-  /// Replaces a row's segments with the labels of the selected ones, and counts those.
+  /// Replaces a row's ascending segments with the labels of the selected ones, and counts those.
   int label(int[] row, int count) {
-    return switch (segments) {
-      case Segments.Pool(RoaringBitmap numbers) when size > MAX_HASHED -> keep(numbers, row, count);
-      case Segments.Ranked _, Segments.Pool _ -> rank(row, count);
-      case Segments.All() -> count;
-    };
+    if (labeller == null) {
+      labeller =
+          switch (segments) {
+            case Segments.Ranked(int[] numbers) -> new Ranks(numbers)::replace;
+            case Segments.Pool(RoaringBitmap numbers) -> keeping(numbers);
+            case Segments.All() -> (_, all) -> all;
+          };
+    }
+    return labeller.label(row, count);
   }
 
-  private int keep(RoaringBitmap numbers, int[] row, int count) {
-    if (filter == null) {
-      filter = BitSetUtil.toLongArray(numbers);
+  private Labeller keeping(RoaringBitmap pool) {
+    if (size > MAX_FILTERED) {
+      long[] bits = BitSetUtil.toLongArray(pool);
+      return (row, count) -> keep(bits, row, count);
     }
-    long[] bits = filter;
+    int[] numbers = pool.toArray();
+    NumberFilter filter = new NumberFilter(numbers);
+    long[] bits = new long[limit / 64 + 1];
+    for (int number : numbers) {
+      bits[number >>> 6] |= 1L << number;
+    }
+    return (row, count) -> keep(bits, row, filter.keepLikely(row, count));
+  }
+
+  private static int keep(long[] bits, int[] row, int count) {
     int kept = 0;
     for (int i = 0; i < count && row[i] >>> 6 < bits.length; i++) {
       int segment = row[i];
       row[kept] = segment;
       kept += (int) (bits[segment >>> 6] >>> segment) & 1;
-    }
-    return kept;
-  }
-
-  private int rank(int[] row, int count) {
-    if (filter == null) {
-      // A small filter on the low bits stays in cache, and spares the map nearly every miss.
-      filter = new long[Integer.highestOneBit((int) size + 32) * FILTER_BITS_PER_SEGMENT / 32];
-      ranks.defaultReturnValue(-1);
-      ranks.ensureCapacity(2 * (int) size);
-      for (long entry : ascending()) {
-        int segment = (int) (entry >>> 32);
-        filter[(segment >>> 6) & (filter.length - 1)] |= 1L << segment;
-        ranks.put(segment, (int) entry);
-      }
-    }
-    long[] bits = filter;
-    int likely = 0;
-    for (int i = 0; i < count; i++) {
-      int segment = row[i];
-      row[likely] = segment;
-      likely += (int) (bits[(segment >>> 6) & (bits.length - 1)] >>> segment) & 1;
-    }
-    int kept = 0;
-    for (int i = 0; i < likely; i++) {
-      int rank = ranks.get(row[i]);
-      row[kept] = rank;
-      kept += ~rank >>> 31;
     }
     return kept;
   }
@@ -111,12 +117,12 @@ final class Selector {
   }
 
   private Lists locate(Run run) {
-    LongArrayList offsets = new LongArrayList();
-    IntArrayList labels = new IntArrayList();
-    IntArrayList counts = new IntArrayList();
+    long[] wanted = ascending();
+    LongArrayList starts = new LongArrayList(wanted.length);
+    IntArrayList labels = new IntArrayList(wanted.length);
+    IntArrayList counts = new IntArrayList(wanted.length);
     long pairs = 0;
     PostingReader reader = new PostingReader(run);
-    long[] wanted = ascending();
     int[] entries = new int[wanted.length];
     for (int i = 0; i < wanted.length; i++) {
       entries[i] = reader.entryOf((int) (wanted[i] >>> 32), i == 0 ? -1 : entries[i - 1]);
@@ -128,13 +134,13 @@ final class Selector {
         }
       }
       if (reader.advanceTo((int) (wanted[i] >>> 32), entries[i])) {
-        offsets.add(reader.listOffset());
+        starts.add(reader.list.start());
         labels.add((int) wanted[i]);
         counts.add(reader.list.count);
         pairs += reader.list.count;
       }
     }
-    return new Lists(offsets, labels, counts, pairs);
+    return new Lists(starts, labels, counts, pairs);
   }
 
   /// Each segment packed with its label, in segment order.
@@ -147,9 +153,9 @@ final class Selector {
             case Segments.All() -> throw new IllegalStateException("all segments are not a list");
           };
       boolean ranked = segments instanceof Segments.Ranked;
-      ascending = new long[numbers.length];
-      Arrays.setAll(ascending, i -> RunWriter.pack(numbers[i], ranked ? i : numbers[i]));
-      Arrays.sort(ascending);
+      long[] packed = new long[numbers.length];
+      Arrays.setAll(packed, i -> RunWriter.pack(numbers[i], ranked ? i : numbers[i]));
+      ascending = ranked ? Radix.sortByHighHalf(packed, packed.length) : packed;
     }
     return ascending;
   }

@@ -51,19 +51,28 @@ final class PairModel {
     store.apply(slices.subList(applied, Math.min(slices.size(), applied + count)));
   }
 
-  void check(Store store, long snapshot, Question question) {
-    Reply reply = Reply.read(store.answer(new Request(snapshot, List.of(question)).toBytes()));
+  /// Asks the questions in one request.
+  void check(Store store, long snapshot, Question... questions) {
+    Reply reply = Reply.read(store.answer(new Request(snapshot, List.of(questions)).toBytes()));
     assertThat(reply.snapshot()).isEqualTo(snapshot);
+    for (Question question : questions) {
+      checkNext(reply, question);
+    }
+  }
+
+  private void checkNext(Reply reply, Question question) {
+    long snapshot = reply.snapshot();
     if (question instanceof Question.Sample sample) {
-      assertThat(bytes(reply.sketches().getFirst()))
+      assertThat(bytes(reply.sketches().removeFirst()))
           .as("%s at %d", question, snapshot)
           .isEqualTo(bytes(sketch(sample, snapshot)));
     } else {
       Map<Integer, Integer> tally = new TreeMap<>();
-      reply.tallies().getFirst().forEach((label, n) -> assertThat(tally.put(label, n)).isNull());
+      var answer = reply.tallies().removeFirst();
+      answer.forEach((label, n) -> assertThat(tally.put(label, n)).isNull());
       assertThat(tally).as("%s at %d", question, snapshot).isEqualTo(tally(question, snapshot));
       if (question instanceof Question.Growth growth) {
-        assertThat(reply.tallies().getFirst().households())
+        assertThat(answer.households())
             .isEqualTo(householdsAt(snapshot) - householdsAt(growth.since()));
       }
     }

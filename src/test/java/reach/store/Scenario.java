@@ -77,6 +77,26 @@ final class Scenario {
     };
   }
 
+  /// Counts of some picks, and then questions about the same audience and those left uncovered, on
+  /// arcs inside the first count's and outside it.
+  Question[] review() {
+    Audience audience = audience();
+    int[] picks = some(8);
+    Arc counted = arc();
+    long skipped = random.nextBoolean() ? 0 : random.nextLong(counted.length() + 1);
+    Arc inside =
+        counted.turned(skipped).withLength(random.nextLong(counted.length() - skipped + 1));
+    int budget = 1 + random.nextInt(1_000_000);
+    return new Question[] {
+      new Question.Count(audience, new Segments.Ranked(picks), counted),
+      new Question.Count(audience, new Segments.Ranked(picks), inside),
+      new Question.Sample(audience.without(picks), selection(), inside, 3, budget, budget),
+      new Question.Sample(audience.without(picks), selection(), arc(), 3, budget, budget),
+      new Question.Sample(audience, selection(), inside, Sketch.UNCAPPED, budget, budget),
+      new Question.Count(audience.without(picks), new Segments.All(), counted)
+    };
+  }
+
   private Household household() {
     return households.get((int) (households.size() * Math.pow(random.nextDouble(), 1.5)));
   }

@@ -67,6 +67,7 @@ class StoreModelTest {
         long at = i == 0 ? store.applied() : random.nextLong(horizon, store.applied() + 1);
         model.check(store, at, scenario.question(horizon, at));
       }
+      model.check(store, random.nextLong(horizon, store.applied() + 1), scenario.review());
     }
     for (long at = 0; at <= model.snapshots(); at++) {
       checkUnlessExpired(model, store, at, scenario.question(horizon, at), horizon);
@@ -89,6 +90,7 @@ class StoreModelTest {
         long at = i % 3 == 0 ? 3 : 9;
         model.check(store, at, scenario.question(0, at));
       }
+      model.check(store, 9, scenario.review());
     }
   }
 
