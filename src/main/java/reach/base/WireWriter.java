@@ -71,7 +71,7 @@ public final class WireWriter {
     int width = 32 - Integer.numberOfLeadingZeros(any);
     writeVarint(count);
     writeVarint(width);
-    ByteBuffer out = room((int) ((long) count * width >>> 3) + 4);
+    ByteBuffer out = room((int) (((long) count * width) >>> 3) + 4);
     long pending = 0;
     int bits = 0;
     for (int i = 0; i < count; i++) {

@@ -8,6 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
+import reach.base.MemoryAdvice;
 
 /// From a name's 32-bit hash to its number: extendible hashing over pages outside the heap.
 ///
@@ -21,12 +22,15 @@ final class HashIndex {
   private static final int DIRECTORY_BITS = 12;
   private static final int SLOTS = 1 << 16;
   private static final int MAX_ENTRIES = SLOTS * 4 / 5;
+  private static final int PAGE_BYTES = SLOTS * Long.BYTES;
+  private static final int MAX_SLAB_BYTES = 16 << 20;
 
   private final NameText text;
   private final Arena arena;
   private final AtomicReferenceArray<Page> directory =
       new AtomicReferenceArray<>(1 << DIRECTORY_BITS);
   private @Nullable MemorySegment spare;
+  private MemorySegment slab = MemorySegment.NULL;
   private int pagesAllocated;
 
   HashIndex(NameText text, Arena arena) {
@@ -36,7 +40,7 @@ final class HashIndex {
   }
 
   long bytesUsed() {
-    return (long) pagesAllocated * SLOTS * Long.BYTES;
+    return (long) pagesAllocated * PAGE_BYTES;
   }
 
   /// Reads the slot where a search would start, to bring it into the cache.
@@ -106,14 +110,30 @@ final class HashIndex {
     MemorySegment reused = spare;
     spare = null;
     if (reused == null) {
-      pagesAllocated++;
-      return new Page(arena.allocate(JAVA_LONG, SLOTS), depth);
+      return new Page(allocate(), depth);
     }
     // Whole slots, because a reader must never see half of one.
     for (int at = 0; at < SLOTS; at++) {
       reused.setAtIndex(JAVA_LONG, at, 0);
     }
     return new Page(reused, depth);
+  }
+
+  /// Pages are cut from slabs that the system can back with huge pages. Each slab is as large as
+  /// all before it, up to a limit.
+  private MemorySegment allocate() {
+    if (slab.byteSize() == 0) {
+      long bytes = Math.clamp(bytesUsed(), PAGE_BYTES, MAX_SLAB_BYTES);
+      boolean huge = bytes >= MemoryAdvice.HUGE_PAGE_BYTES;
+      slab = arena.allocate(bytes, huge ? MemoryAdvice.HUGE_PAGE_BYTES : Long.BYTES);
+      if (huge) {
+        MemoryAdvice.HUGE_PAGES.give(slab);
+      }
+    }
+    MemorySegment page = slab.asSlice(0, PAGE_BYTES);
+    slab = slab.asSlice(PAGE_BYTES);
+    pagesAllocated++;
+    return page;
   }
 
   private void publish(Page page, int hash) {

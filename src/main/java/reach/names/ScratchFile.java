@@ -7,13 +7,15 @@ import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import reach.base.MemoryAdvice;
 import reach.base.Reason;
 import reach.base.Refusal;
 
 /// Memory that the system may page out: a mapped, sparse file. The file has no name once it is
 /// open, so a crash leaves nothing behind and nothing else can change it.
 final class ScratchFile implements Region {
-  private static final byte[] ZEROS = new byte[1 << 20];
+  /// Linux caches a write of this size as one huge page.
+  private static final byte[] ZEROS = new byte[MemoryAdvice.HUGE_PAGE_BYTES];
 
   private final RandomAccessFile file;
   private final MemorySegment memory;

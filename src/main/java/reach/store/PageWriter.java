@@ -13,13 +13,14 @@ import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import reach.base.MemoryAdvice;
 
 /// Writes [Pages] from front to back. Closing it unfinished deletes its file.
 final class PageWriter implements AutoCloseable {
   private static final int DRAIN_BYTES = 256 << 10;
 
   /// Linux caches a write of this size as one huge page, which makes scattered reads cheaper.
-  private static final int WRITE_BYTES = 2 << 20;
+  private static final int WRITE_BYTES = MemoryAdvice.HUGE_PAGE_BYTES;
 
   /// Syncing as it goes keeps a large merge from stalling the small syncs of others.
   private static final long SYNC_PAGES = (8 << 20) / Pages.PAGE_BYTES;

@@ -10,6 +10,7 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
+import reach.base.MemoryAdvice;
 import reach.base.Reason;
 import reach.base.Refusal;
 
@@ -47,7 +48,7 @@ sealed interface Pages {
         MemorySegment mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
         MemorySegment streamed = mapped;
         if (ReadAhead.isWastedOn(file.size())) {
-          ReadAhead.turnOff(mapped);
+          MemoryAdvice.NO_READ_AHEAD.give(mapped);
           streamed = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
         }
         return new InFile(path, salt, arena, mapped, streamed);

@@ -28,11 +28,6 @@ final class PostingReader {
     if (entry >= 0) {
       list.skip();
     }
-    nextAfterReading();
-  }
-
-  /// As [#next], when the cursor is already past the current list.
-  void nextAfterReading() {
     if (entry < 0 || cursor.offset == run.index.postingOffsets()[entry + 1]) {
       enter(entry + 1);
     } else {

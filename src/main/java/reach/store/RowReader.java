@@ -82,6 +82,10 @@ final class RowReader {
       }
     }
     lastBlock = block;
+    return ordinalIn(block, position);
+  }
+
+  private int ordinalIn(int block, long position) {
     int entries = Math.min(Run.BLOCK, run.households() - block * Run.BLOCK);
     int at = table.at(run.index.blockOffsets()[block], entries * Run.ENTRY_BYTES);
     int before = 0;
@@ -93,10 +97,21 @@ final class RowReader {
 
   /// Moves to a household, and says whether the run has it.
   boolean find(long position, int placement) {
-    if (!PositionFilter.mayHold(run.index.filter(), position)) {
-      return false;
-    }
-    for (int next = ordinalAt(position); next < run.households(); next++) {
+    return PositionFilter.mayHold(run.index.filter(), position)
+        && findFrom(ordinalAt(position), position, placement);
+  }
+
+  /// As [#find], given the last block that starts before the position, or the first of all.
+  boolean findIn(int block, long position, int placement) {
+    return findFrom(ordinalIn(block, position), position, placement);
+  }
+
+  void prefetchEntries(int block) {
+    table.prefetch(run.index.blockOffsets()[block], Run.BLOCK * Run.ENTRY_BYTES);
+  }
+
+  private boolean findFrom(int first, long position, int placement) {
+    for (int next = first; next < run.households(); next++) {
       moveTo(next);
       if (position() != position) {
         return false;
@@ -130,17 +145,18 @@ final class RowReader {
       if (ordinals[last] - ordinals[next] >= 2 * Cursor.BATCH) {
         for (int i = last; i >= next; i--) {
           moveTo(ordinals[i]);
-          prefetchRow();
+          prefetchRow(Integer.MAX_VALUE);
         }
       }
     }
     open();
   }
 
-  private void prefetchRow() {
+  void prefetchRow(int maxBytes) {
     int back = table.peek(entry + 12);
     int nextBack = endsBlock() ? 0 : table.peek(entry + Run.ENTRY_BYTES + 12);
-    rows.prefetch(run.index.blockOffsets()[ordinal / Run.BLOCK] - back, back - nextBack);
+    rows.prefetch(
+        run.index.blockOffsets()[ordinal / Run.BLOCK] - back, Math.min(maxBytes, back - nextBack));
   }
 
   private boolean endsBlock() {
@@ -199,24 +215,39 @@ final class RowReader {
     return list.readBelow(limit, segments, 0);
   }
 
-  /// Drops the ascending packed pairs whose segment the open row has, and counts the rest. Reads
-  /// only the chunks that could hold them.
-  int removeKnown(long[] packed, int count) {
-    int kept = 0;
-    int chunk = -1;
-    int length = 0;
+  /// Prefetches the chunks of the open row that [#removeKnown] would read for a few packed pairs.
+  void prefetchChunks(long[] packed, int from, int to) {
+    for (int i = from, chunk = 0; i < Math.min(to, from + Cursor.BATCH); i++) {
+      chunk = list.chunkOf((int) (packed[i] >>> 32), chunk);
+      rows.prefetch(list.peekChunk(chunk), 2 * ListFormat.CHUNK);
+    }
+  }
+
+  /// Drops those of a range of ascending packed pairs whose segment the open row has, and returns
+  /// the range's new end. Reads only the chunks that could hold them.
+  int removeKnown(long[] packed, int from, int to) {
+    // Few pairs seldom share a chunk, so it is decoded only as far as each one needs.
+    int reach = to - from > list.chunks() ? (int) (packed[to - 1] >>> 32) : 0;
+    int kept = from;
+    int chunk = 0;
+    int highest = -1;
     int at = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < to; i++) {
       int segment = (int) (packed[i] >>> 32);
-      if (chunk < 0 || (segment > segments[length - 1] && chunk < list.chunks() - 1)) {
-        chunk = list.chunkOf(segment, chunk + 1);
-        length = list.next(chunk, list.seek(chunk), segments, 0, Integer.MAX_VALUE);
+      if (segment > highest) {
+        chunk = list.chunkOf(segment, chunk);
+        int length = list.next(chunk, list.seek(chunk), segments, 0, Math.max(segment, reach));
+        highest = segments[length - 1];
+        if (segment > highest) {
+          System.arraycopy(packed, i, packed, kept, to - i);
+          return kept + to - i;
+        }
         at = 0;
       }
-      while (at < length && segments[at] < segment) {
+      while (segments[at] < segment) {
         at++;
       }
-      if (at == length || segments[at] != segment) {
+      if (segments[at] != segment) {
         packed[kept++] = packed[i];
       }
     }

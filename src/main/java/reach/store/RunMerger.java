@@ -1,6 +1,5 @@
 package reach.store;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -122,41 +121,15 @@ final class RunMerger {
       }
       length += added;
     }
-    writer.addRow(first.position(), first.placement(), first.household(), row, length);
+    writer.addRow(first.position(), first.placement(), first.household(), row, 0, length);
   }
 
   private void mergePostings() throws IOException {
-    PostingReader[] readers =
-        Arrays.stream(inputs).map(PostingReader::new).toArray(PostingReader[]::new);
-    int segment = PostingReader.END;
-    for (PostingReader reader : readers) {
-      reader.next();
-      segment = Math.min(segment, reader.segment);
-    }
-    int[] ordinals = new int[256];
-    while (segment != PostingReader.END) {
-      int length = 0;
-      int sources = 0;
-      int following = PostingReader.END;
-      for (int input = 0; input < readers.length; input++) {
-        PostingReader reader = readers[input];
-        if (reader.segment == segment) {
-          int end = length + reader.list.count;
-          ordinals = IntArrays.grow(ordinals, end, length);
-          reader.list.readAll(ordinals, length);
-          for (int[] renumber = newOrdinals[input]; length < end; length++) {
-            ordinals[length] = renumber[ordinals[length]];
-          }
-          sources++;
-          reader.nextAfterReading();
-        }
-        following = Math.min(following, reader.segment);
-      }
-      if (sources > 1) {
-        Arrays.sort(ordinals, 0, length);
-      }
-      writer.addPostings(segment, ordinals, length);
-      segment = following;
+    PostingKeys[] sources = new PostingKeys[inputs.length];
+    Arrays.setAll(sources, input -> new PostingKeys(inputs[input], newOrdinals[input]));
+    PostingMerger merger = new PostingMerger(sources);
+    for (int count = merger.next(); count > 0; count = merger.next()) {
+      writer.addPostings(merger.keys, count);
       stopIfCancelled();
     }
   }

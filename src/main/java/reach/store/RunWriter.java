@@ -8,29 +8,22 @@ import java.io.IOException;
 /// Writes a [Run]: every row in household order, and then every posting list in segment order.
 final class RunWriter {
   private final PageWriter out;
-  private final int listsPerEntry;
-  private final long bytesPerEntry;
+  private final PostingWriter postings;
   private final long[] filter;
   private final IntArrayList households = new IntArrayList();
   private final LongArrayList blockPositions = new LongArrayList();
   private final LongArrayList blockOffsets = new LongArrayList();
-  private final IntArrayList postingSegments = new IntArrayList();
-  private final LongArrayList postingOffsets = new LongArrayList();
   private final long[] positions = new long[Run.BLOCK];
   private final int[] placements = new int[Run.BLOCK];
   private final long[] rowOffsets = new long[Run.BLOCK];
   private int inBlock;
   private int[] values = new int[256];
   private long pairs;
-  private int listsInEntry;
-  private int lastSegment;
 
   RunWriter(PageWriter out, long expectedPairs, long maxHouseholds) {
     filter = PositionFilter.create(maxHouseholds);
     this.out = out;
-    // A larger run gets a sparser index, so that the heap does not grow with the pairs.
-    listsPerEntry = Math.clamp(expectedPairs >> 22, 8, 128);
-    bytesPerEntry = Math.max(192, expectedPairs >> 19);
+    postings = new PostingWriter(out, expectedPairs);
     out.writeInt(Run.MAGIC);
     out.writeInt(Run.VERSION);
   }
@@ -46,16 +39,17 @@ final class RunWriter {
   }
 
   /// Adds a row of at least one packed pair, ascending and with distinct segments.
-  void addRow(long position, int placement, int household, long[] row, int count)
+  void addRow(long position, int placement, int household, long[] row, int from, int to)
       throws IOException {
+    int count = to - from;
     startRow(position, placement, household, count);
     values = IntArrays.grow(values, count, 0);
     int minTag = Integer.MAX_VALUE;
     int maxTag = 0;
     for (int i = 0; i < count; i++) {
-      values[i] = (int) (row[i] >>> 32);
-      minTag = Math.min(minTag, (int) row[i]);
-      maxTag = Math.max(maxTag, (int) row[i]);
+      values[i] = (int) (row[from + i] >>> 32);
+      minTag = Math.min(minTag, (int) row[from + i]);
+      maxTag = Math.max(maxTag, (int) row[from + i]);
     }
     out.writeVarint(minTag);
     out.writeVarint(maxTag - minTag);
@@ -63,13 +57,13 @@ final class RunWriter {
     if (maxTag > minTag) {
       int later = 0;
       for (int i = 0; i < count; i++) {
-        if ((int) row[i] > minTag) {
+        if ((int) row[from + i] > minTag) {
           values[later++] = i;
         }
       }
       ListFormat.write(out, values, later);
       for (int i = 0; i < later; i++) {
-        out.writeVarint((int) row[values[i]] - minTag);
+        out.writeVarint((int) row[from + values[i]] - minTag);
       }
     }
   }
@@ -109,25 +103,14 @@ final class RunWriter {
     }
   }
 
-  void addPostings(int segment, int[] ordinals, int count) throws IOException {
+  /// Adds segments, each packed with the ordinal of a household, ascending across all calls.
+  void addPostings(long[] keys, int count) throws IOException {
     endBlock();
-    out.drainIfFull();
-    if (postingOffsets.isEmpty()
-        || listsInEntry == listsPerEntry
-        || out.offset() - postingOffsets.getLong(postingOffsets.size() - 1) >= bytesPerEntry) {
-      postingSegments.add(segment);
-      postingOffsets.add(out.offset());
-      listsInEntry = 0;
-      lastSegment = segment;
-    }
-    out.writeVarint(segment - lastSegment);
-    ListFormat.write(out, ordinals, count);
-    lastSegment = segment;
-    listsInEntry++;
+    postings.add(keys, count);
   }
 
   Run finish(Run.Span span) throws IOException {
-    postingOffsets.add(out.offset());
+    postings.finish();
     return Run.finish(
         out,
         span,
@@ -137,7 +120,7 @@ final class RunWriter {
             filter,
             blockPositions.toLongArray(),
             blockOffsets.toLongArray(),
-            postingSegments.toIntArray(),
-            postingOffsets.toLongArray()));
+            postings.entrySegments.toIntArray(),
+            postings.entryOffsets.toLongArray()));
   }
 }
