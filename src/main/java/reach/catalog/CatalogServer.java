@@ -32,7 +32,9 @@ public final class CatalogServer implements AutoCloseable {
   /// @param clients carries the calls of [CatalogClient]s; it may be the same transport
   /// @param beforeLoss runs before the voter takes part although commits may be lost, and may
   ///   refuse
-  public record Links(Transport voters, Transport clients, Runnable beforeLoss) {}
+  /// @param witnesses are heard when most voters have restarted
+  public record Links(
+      Transport voters, Transport clients, Runnable beforeLoss, Witnesses witnesses) {}
 
   private final Peers peers;
   private final Peers relays;
@@ -44,7 +46,7 @@ public final class CatalogServer implements AutoCloseable {
   private CatalogServer(NodeConfig config, Machine machine, Links links, Tuning tuning) {
     peers = new Peers(config, links.voters());
     relays = new Peers(config, links.clients());
-    supervisor = new Supervisor(peers, machine, tuning, links.beforeLoss());
+    supervisor = new Supervisor(peers, machine, tuning, links);
     boolean large = !new Deputies(config).all().isEmpty();
     groups = new GroupCommit(large ? LARGE_CLUSTER_SPACING : Duration.ZERO, this::commitGroup);
     thread = Thread.ofPlatform().daemon().name("catalog-supervisor").unstarted(supervisor);
@@ -84,6 +86,30 @@ public final class CatalogServer implements AutoCloseable {
   /// Whether this voter has passed the gate, has caught up and knows a leader.
   public boolean ready() {
     return replica().filter(Replica::ready).isPresent();
+  }
+
+  /// Why the catalog has halted, if this voter has found that most disks are old.
+  public Optional<String> loss() {
+    return supervisor.loss();
+  }
+
+  /// Covers all that this voter has applied. Refuses until it has caught up since its start.
+  public Lineage lineage() {
+    return replica()
+        .filter(Replica::isOpen)
+        .orElseThrow(() -> new Refusal(Reason.UNAVAILABLE, "the voter has not caught up"))
+        .lineage();
+  }
+
+  /// Leaves the present [Era] if it is before this term's, which costs an election.
+  public void overtake(long term) {
+    try {
+      if (Era.of(term) > lineage().head().era() && term > running().report(0).term()) {
+        running().report(Era.drawAfter(term));
+      }
+    } catch (IOException e) {
+      throw new Refusal(Reason.UNAVAILABLE, "the voter cannot change its term: " + e);
+    }
   }
 
   /// Commits a command if this voter leads, and says whether it has applied it.

@@ -30,6 +30,9 @@ final class CatalogState extends BaseStateMachine {
   private final Function<String, CompletableFuture<Optional<Checkpoint>>> fetchFrom;
   private final Consumer<Throwable> onFailure;
 
+  /// Runs ahead of the machine, so that whoever reads that first finds it covered here.
+  private volatile Lineage lineage = Lineage.START;
+
   private long names;
   private long bytesSinceCapture;
   private long indexAtCapture;
@@ -53,6 +56,7 @@ final class CatalogState extends BaseStateMachine {
   }
 
   synchronized void load(Checkpoint checkpoint) {
+    lineage = checkpoint.lineage();
     machine.restore(checkpoint.state());
     names = checkpoint.names();
     announced = checkpoint.position();
@@ -60,6 +64,10 @@ final class CatalogState extends BaseStateMachine {
     indexAtCapture = announced.index();
     bytesSinceCapture = 0;
     setLastAppliedTermIndex(termIndex(announced));
+  }
+
+  Lineage lineage() {
+    return lineage;
   }
 
   Position applied() {
@@ -76,7 +84,7 @@ final class CatalogState extends BaseStateMachine {
   void writeCheckpoint() throws IOException {
     Checkpoint checkpoint;
     synchronized (this) {
-      checkpoint = new Checkpoint(applied(), names, machine.save());
+      checkpoint = new Checkpoint(new Lineage(lineage.ends(), applied()), names, machine.save());
       indexAtCapture = checkpoint.position().index();
       bytesSinceCapture = 0;
     }
@@ -105,6 +113,7 @@ final class CatalogState extends BaseStateMachine {
   @Override
   public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto logged = transaction.getLogEntry();
+    lineage = lineage.extendedTo(new Position(logged.getTerm(), logged.getIndex()));
     try {
       Entry entry = Entry.decode(logged.getStateMachineLogEntry().getLogData().toByteArray());
       byte[] result = apply(entry);
@@ -121,6 +130,7 @@ final class CatalogState extends BaseStateMachine {
 
   @Override
   public synchronized void notifyTermIndexUpdated(long term, long index) {
+    lineage = lineage.extendedTo(new Position(term, index));
     super.notifyTermIndexUpdated(term, index);
   }
 

@@ -2,6 +2,8 @@ package reach.catalog;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
+import java.util.stream.Stream;
 import reach.base.Checksum;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -15,21 +17,28 @@ import reach.base.WireWriter;
 ///    varint  format version
 ///      text  cluster id
 ///       8+8  term and index of the last entry applied
+///    varint  earlier eras, and then 8+8 for the last entry of each; not in version 1
 ///         8  entries in the name log
 ///     bytes  the machine's state
 ///         4  CRC32C of everything above
 @SuppressWarnings("ArrayRecordComponent")
-record Checkpoint(Position position, long names, byte[] state) {
+record Checkpoint(Lineage lineage, long names, byte[] state) {
   private static final int MAGIC = 0x504B4352;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /// The entry that the state follows.
+  Position position() {
+    return lineage.head();
+  }
 
   byte[] encode(String clusterId) {
     WireWriter out = new WireWriter(state.length + 128);
     out.writeInt(MAGIC);
     out.writeVarint(VERSION);
     out.writeText(clusterId);
-    out.writeLong(position.term());
-    out.writeLong(position.index());
+    write(position(), out);
+    out.writeVarint(lineage.ends().size());
+    lineage.ends().forEach(end -> write(end, out));
     out.writeLong(names);
     out.writeBytes(state);
     out.writeInt(0);
@@ -46,15 +55,32 @@ record Checkpoint(Position position, long names, byte[] state) {
         || in.readInt() != MAGIC) {
       throw new Refusal(Reason.DAMAGED, "the catalog's checkpoint fails its checksum");
     }
-    in.expectVersion("the catalog's checkpoint", VERSION);
+    long version = in.readVarint();
+    if (version < 1 || version > VERSION) {
+      throw new Refusal(
+          Reason.MISMATCH,
+          "the catalog's checkpoint has format version %d; this build reads 1 to %d"
+              .formatted(version, VERSION));
+    }
     String owner = in.readText();
     if (!owner.equals(clusterId)) {
       throw new Refusal(
           Reason.DAMAGED,
           "the catalog's checkpoint is of cluster %s, not %s".formatted(owner, clusterId));
     }
-    return new Checkpoint(
-        new Position(in.readLong(), in.readLong()), in.readLong(), in.readBytes());
+    Position head = read(in);
+    int eras = version == 1 ? 0 : in.readCount(2 * Long.BYTES);
+    List<Position> ends = Stream.generate(() -> read(in)).limit(eras).toList();
+    return new Checkpoint(new Lineage(ends, head), in.readLong(), in.readBytes());
+  }
+
+  private static void write(Position position, WireWriter out) {
+    out.writeLong(position.term());
+    out.writeLong(position.index());
+  }
+
+  private static Position read(WireReader in) {
+    return new Position(in.readLong(), in.readLong());
   }
 
   private static ByteBuffer littleEndian(byte[] file) {

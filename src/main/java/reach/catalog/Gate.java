@@ -2,6 +2,7 @@ package reach.catalog;
 
 import java.util.List;
 import reach.catalog.Report.Standing;
+import reach.catalog.Witnesses.Testimony;
 
 /// Decides from one poll whether a voter that has just started may take part. Reads no clock, disk
 /// or network. Every report must have been made after the voter started, and its own is among them.
@@ -9,6 +10,10 @@ import reach.catalog.Report.Standing;
 /// A poll is *enough* when it must include a voter that remembers each commit. If everyone
 /// answered, that is all. A voter that did not may still be counting a forgotten vote or
 /// acknowledgement, so the others are first *fenced*: moved to a term in which it cannot use them.
+///
+/// That allows for one disk that is old unnoticed. Any number can be, unless a majority of the
+/// voters is `CURRENT`. Without such a majority the catalog is *reopened*: it moves to a new [Era],
+/// and its [Witnesses] must have seen nothing that the voters lack.
 ///
 /// @param voters how many voters the cluster has
 /// @param acceptLoss the operator's override: any majority is enough
@@ -21,25 +26,50 @@ record Gate(int voters, boolean acceptLoss) {
   /// Poll again, have every voter move to `term` before it answers, and call [#afterFence].
   record Fence(long term) implements Verdict {}
 
+  /// Draw an era after this term, fence the voters into it, hear the witnesses, poll again, and
+  /// call [#afterHearing].
+  record Reopen(long afterTerm) implements Verdict {}
+
+  /// A witness has seen more than `newest`, which is all that the voters have. Poll again.
+  record Behind(Position newest) implements Verdict {}
+
   record Enter(Floor floor) implements Verdict {}
 
   /// @param patient whether to hold out for every voter, which needs no election
   Verdict decide(List<Report> reports, boolean patient) {
-    if (!enough(reports)) {
+    boolean everyone = reports.size() == voters;
+    if (!enough(reports) || (patient && !everyone)) {
       return new Wait();
     }
     long term = newestTerm(reports);
-    if (reports.size() == voters) {
-      return enter(reports, term);
+    // An empty log has no history, and none is founded while a node remembers one.
+    if (count(reports, Standing.CURRENT) <= voters / 2
+        && (acceptLoss || !everyone || !newestEntry(reports).equals(Position.NONE))) {
+      return new Reopen(term);
     }
     // A pre-vote brings a majority to within one term of the candidate, so a vote that nobody
     // here has seen can be at most one term ahead.
-    return patient ? new Wait() : new Fence(term + 1);
+    return everyone ? enter(reports, term) : new Fence(term + 1);
   }
 
   Verdict afterFence(Fence fence, List<Report> reports) {
     List<Report> fenced = reports.stream().filter(report -> report.term() >= fence.term()).toList();
     return enough(fenced) ? enter(fenced, fence.term()) : new Wait();
+  }
+
+  Verdict afterHearing(Fence fence, Testimony testimony, List<Report> reports) {
+    Verdict verdict = afterFence(fence, reports);
+    if (!(verdict instanceof Enter(Floor floor))) {
+      return verdict;
+    }
+    if (!acceptLoss && !floor.last().atLeast(testimony.newest())) {
+      return new Behind(floor.last());
+    }
+    long known = Math.max(testimony.promised(), testimony.newest().term());
+    if (known > floor.term()) {
+      return new Reopen(known);
+    }
+    return acceptLoss || testimony.awaited().isEmpty() ? verdict : new Wait();
   }
 
   private boolean enough(List<Report> reports) {
@@ -57,7 +87,7 @@ record Gate(int voters, boolean acceptLoss) {
   }
 
   private boolean isNewCluster(List<Report> reports) {
-    // A lone voter elects itself without asking the gate, so its log may have begun already.
+    // A lone voter has nobody to learn from, and its witnesses judge a log that has begun.
     return count(reports, Standing.DAMAGED) == 0
         && (voters == 1 || newestEntry(reports).equals(Position.NONE));
   }

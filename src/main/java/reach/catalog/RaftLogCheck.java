@@ -23,7 +23,7 @@ import reach.base.SafeFiles;
 /// back to it. Ratis itself will not start on a torn entry. Cutting is safe only because the gate
 /// treats every disk as possibly old.
 final class RaftLogCheck {
-  private static final Pattern TERM = Pattern.compile("(?m)^term=(\\d{1,15})$");
+  private static final Pattern TERM = Pattern.compile("(?m)^term=(\\d{1,18})$");
 
   private record Kept(RaftSegment segment, int bytes, long lastIndex) {}
 
@@ -74,7 +74,8 @@ final class RaftLogCheck {
     }
   }
 
-  void repair() throws IOException {
+  /// Returns the term.
+  long repair() throws IOException {
     Files.createDirectories(current);
     // Newest first, so that a crash leaves no gap.
     for (RaftSegment segment : segments.reversed()) {
@@ -92,9 +93,10 @@ final class RaftLogCheck {
       Files.move(
           path, keep.segment().pathEndingAt(keep.equals(kept.getLast()) ? -1 : keep.lastIndex()));
     }
-    repairMetadata();
+    long term = raiseTerm(0);
     SafeFiles.sync(groupDir);
     SafeFiles.sync(raftDir);
+    return term;
   }
 
   /// Returns whether the log has another entry in the place of the checkpoint's last.
@@ -130,15 +132,24 @@ final class RaftLogCheck {
     damage = segments.get(segment).path() + cause;
   }
 
+  /// The end of the log that is kept, or the checkpoint if that is later.
+  Position last() {
+    return kept.isEmpty() ? checkpoint : last;
+  }
+
+  /// Durably moves to `floor` if it is later, and returns the term. Ratis must not be running.
+  ///
   /// The term and vote have no checksum, and the gate does not rely on them. The voters are fixed,
   /// so Ratis's unchecked copy of them is not needed either.
-  private void repairMetadata() throws IOException {
+  long raiseTerm(long floor) throws IOException {
     Files.deleteIfExists(current.resolve("raft-meta.conf"));
     Path file = current.resolve("raft-meta");
     Matcher stored = TERM.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
     long term =
         Math.max(last.max(checkpoint).term(), stored.find() ? Long.parseLong(stored.group(1)) : 0);
+    term = Math.max(term, floor);
     SafeFiles.replace(file, ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
+    return term;
   }
 
   private static List<Path> list(Path folder) throws IOException {

@@ -58,7 +58,7 @@ final class Replica implements Closeable {
     group = RaftSettings.groupId(config.clusterId());
     doorman = new Doorman(group);
     state = new CatalogState(machine, disk, this::fetchFrom, this::fail);
-    state.load(disk.checkpoint().orElse(new Checkpoint(Position.NONE, 0, initial)));
+    state.load(disk.checkpoint().orElse(new Checkpoint(Lineage.START, 0, initial)));
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(config.self().name()))
@@ -111,7 +111,12 @@ final class Replica implements Closeable {
   /// Moves to `fenceTerm` if it is later, and then describes this voter.
   Report report(long fenceTerm) throws IOException {
     doorman.raiseTerm(server, fenceTerm);
-    return new Report(disk.standing(), info().getCurrentTerm(), Doorman.lastEntry(division));
+    Report.Standing standing = open ? Report.Standing.CURRENT : disk.standing();
+    return new Report(standing, info().getCurrentTerm(), Doorman.lastEntry(division));
+  }
+
+  Lineage lineage() {
+    return state.lineage();
   }
 
   void enter(Floor floor) throws IOException {

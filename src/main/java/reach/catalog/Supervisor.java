@@ -5,15 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
-import reach.base.Refusal;
 
 /// Keeps one [Replica] running: checks the disk, takes it through the [Gate], checkpoints it, and
 /// starts over after any failure.
@@ -28,14 +25,15 @@ final class Supervisor implements Runnable {
   private final Machine machine;
   private final byte[] initial;
   private final Tuning tuning;
-  private final Runnable beforeLoss;
+  private final CatalogServer.Links links;
   private final String name;
   private final CountDownLatch stopped = new CountDownLatch(1);
   private volatile @Nullable Replica current;
+  private volatile @Nullable Admission admission;
   private Deadline quietUntil = Deadline.after(Duration.ZERO);
 
-  Supervisor(Peers peers, Machine machine, Tuning tuning, Runnable beforeLoss) {
-    this.beforeLoss = beforeLoss;
+  Supervisor(Peers peers, Machine machine, Tuning tuning, CatalogServer.Links links) {
+    this.links = links;
     this.peers = peers;
     this.machine = machine;
     this.initial = machine.save();
@@ -47,6 +45,11 @@ final class Supervisor implements Runnable {
     return Optional.ofNullable(current);
   }
 
+  /// What the gate has shown the voters to have lost, while that keeps this one out.
+  Optional<String> loss() {
+    return Optional.ofNullable(admission).flatMap(Admission::loss);
+  }
+
   void stop() {
     stopped.countDown();
   }
@@ -55,31 +58,50 @@ final class Supervisor implements Runnable {
   public void run() {
     Path dir = VoterDisk.folder(peers.config());
     do {
-      try (VoterDisk disk = VoterDisk.open(dir, peers.config().clusterId());
-          Replica replica = new Replica(peers, disk, machine, initial)) {
-        try {
-          current = replica;
-          passGate(replica);
-          serve(replica);
-        } finally {
-          current = null;
-        }
+      try (VoterDisk disk = VoterDisk.open(dir, peers.config().clusterId())) {
+        runOn(disk);
       } catch (IOException | RuntimeException e) {
-        complain("the catalog's voter %s is starting over: %s".formatted(name, e));
+        complain("is starting over: " + e);
       }
     } while (rest(RESTART_PAUSE));
   }
 
-  private void passGate(Replica replica) throws IOException {
+  private void runOn(VoterDisk disk) throws IOException {
+    var gate = new Admission(peers, links, disk, this::complain);
+    admission = gate;
+    // A lone voter elects itself without asking the doorman, so it passes before Ratis starts.
+    Optional<Floor> floor = Optional.empty();
+    Deadline patience = Deadline.after(tuning.patience());
+    while (peers.config().voters().size() == 1 && floor.isEmpty()) {
+      floor = gate.attempt(disk::report, !patience.passed());
+      if (floor.isEmpty() && !rest(TICK)) {
+        return;
+      }
+    }
+    try (Replica replica = new Replica(peers, disk, machine, initial)) {
+      try {
+        current = replica;
+        if (floor.isPresent()) {
+          replica.enter(floor.get());
+        }
+        passGate(gate, replica);
+        serve(replica);
+      } finally {
+        current = null;
+      }
+    }
+  }
+
+  private void passGate(Admission gate, Replica replica) throws IOException {
     Deadline patience = Deadline.after(tuning.patience());
     do {
       if (!replica.hasFloor()) {
-        if (tryToEnter(replica, !patience.passed())) {
+        if (tryToEnter(gate, replica, !patience.passed())) {
           patience = Deadline.after(tuning.patience());
         }
       } else if (patience.passed() && replica.leader().isEmpty()) {
         // The only voter whose log reaches the floor may have died since the poll.
-        tryToEnter(replica, false);
+        tryToEnter(gate, replica, false);
         patience = Deadline.after(tuning.patience());
       }
       replica.openIfCaughtUp();
@@ -88,6 +110,7 @@ final class Supervisor implements Runnable {
   }
 
   private void serve(Replica replica) throws IOException {
+    admission = null;
     replica.warmUpElections();
     String leader = "";
     Deadline scrub = Deadline.after(SCRUB_GAP);
@@ -113,61 +136,19 @@ final class Supervisor implements Runnable {
     }
   }
 
-  private boolean tryToEnter(Replica replica, boolean patient) throws IOException {
-    Gate gate = new Gate(peers.config().voters().size(), false);
-    List<Report> reports = poll(replica, 0);
-    Gate.Verdict verdict = ask(gate, replica, reports, patient);
-    if (verdict instanceof Gate.Wait && !patient && replica.disk().acceptsLoss()) {
-      verdict = ask(new Gate(gate.voters(), true), replica, reports, false);
-      if (verdict instanceof Gate.Enter && !announceLoss()) {
-        return false;
-      }
-    }
-    if (verdict instanceof Gate.Enter(Floor floor)) {
-      replica.enter(floor);
-      return true;
-    }
-    if (!patient) {
-      complain(
-          "the catalog's voter %s cannot rule out lost writes, and waits. %d of %d voters answer: %s. Start the others, or see %s in docs/catalog.md"
-              .formatted(
-                  name,
-                  reports.size(),
-                  gate.voters(),
-                  reports.stream().map(Report::standing).toList(),
-                  VoterDisk.ACCEPT_LOSS));
-    }
-    return false;
-  }
-
-  private Gate.Verdict ask(Gate gate, Replica replica, List<Report> reports, boolean patient)
+  private static boolean tryToEnter(Admission gate, Replica replica, boolean patient)
       throws IOException {
-    Gate.Verdict verdict = gate.decide(reports, patient);
-    return verdict instanceof Gate.Fence fence
-        ? gate.afterFence(fence, poll(replica, fence.term()))
-        : verdict;
-  }
-
-  private boolean announceLoss() {
-    try {
-      beforeLoss.run();
-      return true;
-    } catch (Refusal refusal) {
-      complain("the catalog's voter %s waits: %s".formatted(name, refusal.detail()));
-      return false;
+    Optional<Floor> floor = gate.attempt(replica::report, patient);
+    if (floor.isPresent()) {
+      replica.enter(floor.get());
     }
-  }
-
-  private List<Report> poll(Replica replica, long fenceTerm) throws IOException {
-    List<Report> reports = new ArrayList<>(peers.poll(fenceTerm));
-    reports.add(replica.report(fenceTerm));
-    return reports;
+    return floor.isPresent();
   }
 
   private void complain(String message) {
     if (quietUntil.passed()) {
       quietUntil = Deadline.after(COMPLAINT_GAP);
-      LOG.warn(message);
+      LOG.warn("the catalog's voter {} {}", name, message);
     }
   }
 

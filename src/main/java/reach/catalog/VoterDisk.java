@@ -36,6 +36,8 @@ final class VoterDisk implements Closeable {
   private final Path dir;
   private final String clusterId;
   private final NameLog names;
+  private final RaftLogCheck log;
+  private long term;
   private Position saved;
   private long scrubbed;
   private boolean closed;
@@ -45,12 +47,12 @@ final class VoterDisk implements Closeable {
     this.clusterId = clusterId;
     Optional<Checkpoint> checkpoint = readCheckpoint(dir, clusterId);
     saved = checkpoint.map(Checkpoint::position).orElse(Position.NONE);
-    RaftLogCheck log = new RaftLogCheck(dir.resolve(RAFT), clusterId, saved);
+    log = new RaftLogCheck(dir.resolve(RAFT), clusterId, saved);
     Optional<String> damage = log.damage();
     if (damage.isPresent()) {
       log.copyBrokenTo(quarantine(dir, damage.get()));
     }
-    log.repair();
+    term = log.repair();
     names =
         NameLog.open(dir.resolve(NAMES), clusterId, checkpoint.map(Checkpoint::names).orElse(0L));
   }
@@ -107,6 +109,14 @@ final class VoterDisk implements Closeable {
       return Standing.DAMAGED;
     }
     return Files.exists(dir.resolve(JOINED)) ? Standing.WHOLE : Standing.BLANK;
+  }
+
+  /// As [Replica#report], but only before Ratis has started on this disk.
+  Report report(long fenceTerm) throws IOException {
+    if (fenceTerm > term) {
+      term = log.raiseTerm(fenceTerm);
+    }
+    return new Report(standing(), term, log.last());
   }
 
   boolean acceptsLoss() {

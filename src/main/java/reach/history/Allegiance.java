@@ -2,17 +2,27 @@ package reach.history;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reach.base.Deadline;
 import reach.base.Refusal;
+import reach.catalog.Era;
+import reach.catalog.Lineage;
+import reach.catalog.Position;
+import reach.cluster.NodeConfig;
+import reach.history.Newsdesk.News;
 import reach.host.Host;
 import reach.host.Loop;
-import reach.host.Peers;
 import reach.host.Versioned;
+import reach.host.VoterLine;
 import reach.manifest.History;
+import reach.manifest.ManifestClient;
+import reach.manifest.View;
 import reach.rpc.Transport;
 
 /// The history that one node follows. A blank disk takes the catalog's. Any other keeps its own,
@@ -21,11 +31,15 @@ public final class Allegiance implements AutoCloseable {
   /// Answered by every node with [Followed].
   static final String FOLLOWED = "history.followed";
 
+  /// As [#FOLLOWED], and has the node ask for the news now.
+  static final String WAKE = "history.wake";
+
   private static final Logger LOG = LoggerFactory.getLogger(Allegiance.class);
   private static final Duration UNSETTLED_PERIOD = Duration.ofMillis(50);
   private static final Duration PERIOD = Duration.ofSeconds(1);
-  private static final Duration PATIENCE = Duration.ofMillis(200);
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final int SETTLED_MILLIS_PER_NODE = 50;
+  private static final int TROUBLED_MILLIS_PER_NODE = 10;
+  private static final Duration SAVE_PERIOD = Duration.ofMillis(500);
   private static final String SEE = " See docs/catalog.md, \"Histories\".";
 
   /// @param id empty if the node follows none
@@ -40,21 +54,35 @@ public final class Allegiance implements AutoCloseable {
   private final Host host;
   private final Marks follows;
   private final Marks next;
-  private final Peers voters;
+  private final Marks split;
+  private final WitnessFiles files;
+  private final Witness witness;
+  private final List<HistoryTransport> transports = new CopyOnWriteArrayList<>();
+  private final VoterLine voters;
   private final Loop loop;
+  private final Loop saving;
   private final CompletableFuture<String> followed = new CompletableFuture<>();
 
   /// What the replicas held at the start, if that kept the disk from moving on.
   private long strandedAt;
 
+  /// Whether the last news left out something that this node has seen.
+  private boolean doubtful;
+
+  private volatile Roster roster;
   private volatile Optional<String> obstacle = Optional.empty();
 
   private Allegiance(Host host) {
     this.host = host;
     follows = Marks.of(host, "follows");
     next = Marks.of(host, "next");
-    voters = new Peers(host.transport(), host.scheduler());
+    split = Marks.of(host, "split");
+    files = new WitnessFiles(Marks.folder(host.config()));
+    witness = new Witness(host, files, () -> transports.forEach(HistoryTransport::refresh));
+    roster = files.readRoster();
+    voters = new VoterLine(host, Newsdesk.NEWS);
     loop = Loop.onEveryNode(host, "history");
+    saving = new Loop(host.scheduler(), "witness");
   }
 
   /// Call this before any role starts. It does not wait for other nodes.
@@ -62,10 +90,38 @@ public final class Allegiance implements AutoCloseable {
     var node = new Allegiance(host);
     node.moveOn(stored);
     node.follows.list().stream().findFirst().ifPresent(node.followed::complete);
+    host.transport().serve(FOLLOWED, (_, _) -> node.describe());
     host.transport()
-        .serve(FOLLOWED, (_, _) -> Versioned.write(new Followed(node.followed.getNow(""))));
+        .serve(
+            WAKE,
+            (_, _) -> {
+              node.loop.wake();
+              return node.describe();
+            });
+    host.transport().serve(Hearing.TESTIFY, node::testify);
     node.loop.start(node::step);
     return node;
+  }
+
+  /// Checks a stopped node's files and changes nothing. Refuses as `DAMAGED`, naming the file.
+  public static void verify(NodeConfig config) throws IOException {
+    new WitnessFiles(Marks.folder(config)).verify();
+  }
+
+  /// Makes the node a witness of all that it learns, and has the client's commits noted. Call this
+  /// once, before any role starts.
+  public void attend(ManifestClient manifest) {
+    Host bound = host.with(transport());
+    manifest.afterCommit(new Notary(bound, manifest, witness)::cover);
+    bound
+        .transport()
+        .serve(
+            Notary.NOTE,
+            (request, deadline) -> {
+              witness.note(Versioned.read(request, Position.class), deadline);
+              return new byte[0];
+            });
+    saving.start(() -> save(manifest.layout().view()));
   }
 
   /// What the node's roles must call and serve through.
@@ -74,7 +130,17 @@ public final class Allegiance implements AutoCloseable {
   }
 
   Transport transport(Consumer<String> guard) {
-    return new HistoryTransport(host.transport(), followed, guard);
+    var transport = new HistoryTransport(host.transport(), followed, witness, guard);
+    transports.add(transport);
+    return transport;
+  }
+
+  Witness witness() {
+    return witness;
+  }
+
+  Roster roster() {
+    return roster;
   }
 
   /// Why this node cannot take part until an operator steps in.
@@ -82,11 +148,31 @@ public final class Allegiance implements AutoCloseable {
     return obstacle;
   }
 
+  private byte[] describe() {
+    return Versioned.write(new Followed(followed.getNow("")));
+  }
+
+  private byte[] testify(byte[] request, Deadline deadline) {
+    long term = Versioned.read(request, Hearing.Summons.class).term();
+    return Versioned.write(new Hearing.Statement(witness.testify(term, deadline), roster));
+  }
+
+  private Duration save(View view) throws IOException {
+    witness.save();
+    // Version 0 is the view of a node that has not heard from the catalog yet.
+    if (view.version() > 0 && !Roster.of(view).equals(roster)) {
+      files.write(Roster.of(view));
+      roster = Roster.of(view);
+    }
+    return SAVE_PERIOD;
+  }
+
   private void moveOn(StoredSnapshot stored) throws IOException {
     for (String mark : next.list()) {
       int dash = mark.indexOf('-');
       long newest = stored.find();
       if (newest <= Long.parseLong(mark.substring(dash + 1))) {
+        witness.forget();
         follows.set(mark.substring(0, dash));
         next.remove(mark);
       } else {
@@ -96,36 +182,73 @@ public final class Allegiance implements AutoCloseable {
   }
 
   private Duration step() throws IOException {
-    var call = new Peers.Call(Founder.NEWS, new byte[0], PATIENCE, host.scheduler().after(TIMEOUT));
+    Witness.Memory memory = witness.memory();
+    long era = memory.seen().era();
+    var question =
+        new Newsdesk.Question(
+            followed.getNow(""),
+            era,
+            Era.of(memory.promised()) > era ? memory.promised() : 0,
+            doubtful ? new Newsdesk.Claim(host.name(), memory.seen()) : null);
     try {
-      hear(Versioned.read(voters.askOne(host.config().voters(), call), Founder.News.class));
+      News news = Versioned.read(voters.ask(Versioned.write(question)), News.class);
+      doubtful = !hear(news, memory.seen());
+      if (doubtful) {
+        return question.claim() == null ? Duration.ZERO : PERIOD;
+      }
+      if (followed.isDone() && obstacle.isEmpty()) {
+        return spread(PERIOD, SETTLED_MILLIS_PER_NODE);
+      }
     } catch (Refusal noLeader) {
       LOG.debug("no news of the history: {}", noLeader.detail());
       // The voters may be restarting on other disks, so what they last said no longer stands.
       report(Optional.empty());
     }
-    int nodes = host.config().founders().size();
-    return followed.isDone() ? PERIOD.plusMillis(10L * nodes) : UNSETTLED_PERIOD.plusMillis(nodes);
+    return followed.isDone()
+        ? spread(PERIOD, TROUBLED_MILLIS_PER_NODE)
+        : spread(UNSETTLED_PERIOD, 1);
   }
 
-  private void hear(Founder.News news) throws IOException {
+  private Duration spread(Duration period, long millisPerNode) {
+    return period.plusMillis(millisPerNode * host.config().founders().size());
+  }
+
+  /// Returns false if the catalog is open in this node's history, and may lack what it has seen.
+  private boolean hear(News news, Position seenBefore) throws IOException {
     History current = news.history();
-    if (current != null || followed.isDone()) {
-      String id = current == null ? followed.resultNow() : followed.getNow(current.id());
-      follows.set(id);
-      followed.complete(id);
+    Lineage lineage = news.lineage();
+    if (followed.isDone()) {
+      follows.set(followed.resultNow());
     }
-    report(current == null ? blankCatalog(news) : compare(current));
+    if (current == null || lineage == null) {
+      report(Optional.ofNullable(news.loss()).or(() -> blankCatalog(news)));
+      return true;
+    }
+    if (!followed.isDone()) {
+      witness.forget();
+      follows.set(current.id());
+      followed.complete(current.id());
+      transports.forEach(HistoryTransport::refresh);
+    }
+    boolean same = current.id().equals(followed.resultNow());
+    boolean included = same ? witness.follow(lineage) : lineage.includes(witness.memory().seen());
+    // Within one era, the node may simply have seen more since it asked.
+    included |= same && seenBefore.era() == lineage.head().era() && lineage.includes(seenBefore);
+    if (same && news.loss() != null) {
+      split.set(current.id());
+    }
+    report(compare(current, included).or(() -> Optional.ofNullable(news.loss())));
+    return included || !same;
   }
 
-  private static Optional<String> blankCatalog(Founder.News news) {
+  private static Optional<String> blankCatalog(News news) {
     return Optional.ofNullable(news.survivor())
         .map(
             "the catalog has lost its data, and will not start afresh because %s still holds some of the cluster's. Restore the voters' disks, or empty every node's and load the data again."
                 ::formatted);
   }
 
-  private Optional<String> compare(History current) throws IOException {
+  private Optional<String> compare(History current, boolean included) throws IOException {
     String id = followed.resultNow();
     if (current.id().equals(id)) {
       return Optional.empty();
@@ -136,7 +259,8 @@ public final class Allegiance implements AutoCloseable {
           "%s belongs to history %s, but the catalog is in %s. To give up the node's data, empty its data folder and restart it."
               .formatted(host.name(), id, current.id()));
     }
-    long through = shared.get().throughSnapshot();
+    // After a split, equal numbers do not make the node's snapshots the catalog's.
+    long through = split.list().contains(id) && !included ? 0 : shared.get().throughSnapshot();
     next.set(current.id() + "-" + through);
     return Optional.of(
         strandedAt > through
@@ -157,5 +281,7 @@ public final class Allegiance implements AutoCloseable {
   @Override
   public void close() {
     loop.close();
+    saving.close();
+    witness.save();
   }
 }

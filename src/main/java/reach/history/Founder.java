@@ -14,22 +14,19 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.CatalogServer;
 import reach.cluster.Member;
+import reach.history.Newsdesk.News;
 import reach.host.Host;
 import reach.host.Loop;
 import reach.host.RollCall;
 import reach.host.Versioned;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
-import reach.manifest.History;
 import reach.manifest.ManifestMachine;
 import reach.rpc.Transport;
 
 /// Runs a node's voter, and ties it to a history. On the leader it founds the first history, begins
-/// the next one after a loss, and tells nodes which is current.
+/// the next one after a loss, and tells nodes which is current through the [Newsdesk].
 public final class Founder implements AutoCloseable {
-  /// Answered by the leader with [News].
-  static final String NEWS = "history.news";
-
   private static final String FORK = "history.fork";
   private static final Duration FOUNDING_PERIOD = Duration.ofMillis(50);
   private static final Duration PERIOD = Duration.ofMillis(500);
@@ -38,9 +35,6 @@ public final class Founder implements AutoCloseable {
   /// One founder in this many may be silent, so that a dead machine cannot stop a large cluster
   /// from forming.
   private static final int FOUNDERS_PER_SILENT = 10;
-
-  /// @param survivor a node that remembers a history, while the catalog has none
-  record News(@Nullable History history, @Nullable String survivor) {}
 
   private record Fork(String id) {}
 
@@ -51,6 +45,10 @@ public final class Founder implements AutoCloseable {
   private final Transport clients;
   private final Loop loop;
   private final CatalogServer voter;
+  private final Witness witness;
+  private final Newsdesk newsdesk;
+  private long knownEra;
+  private List<Member> unwoken = List.of();
   private String nextFork;
   private volatile @Nullable String survivor;
 
@@ -60,17 +58,24 @@ public final class Founder implements AutoCloseable {
     forkMarks = Marks.of(host, "fork");
     forksOwed.addAll(forkMarks.list());
     nextFork = randomId();
+    witness = allegiance.witness();
     clients = allegiance.transport(this::requireCurrent);
     loop = new Loop(host.scheduler(), "founder");
-    var links = new CatalogServer.Links(host.transport(), clients, this::endHistory);
+    var hearing = new Hearing(host, allegiance::roster);
+    var links = new CatalogServer.Links(host.transport(), clients, this::endHistory, hearing);
     voter = CatalogServer.start(host.config(), machine, links);
+    newsdesk = new Newsdesk(host.scheduler(), voter, () -> commit(new Command.Read()));
   }
 
   /// @param host with the transport that reaches every node, whatever its history
   public static Founder start(Host host, Allegiance allegiance, ManifestMachine machine)
       throws IOException {
     var founder = new Founder(host, allegiance, machine);
-    host.transport().serve(NEWS, (_, _) -> Versioned.write(founder.news()));
+    host.transport()
+        .serve(
+            Newsdesk.NEWS,
+            (request, _) ->
+                Versioned.write(founder.news(Versioned.read(request, Newsdesk.Question.class))));
     host.transport().serve(FORK, (request, _) -> founder.owe(Versioned.read(request, Fork.class)));
     founder.loop.start(founder::step);
     return founder;
@@ -89,17 +94,31 @@ public final class Founder implements AutoCloseable {
     if (!forksOwed.isEmpty() || machine.history().filter(h -> h.id().equals(id)).isEmpty()) {
       throw new Refusal(Reason.UNAVAILABLE, "the voter has not caught up with history " + id);
     }
+    newsdesk
+        .dispute()
+        .ifPresent(
+            cause -> {
+              throw new Refusal(Reason.UNAVAILABLE, cause);
+            });
+    witness.see(voter.lineage().head());
   }
 
   private boolean leads() {
     return voter.isLeader() && voter.ready();
   }
 
-  private News news() {
+  private News news(Newsdesk.Question question) {
+    Optional<String> loss = voter.loss();
+    if (loss.isPresent()) {
+      return new News(null, null, null, loss.get());
+    }
     if (!leads() || !forksOwed.isEmpty()) {
       throw new Refusal(Reason.UNAVAILABLE, "the catalog has no leader yet");
     }
-    return new News(machine.history().orElse(null), survivor);
+    return machine
+        .history()
+        .map(history -> newsdesk.answer(question, history))
+        .orElseGet(() -> new News(null, survivor, null, null));
   }
 
   /// Refuses unless every voter has promised to fork, since any of them may lead next.
@@ -131,7 +150,28 @@ public final class Founder implements AutoCloseable {
     if (machine.history().isEmpty() && leads()) {
       foundIfAllAreBlank();
     }
+    if (!voter.ready()) {
+      return FOUNDING_PERIOD;
+    }
+    announceEra();
     return machine.history().isEmpty() && survivor == null ? FOUNDING_PERIOD : PERIOD;
+  }
+
+  /// No node can work in a new era before it has asked for the news, which it otherwise does
+  /// rarely.
+  private void announceEra() {
+    long era = voter.lineage().head().era();
+    if (era != knownEra) {
+      knownEra = era;
+      unwoken = machine.state().layout().members();
+    }
+    if (!leads()) {
+      unwoken = List.of();
+    }
+    var woken =
+        RollCall.take(
+            host, unwoken, Allegiance.WAKE, _ -> new Command.Read(), Allegiance.Followed.class);
+    unwoken = unwoken.stream().filter(node -> !woken.containsKey(node.name())).toList();
   }
 
   private void foundIfAllAreBlank() {

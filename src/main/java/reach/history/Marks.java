@@ -3,6 +3,7 @@ package reach.history;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import reach.cluster.NodeConfig;
 import reach.host.Disk;
 import reach.host.Host;
 
@@ -13,10 +14,14 @@ import reach.host.Host;
 ///     follows-ID        the history that this disk belongs to
 ///     next-ID-SNAPSHOT  the history that replaced it, and the last snapshot that they share
 ///     fork-ID           on a voter: the catalog must move on to this history before it serves
+///     split-ID          the catalog went on in two ways within this history
 record Marks(Disk disk, Path folder, String prefix) {
   static Marks of(Host host, String kind) {
-    Path folder = host.config().data().resolve("history").resolve(host.config().clusterId());
-    return new Marks(host.disk(), folder, kind + "-");
+    return new Marks(host.disk(), folder(host.config()), kind + "-");
+  }
+
+  static Path folder(NodeConfig config) {
+    return config.data().resolve("history").resolve(config.clusterId());
   }
 
   List<String> list() throws IOException {

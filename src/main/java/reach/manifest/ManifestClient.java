@@ -6,6 +6,7 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import reach.base.Deadline;
 import reach.base.Reason;
@@ -39,6 +40,7 @@ public final class ManifestClient implements Ledger {
   private final Peers peers;
   private final DeputyCalls deputies;
   private final SharedRead<Head> head;
+  private volatile BiConsumer<Command, Deadline> afterCommit = (_, _) -> {};
   private volatile Layout layout;
   private volatile Progress progress = Progress.START;
   private volatile Bulletin bulletin = new Bulletin("", Progress.START, 0, List.of(), false);
@@ -164,6 +166,7 @@ public final class ManifestClient implements Ledger {
     if (outcome.refused() != null) {
       throw new Refusal(outcome.refused(), outcome.detail());
     }
+    afterCommit.accept(command, deadline);
     return outcome;
   }
 
@@ -180,6 +183,11 @@ public final class ManifestClient implements Ledger {
   public Page pageFromLeader(long after, Deadline deadline) {
     byte[] request = Versioned.write(new Page.Request(after));
     return Page.fromBytes(askLeader(Page.METHOD, request, deadline));
+  }
+
+  /// Sets what [#submit] does between a command's commit and its return. It may refuse.
+  public void afterCommit(BiConsumer<Command, Deadline> step) {
+    afterCommit = step;
   }
 
   /// Calls a method that only the catalog's leader answers, trying each voter once.

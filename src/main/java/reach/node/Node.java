@@ -83,6 +83,7 @@ public final class Node implements AutoCloseable {
     ManifestClient manifest = new ManifestClient(config, catalog, transport);
     own(Deputy.start(host));
 
+    allegiance.attend(manifest);
     BooleanSupplier voterReady =
         config.self().has(Role.CATALOG) ? startVoter(unbound, allegiance, manifest) : () -> true;
     if (config.self().has(Role.GATEWAY)) {

@@ -17,6 +17,7 @@ import reach.base.Refusal;
 import reach.catalog.CatalogServer;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
+import reach.history.Allegiance;
 import reach.log.LogNode;
 import reach.node.FolderLock;
 import reach.node.NodeFile;
@@ -49,6 +50,7 @@ public final class CheckCommand implements Callable<Integer> {
     require(Files.isDirectory(config.data()), config.data() + " does not exist");
     PrintWriter out = spec.commandLine().getOut();
     try (var _ = FolderLock.take(config.data(), Duration.ZERO)) {
+      report("history", () -> Allegiance.verify(config));
       if (config.self().has(Role.CATALOG)) {
         report("catalog", () -> CatalogServer.verify(config));
       }

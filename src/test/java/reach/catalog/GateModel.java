@@ -1,5 +1,7 @@
 package reach.catalog;
 
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,13 +13,18 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import reach.catalog.Report.Standing;
+import reach.catalog.Witnesses.Testimony;
 
 /// Explores every run of a small Raft group in which voters restart behind the real [Gate].
 ///
 /// Each leader appends one entry, so a log is a set of terms. A message takes effect in one step,
 /// but candidates and leaders keep counting the votes and acknowledgements of a voter that has
 /// since forgotten them. A poll reads any subset of the voters in one step, and a fence is a
-/// second.
+/// second. The witnesses are one, since every hearing meets every note, and hearing them is a step
+/// of its own. Each term that a reopening draws stands for an era.
+///
+/// With one forgetful disk, no commit may be lost. With more, no commit that has been noted, which
+/// is when a client may hear of it.
 final class GateModel {
   /// What a voter does with a poll. The product's is `gate.decide(reports, false)`.
   interface Rule extends BiFunction<Gate, List<Report>, Gate.Verdict> {}
@@ -31,6 +38,14 @@ final class GateModel {
     FOLLOWER,
     CANDIDATE,
     LEADER
+  }
+
+  /// What comes next for a voter that has a fence.
+  private enum Step {
+    FENCE,
+    FENCE_TO_REOPEN,
+    HEAR,
+    JUDGE
   }
 
   /// One voter. Sets of terms and of voters are bit masks. Never changed once it is in a [World].
@@ -47,6 +62,12 @@ final class GateModel {
     boolean open = true;
     Floor floor = new Floor(0, 0, Position.NONE);
     int fence;
+    Step step = Step.FENCE;
+
+    /// The term of the newest note that it has heard of, and the latest promise.
+    int heard;
+
+    int promised;
     boolean forgot;
 
     Voter copy() {
@@ -60,6 +81,9 @@ final class GateModel {
       copy.open = open;
       copy.floor = floor;
       copy.fence = fence;
+      copy.step = step;
+      copy.heard = heard;
+      copy.promised = promised;
       copy.forgot = forgot;
       return copy;
     }
@@ -90,7 +114,7 @@ final class GateModel {
     }
 
     Report report() {
-      return new Report(standing, term, last());
+      return new Report(open ? Standing.CURRENT : standing, term, last());
     }
 
     /// Everything but `backers`, without the parts of the floor that can no longer matter.
@@ -106,9 +130,15 @@ final class GateModel {
           (voted ? 1 : 0)
               | (forgot ? 2 : 0)
               | role.ordinal() << 2
-              | standing.ordinal() << 4
+              | (standing == Standing.BLANK ? 16 : 0)
               | (open ? 32 : 0);
-      return flags | (long) term << 6 | (long) log << 9 | (long) fence << 14 | bound << 17;
+      long hearing = step.ordinal() | heard << 2 | promised << 5;
+      return flags
+          | (long) term << 6
+          | (long) log << 9
+          | (long) fence << 14
+          | bound << 17
+          | hearing << 27;
     }
   }
 
@@ -119,6 +149,12 @@ final class GateModel {
     /// The terms whose leaders committed. A log with such an entry has all before it too.
     int committed;
 
+    /// The terms whose commits the witness has noted, and those that a later leader lacked.
+    int noted;
+
+    int dropped;
+    int promised;
+    int highestStood;
     int termsLed;
     int restarts;
 
@@ -127,6 +163,10 @@ final class GateModel {
       copy.parent = this;
       copy.voters = voters.clone();
       copy.committed = committed;
+      copy.noted = noted;
+      copy.dropped = dropped;
+      copy.promised = promised;
+      copy.highestStood = highestStood;
       copy.termsLed = termsLed;
       copy.restarts = restarts;
       return copy;
@@ -146,15 +186,21 @@ final class GateModel {
     }
   }
 
-  /// Three words that are equal only for worlds that differ in their voters' names at most.
-  private record Key(long a, long b, long c) {}
+  /// The part of the witness's work that a test may leave out, to see the check fail.
+  enum Witness {
+    WHOLE,
+    MAKES_NO_PROMISE,
+    IS_NOT_HEARD
+  }
 
   private final int size;
   private final int maxTerm;
   private final int maxRestarts;
+  private final int maxForgetful;
+  private final Witness witness;
   private final Rule rule;
   private final Gate gate;
-  private final Set<Key> seen = new HashSet<>();
+  private final Set<BigInteger> seen = new HashSet<>();
   private final Deque<World> queue = new ArrayDeque<>();
   private String violation;
   private String run = "";
@@ -162,6 +208,20 @@ final class GateModel {
 
   /// @param maxRestarts how many restarts a run has; in one of them, at most, the disk goes back
   GateModel(int size, int maxTerm, int maxRestarts, Rule rule) {
+    this(size, maxTerm, maxRestarts, 1, Witness.WHOLE, rule);
+  }
+
+  /// Runs that begin with term 1 on every disk and a leader in term 2, and in which `old` voters
+  /// restart from any backup since.
+  static GateModel withOldDisks(int size, int maxTerm, int old, Witness witness) {
+    return new GateModel(
+        size, maxTerm, old, old, witness, (gate, reports) -> gate.decide(reports, false));
+  }
+
+  private GateModel(
+      int size, int maxTerm, int maxRestarts, int maxForgetful, Witness witness, Rule rule) {
+    this.maxForgetful = maxForgetful;
+    this.witness = witness;
     this.size = size;
     this.maxTerm = maxTerm;
     this.maxRestarts = maxRestarts;
@@ -172,12 +232,15 @@ final class GateModel {
   Result explore() {
     World start = new World();
     start.voters = IntStream.range(0, size).mapToObj(_ -> new Voter()).toArray(Voter[]::new);
-    visit(start);
+    visit(maxForgetful == 1 ? start : founded(start));
     while (violation == null && !queue.isEmpty()) {
       World world = queue.remove();
+      note(world);
       for (int i = 0; i < size; i++) {
         restart(world, i);
-        if (world.voters[i].floor == null) {
+        if (world.voters[i].step == Step.HEAR) {
+          hear(world, i);
+        } else if (world.voters[i].floor == null) {
           poll(world, i);
         } else {
           takePart(world, i);
@@ -185,6 +248,45 @@ final class GateModel {
       }
     }
     return new Result(violation, run, seen.size(), recoveries);
+  }
+
+  private World founded(World world) {
+    for (Voter voter : world.voters) {
+      voter.term = 2;
+      voter.voted = true;
+      voter.log = 0b10;
+    }
+    world.voters[0].role = Role.LEADER;
+    world.voters[0].log = 0b110;
+    world.voters[0].backers = 1;
+    world.committed = 0b10;
+    world.termsLed = 0b110;
+    world.highestStood = 2;
+    return world;
+  }
+
+  /// A gateway may bring any commit to the witness, however late.
+  private void note(World world) {
+    for (int term = Math.max(2, world.promised); maxForgetful > 1 && term <= maxTerm; term++) {
+      if ((world.committed >> term & 1) != 0) {
+        World next = world.copy();
+        next.noted |= 1 << term;
+        check(next, (next.noted & next.dropped) == 0, "an acknowledged commit was lost");
+        visit(next);
+      }
+    }
+  }
+
+  private void hear(World world, int i) {
+    World next = world.copy();
+    Voter voter = next.edit(i);
+    voter.step = Step.JUDGE;
+    if (maxForgetful > 1 && witness != Witness.IS_NOT_HEARD) {
+      next.promised = witness == Witness.WHOLE ? Math.max(next.promised, voter.fence) : 0;
+      voter.heard = Math.max(0, 31 - Integer.numberOfLeadingZeros(next.noted));
+      voter.promised = next.promised;
+    }
+    visit(next);
   }
 
   private void takePart(World world, int i) {
@@ -226,6 +328,7 @@ final class GateModel {
       Voter candidate = next.edit(i);
       candidate.raise(voter.term + 1L);
       candidate.voted = true;
+      next.highestStood = maxForgetful == 1 ? 0 : Math.max(next.highestStood, candidate.term);
       if (voter.floor.allowsVote(candidate.term, voter.last())) {
         candidate.role = Role.CANDIDATE;
         candidate.backers = 1 << i;
@@ -250,7 +353,13 @@ final class GateModel {
     if (Integer.bitCount(candidate.backers) > size / 2) {
       int entry = 1 << candidate.term;
       check(next, (next.termsLed & entry) == 0, "two leaders in one term");
-      check(next, (next.committed & (entry - 1) & ~candidate.log) == 0, "a commit was lost");
+      int lacking = (entry - 1) & ~candidate.log;
+      if (maxForgetful == 1) {
+        check(next, (next.committed & lacking) == 0, "a commit was lost");
+      } else {
+        next.dropped |= lacking;
+        check(next, (next.noted & lacking) == 0, "an acknowledged commit was lost");
+      }
       next.termsLed |= entry;
       candidate.role = Role.LEADER;
       candidate.log |= entry;
@@ -272,7 +381,7 @@ final class GateModel {
       leader.backers = (1 << size) - 1;
       for (Voter later : next.voters) {
         boolean overwrites = later.last().term() > leader.term && (leader.log & ~later.log) != 0;
-        check(next, !overwrites, "a commit was lost");
+        check(next, !overwrites || maxForgetful > 1, "a commit was lost");
       }
     }
     visit(next);
@@ -283,6 +392,14 @@ final class GateModel {
       return;
     }
     Voter voter = world.voters[i];
+    if (maxForgetful > 1) {
+      for (int term = 1; term <= voter.term && !voter.forgot; term++) {
+        for (int kept = 1; kept <= term; kept++) {
+          visit(rebooted(world, i, Standing.WHOLE, term, voter.log & ((2 << kept) - 1), true));
+        }
+      }
+      return;
+    }
     boolean mayForget = Arrays.stream(world.voters).noneMatch(v -> v.forgot);
     if (!mayForget || world.restarts + 1 < maxRestarts) {
 
@@ -329,12 +446,25 @@ final class GateModel {
         }
       }
       Voter voter = next.voters[i];
+      Step step = voter.step;
+      Gate.Verdict verdict = judge(voter, reports);
       voter.fence = 0;
-      switch (fence == 0
-          ? rule.apply(gate, reports)
-          : gate.afterFence(new Gate.Fence(fence), reports)) {
-        case Gate.Wait() -> {}
+      voter.step = Step.FENCE;
+      voter.heard = 0;
+      voter.promised = 0;
+      switch (verdict) {
+        case Gate.Wait _, Gate.Behind _ -> {}
         case Gate.Fence(long term) -> voter.fence = term <= maxTerm ? (int) term : 0;
+        case Gate.Reopen(long after) -> {
+          // A draw hits no term that a lost part of the run has used.
+          long term = Math.max(after, next.highestStood) + 1;
+          voter.fence = term <= maxTerm ? (int) term : 0;
+          voter.step = term <= maxTerm ? Step.FENCE_TO_REOPEN : Step.FENCE;
+        }
+        case Gate.Enter _ when step == Step.FENCE_TO_REOPEN -> {
+          voter.fence = fence;
+          voter.step = Step.HEAR;
+        }
         case Gate.Enter(Floor floor) -> {
           voter.raise(floor.term());
           voter.floor = floor;
@@ -342,6 +472,19 @@ final class GateModel {
       }
       visit(next);
     }
+  }
+
+  private Gate.Verdict judge(Voter voter, List<Report> reports) {
+    if (voter.fence == 0) {
+      return rule.apply(gate, reports);
+    }
+    var fence = new Gate.Fence(voter.fence);
+    if (voter.step != Step.JUDGE) {
+      return gate.afterFence(fence, reports);
+    }
+    // A term has one entry, so the term alone decides whether a log reaches it.
+    Position newest = voter.heard == 0 ? Position.NONE : new Position(voter.heard, 0);
+    return gate.afterHearing(fence, new Testimony(newest, "w", voter.promised, List.of()), reports);
   }
 
   private void check(World world, boolean promise, String broken) {
@@ -355,15 +498,18 @@ final class GateModel {
     long[] keys = Arrays.stream(world.voters).mapToLong(Voter::key).toArray();
     Integer[] order = IntStream.range(0, size).boxed().toArray(Integer[]::new);
     Arrays.sort(order, Comparator.comparingLong(i -> keys[i]));
-    long[] words = {0, 0, world.committed | world.termsLed << 5 | world.restarts << 10};
+    long shared = world.committed | world.termsLed << 5 | world.noted << 10 | world.dropped << 15;
+    // Equal only for worlds that differ in their voters' names at most.
+    var key = ByteBuffer.allocate(Long.BYTES * (size + 1));
+    key.putLong(shared | world.restarts << 20 | world.promised << 23 | world.highestStood << 26);
     for (int place = 0; place < size; place++) {
       long packed = keys[order[place]];
       for (int other : order) {
         packed = packed << 1 | (world.voters[order[place]].backers >> other & 1);
       }
-      words[place / 2] = words[place / 2] << 32 | packed;
+      key.putLong(packed);
     }
-    if (seen.add(new Key(words[0], words[1], words[2]))) {
+    if (seen.add(new BigInteger(key.array()))) {
       queue.add(world);
     }
   }

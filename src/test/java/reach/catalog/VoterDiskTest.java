@@ -33,7 +33,8 @@ final class VoterDiskTest {
     try (VoterDisk disk = VoterDisk.open(dir, "test")) {
       disk.names().put(0, "acme/1".getBytes(UTF_8));
       disk.names().put(1, "zenith/22".getBytes(UTF_8));
-      disk.save(new Checkpoint(new Position(1, 3), 2, "state".getBytes(UTF_8)));
+      disk.save(
+          new Checkpoint(new Lineage(List.of(), new Position(1, 3)), 2, "state".getBytes(UTF_8)));
       disk.markCaughtUp();
     }
     log = dir.resolve("raft/" + RaftSettings.groupId("test").getUuid() + "/current");
@@ -44,11 +45,14 @@ final class VoterDiskTest {
 
   @Test
   void formatsMatchTheirGoldenFiles() throws IOException {
-    for (String name : List.of("names", "checkpoint")) {
-      try (var golden = getClass().getResourceAsStream(name + "-v1.bin")) {
-        assertThat(dir.resolve(name)).hasBinaryContent(golden.readAllBytes());
-      }
-    }
+    assertThat(dir.resolve("names")).hasBinaryContent(golden("names-v1.bin"));
+    var lineage = new Lineage(List.of(new Position(1, 3)), new Position(5L << 20, 9));
+    byte[] second = golden("checkpoint-v2.bin");
+    assertThat(new Checkpoint(lineage, 2, "state".getBytes(UTF_8)).encode("test"))
+        .isEqualTo(second);
+    assertThat(Checkpoint.decode(second, "test").lineage()).isEqualTo(lineage);
+    assertThat(Checkpoint.decode(golden("checkpoint-v1.bin"), "test").encode("test"))
+        .isEqualTo(Files.readAllBytes(dir.resolve("checkpoint")));
     byte[] entry = new Protocol.Entry(Protocol.Kind.NAMES, new byte[] {7, 8}).encode();
     assertThat(HexFormat.of().formatHex(entry)).isEqualTo("0101020708");
   }
@@ -101,7 +105,7 @@ final class VoterDiskTest {
   @Test
   void aCrashWhileInstallingACheckpointDropsTheOvertakenLog() throws IOException {
     try (VoterDisk disk = VoterDisk.open(dir, "test")) {
-      disk.save(new Checkpoint(new Position(2, 7), 2, new byte[0]));
+      disk.save(new Checkpoint(new Lineage(List.of(), new Position(2, 7)), 2, new byte[0]));
     }
     assertThat(reopen()).isEqualTo(Standing.WHOLE);
     assertThat(segments(log)).isEmpty();
@@ -110,7 +114,7 @@ final class VoterDiskTest {
   @Test
   void aCrashWhilePurgingIsNotDamage() throws IOException {
     try (VoterDisk disk = VoterDisk.open(dir, "test")) {
-      disk.save(new Checkpoint(new Position(1, 6), 2, new byte[0]));
+      disk.save(new Checkpoint(new Lineage(List.of(), new Position(1, 6)), 2, new byte[0]));
     }
     Files.delete(log.resolve("log_3-5"));
     assertThat(reopen()).isEqualTo(Standing.WHOLE);
@@ -148,6 +152,12 @@ final class VoterDiskTest {
       Files.write(dir.resolve("checkpoint"), new byte[20]);
       disk.scrub();
       assertThatThrownBy(disk::scrub).hasMessageContaining("checkpoint fails its checksum");
+    }
+  }
+
+  private byte[] golden(String name) throws IOException {
+    try (var file = getClass().getResourceAsStream(name)) {
+      return file.readAllBytes();
     }
   }
 

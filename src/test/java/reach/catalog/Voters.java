@@ -133,7 +133,8 @@ final class Voters implements AutoCloseable {
       machines[i] = new ListMachine();
       Transport transport = network.join(self.rpc());
       transports[i] = transport;
-      var links = new CatalogServer.Links(transport, transport, () -> {});
+      var links =
+          new CatalogServer.Links(transport, transport, () -> {}, _ -> Witnesses.Testimony.NONE);
       servers[i] = CatalogServer.start(config, machines[i], links, BRISK);
     }
   }

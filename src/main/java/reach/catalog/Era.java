@@ -1,0 +1,24 @@
+package reach.catalog;
+
+import java.security.SecureRandom;
+
+/// The high bits of a Raft term. Voters that may all have forgotten something go on in a random
+/// later era, so a catalog that was rolled back does not make the same [Position] again.
+public final class Era {
+  /// An era with more elections than this runs over into the next, which does no harm.
+  private static final int TERM_BITS = 20;
+
+  private static final int CHOICES = 1 << 20;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private Era() {}
+
+  public static long of(long term) {
+    return term >> TERM_BITS;
+  }
+
+  /// The first term of a random era that is later than this term's.
+  static long drawAfter(long term) {
+    return (of(term) + 1 + RANDOM.nextInt(CHOICES)) << TERM_BITS;
+  }
+}
