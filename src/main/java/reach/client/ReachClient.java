@@ -8,9 +8,6 @@ import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import reach.api.PlanAnswer;
@@ -19,6 +16,7 @@ import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
 import reach.api.SegmentList;
 import reach.api.When;
+import reach.base.Pools;
 
 /// Calls a cluster through whichever of its gateways answers.
 ///
@@ -27,7 +25,6 @@ public final class ReachClient implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration USUAL_TIMEOUT = Duration.ofSeconds(30);
   private static final int MIN_THREADS = 3;
-  private static final int IDLE_SECONDS = 10;
 
   /// Added to a question's own timeout, so that the gateway's refusal arrives and names the cause.
   private static final Duration GRACE = Duration.ofSeconds(2);
@@ -66,16 +63,7 @@ public final class ReachClient implements AutoCloseable {
   /// together they can starve the compiler for a minute.
   private static Executor fewThreads() {
     int threads = Math.max(MIN_THREADS, Runtime.getRuntime().availableProcessors());
-    var pool =
-        new ThreadPoolExecutor(
-            threads,
-            threads,
-            IDLE_SECONDS,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name("http-", 0).factory());
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
+    return Pools.fixed("http", threads);
   }
 
   public PlanAnswer plan(PlanRequest request) {

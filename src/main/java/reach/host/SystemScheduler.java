@@ -6,18 +6,15 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import reach.base.Clock;
+import reach.base.Pools;
 import reach.base.Reason;
 import reach.base.Refusal;
 
 /// The real clock and real threads.
 public final class SystemScheduler implements Scheduler {
-  private static final int IDLE_SECONDS = 10;
-
   private final SecureRandom random = new SecureRandom();
 
   @Override
@@ -27,16 +24,7 @@ public final class SystemScheduler implements Scheduler {
 
   @Override
   public Executor pool(String name, int threads) {
-    var pool =
-        new ThreadPoolExecutor(
-            threads,
-            threads,
-            IDLE_SECONDS,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name(name + "-", 0).factory());
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
+    return Pools.fixed(name, threads);
   }
 
   @Override
