@@ -33,6 +33,11 @@ final class JvmOptions {
       // Queries touch large arrays at random, so they miss the TLB less. Other JVMs lack the flag.
       options.add("-XX:+UseTransparentHugePages");
     }
+    if (member.roles().equals(List.of(Role.CATALOG))) {
+      // A voter is busiest just after it takes the lead, when optimising would take a third of its
+      // core. It has no loops that would repay that.
+      options.add("-XX:TieredStopAtLevel=1");
+    }
     if (blueprint.local()) {
       // Each JVM would otherwise size its own threads as if it had the machine to itself.
       int cores = Runtime.getRuntime().availableProcessors();
