@@ -1,6 +1,8 @@
 package reach.bench.drive;
 
+import java.util.Deque;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
 import reach.bench.history.Batch;
@@ -15,6 +17,10 @@ final class Producers {
   private static final int SENDERS = 64;
   private static final long TICK_MICROS = 100_000;
 
+  /// How early a batch is made. If every sender held one, each collection of this process would
+  /// copy hundreds of megabytes, and its pause would count as the cluster's.
+  private static final int TURNS_AHEAD = 6;
+
   private final ReachClient client;
   private final LiveFeed feed;
   private final Recorder recorder;
@@ -22,6 +28,7 @@ final class Producers {
   private final double microsApart;
   private final long startMicros;
   private final AtomicLong turns = new AtomicLong();
+  private final Deque<CsvBuffer> buffers = new ConcurrentLinkedDeque<>();
   private final Crew crew;
   private volatile boolean stopped;
 
@@ -44,20 +51,33 @@ final class Producers {
   }
 
   private void work() {
-    CsvBuffer csv = new CsvBuffer(feed.data());
+    long leadMicros = Math.max(TICK_MICROS, (long) (TURNS_AHEAD * microsApart));
     while (!stopped) {
       long turn = turns.getAndIncrement();
       int number = Math.toIntExact(numbering.applyAsLong(turn));
       long due = startMicros + (long) (turn * microsApart);
-      csv.reset(true);
-      feed.batch(number, csv);
-      byte[] body = csv.toBytes();
-      while (!stopped && recorder.micros() < due) {
-        recorder.sleepUntil(Math.min(due, recorder.micros() + TICK_MICROS));
-      }
+      sleepUntil(due - leadMicros);
+      byte[] body = make(number);
+      sleepUntil(due);
       if (!stopped) {
         send(number, body, due);
       }
+    }
+  }
+
+  private byte[] make(int number) {
+    CsvBuffer spare = buffers.poll();
+    CsvBuffer csv = spare == null ? new CsvBuffer(feed.data()) : spare;
+    csv.reset(true);
+    feed.batch(number, csv);
+    byte[] body = csv.toBytes();
+    buffers.push(csv);
+    return body;
+  }
+
+  private void sleepUntil(long micros) {
+    while (!stopped && recorder.micros() < micros) {
+      recorder.sleepUntil(Math.min(micros, recorder.micros() + TICK_MICROS));
     }
   }
 
