@@ -14,8 +14,8 @@ final class Accuracy {
   private static final double MIN_QUALITY = 0.95;
   private static final double MAX_LEFT_OUT = 0.005;
 
-  /// Each thread replays the batches into a model of its own, of about 60 bytes a household.
-  private static final int THREADS = Math.min(6, Runtime.getRuntime().availableProcessors());
+  /// Each thread replays the batches into a model of its own, of up to 150 bytes a household.
+  private static final int THREADS = Math.min(16, Runtime.getRuntime().availableProcessors());
 
   private final Verdict verdict;
   private int exact;

@@ -67,6 +67,10 @@ final class Arrivals {
         verdict.broke(Promise.DURABILITY, "a batch is there in part", call);
       }
     }
+    if (present != NEVER
+        && own.stream().allMatch(c -> c.kind() == Kind.PROBE || c.reply().status() == 429)) {
+      verdict.broke(Promise.OVERLOAD_REFUSED, "a refused batch was saved", own.getFirst());
+    }
     if (present <= absent) {
       verdict.broke(
           Promise.SNAPSHOTS,

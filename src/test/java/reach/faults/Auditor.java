@@ -1,9 +1,11 @@
 package reach.faults;
 
-import java.util.ArrayList;
+import static java.util.stream.Gatherers.windowFixed;
+
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import reach.faults.Event.Call;
 import reach.faults.Recorder.Client;
 
@@ -11,6 +13,7 @@ import reach.faults.Recorder.Client;
 /// knows every snapshot's contents exactly, even when an acknowledgement was lost.
 final class Auditor {
   private static final int MARKERS_PER_COUNT = 100;
+  private static final int TAIL_SEGMENTS_PER_COUNT = 20;
   private static final long NOT_SEEN = Long.MAX_VALUE;
 
   /// The batch is missing from snapshot `absent` and held by `present`.
@@ -67,11 +70,13 @@ final class Auditor {
 
   /// Exact counts that together cover every segment, and every batch that was found.
   List<Question> closingCounts(long snapshot) {
-    List<List<String>> lists = new ArrayList<>(data.segments().stream().map(List::of).toList());
-    List<String> markers = held.stream().map(data::marker).toList();
-    for (int i = 0; i < markers.size(); i += MARKERS_PER_COUNT) {
-      lists.add(markers.subList(i, Math.min(markers.size(), i + MARKERS_PER_COUNT)));
-    }
-    return lists.stream().map(list -> Question.exactCount(list).pinned(snapshot)).toList();
+    List<String> segments = data.segments();
+    return Stream.of(
+            segments.stream().limit(Dataset.SEGMENTS).map(List::of),
+            segments.stream().skip(Dataset.SEGMENTS).gather(windowFixed(TAIL_SEGMENTS_PER_COUNT)),
+            held.stream().map(data::marker).gather(windowFixed(MARKERS_PER_COUNT)))
+        .flatMap(lists -> lists)
+        .map(list -> Question.exactCount(list).pinned(snapshot))
+        .toList();
   }
 }

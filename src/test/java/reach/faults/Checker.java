@@ -56,7 +56,7 @@ final class Checker {
     Reply reply = call.reply();
     if (!EXPECTED.contains(reply.status())) {
       verdict.broke(Promise.INTERFACE, "unexpected status", call);
-    } else if (reply.unanswered() && reply.status() != Reply.SILENCE && !reply.retryAfter()) {
+    } else if (reply.refused() && !reply.retryAfter()) {
       verdict.broke(Promise.INTERFACE, "no Retry-After", call);
     } else if (reply.unknownSegments() && call.kind() != Kind.PROBE) {
       verdict.broke(Promise.DURABILITY, "a stored segment is unknown", call);
@@ -68,11 +68,13 @@ final class Checker {
     Map<Question, Call> firstPicks = new HashMap<>();
     Map<Question, Call> firstFigures = new HashMap<>();
     int repeats = 0;
+    int elsewhere = 0;
     for (Call call : answers) {
       Question asked = call.question().pinned(call.snapshot());
       Call samePicks = firstPicks.putIfAbsent(asked.exactly(false), call);
       Call sameFigures = firstFigures.putIfAbsent(asked, call);
       repeats += samePicks == null ? 0 : 1;
+      elsewhere += samePicks == null || samePicks.url().equals(call.url()) ? 0 : 1;
       if (samePicks != null && !samePicks.reply().picks().equals(call.reply().picks())) {
         verdict.broke(Promise.DETERMINISM, "other picks than at " + samePicks.end() + " us", call);
       } else if (sameFigures != null && !sameFigures.reply().equals(call.reply())) {
@@ -80,7 +82,7 @@ final class Checker {
             Promise.DETERMINISM, "other figures than at " + sameFigures.end() + " us", call);
       }
     }
-    verdict.note("repeated questions: " + repeats);
+    verdict.note("repeated questions: %d, %d at another gateway".formatted(repeats, elsewhere));
   }
 
   private static void checkSpecs(List<Call> answers, Verdict verdict) {

@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
 /// households in a marker segment of its own, so one exact count shows whether a snapshot holds it.
 ///
 /// @param prefix starts every ID, so that runs can share a cluster
-record Dataset(String prefix, long seed, int households) {
+/// @param longTail whether a [LongTail] follows the first [#SEGMENTS] segments
+record Dataset(String prefix, long seed, int households, boolean longTail) {
   static final int BASE_BATCHES = 30;
   static final int MARKED = 100;
 
@@ -47,12 +48,19 @@ record Dataset(String prefix, long seed, int households) {
     } else if (number < FIRST_SMALL) {
       int index = number - FIRST_TOPIC;
       return prefix + "topic/" + index / (THEMES * COPIES) + "/" + index % (THEMES * COPIES);
+    } else if (number < SEGMENTS) {
+      return prefix + "small/" + (number - FIRST_SMALL);
     }
-    return prefix + "small/" + (number - FIRST_SMALL);
+    return prefix + LongTail.segment(number - SEGMENTS);
+  }
+
+  static int place(int household) {
+    return Math.min(PLACES - 1, Integer.numberOfTrailingZeros(household + 1));
   }
 
   List<String> segments() {
-    return IntStream.range(0, SEGMENTS).mapToObj(this::segment).toList();
+    int count = SEGMENTS + (longTail ? LongTail.SEGMENTS : 0);
+    return IntStream.range(0, count).mapToObj(this::segment).toList();
   }
 
   String marker(int batch) {
@@ -86,7 +94,7 @@ record Dataset(String prefix, long seed, int households) {
   void pairs(int batch, PairSink sink) {
     SplittableRandom random = random(batch).split();
     for (int household : members(batch)) {
-      sink.accept(Math.min(PLACES - 1, Integer.numberOfTrailingZeros(household + 1)), household);
+      sink.accept(place(household), household);
       for (int broad = 0; broad < BROAD; broad++) {
         if (random.nextInt(3 * (broad + 1)) == 0) {
           sink.accept(FIRST_BROAD + broad, household);
@@ -99,13 +107,15 @@ record Dataset(String prefix, long seed, int households) {
         }
       }
       sink.accept(FIRST_SMALL + random.nextInt(SMALL), household);
+      if (longTail) {
+        LongTail.pairs(seed, batch, household, (segment, h) -> sink.accept(SEGMENTS + segment, h));
+      }
     }
   }
 
   String csv(int batch) {
-    List<String> names = segments();
     Csv csv = new Csv();
-    pairs(batch, (segment, household) -> csv.add(names.get(segment), prefix + household));
+    pairs(batch, (number, household) -> csv.add(segment(number), prefix + household));
     IntStream.of(members(batch)).limit(MARKED).forEach(h -> csv.add(marker(batch), prefix + h));
     if (batch >= FIRST_SKEWED) {
       IntStream.range(0, SKEW_SEGMENTS).forEach(i -> csv.add(lone(batch, i), prefix + 0));

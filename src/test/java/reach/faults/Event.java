@@ -45,6 +45,8 @@ sealed interface Event {
   record Fault(String name, long start, long end, boolean unnoticeable, List<String> urls)
       implements Event {
 
+    static final String UPGRADE = "UPGRADE";
+
     boolean overlaps(Call call) {
       return call.start() <= end && call.end() >= start;
     }

@@ -40,6 +40,9 @@ public final class Harness {
     @Option(names = "--households", description = "The base data has four pairs for each.")
     int households = 900_000;
 
+    @Option(names = "--long-tail", description = "Adds 24,000 segments, and plans over them.")
+    boolean longTail;
+
     @Option(names = "--seed", description = "Decides the data, the questions and the faults.")
     long seed = 1;
 
@@ -49,7 +52,7 @@ public final class Harness {
 
     void record(Http http, List<String> urls, Path file, Workload.Script script) throws Exception {
       long first = http.get(urls.getFirst() + "/v1/snapshot").required("snapshot").asLong();
-      Dataset data = new Dataset("run" + first + "/", seed, households);
+      Dataset data = new Dataset("run" + first + "/", seed, households, longTail);
       try (History history = new History(file, data)) {
         Questions questions = new Questions(data, first == 0);
         new Workload(http, urls, history, questions, planners, Duration.ofMillis(thinkMillis))
@@ -67,20 +70,33 @@ public final class Harness {
       @Option(names = "--port", description = "The first port; by default a free one.")
           @Nullable Integer port,
       @Option(names = "--faults", split = ",", description = "Of: ${COMPLETION-CANDIDATES}.")
-          @Nullable List<Mishap> chosen)
+          @Nullable List<Mishap> chosen,
+      @Option(names = "--upgrade-from", description = "An older `reach` to run the first third on.")
+          @Nullable String older,
+      @Option(names = "--rolling", description = "Upgrade one node at a time, not all at once.")
+          boolean rolling)
       throws Exception {
     Files.createDirectory(dir);
     Path file = dir.resolve("history.jsonl");
     List<Mishap> mishaps = chosen == null ? Mishap.possible() : chosen;
-    try (var cluster =
-        new LocalCluster(dir, nodes, shards, port == null ? LocalCluster.freePorts() : port)) {
+    int firstPort = port == null ? LocalCluster.freePorts() : port;
+    String launcher = older == null ? LocalCluster.LAUNCHER : older;
+    try (var cluster = new LocalCluster(dir, nodes, shards, firstPort, launcher)) {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
       cluster.relayTraffic();
       load.record(
           cluster.http(),
           cluster.urls(),
           file,
-          workload -> new Nemesis(cluster, workload, load.seed).playFor(load.duration(), mishaps));
+          workload -> {
+            Nemesis nemesis = new Nemesis(cluster, workload, load.seed);
+            Duration before = older == null ? Duration.ZERO : load.duration().dividedBy(3);
+            nemesis.playFor(before, mishaps);
+            if (older != null) {
+              nemesis.upgrade(rolling);
+            }
+            nemesis.playFor(load.duration().minus(before), mishaps);
+          });
     }
     return check(file);
   }

@@ -29,7 +29,7 @@ final class LocalCluster implements AutoCloseable {
   /// How long a node may be silent before its data is copied elsewhere.
   static final Duration DEAD_AFTER = Duration.ofSeconds(20);
 
-  private static final String LAUNCHER = System.getProperty("reach.launcher", "./reach");
+  static final String LAUNCHER = System.getProperty("reach.launcher", "./reach");
   private static final Duration UP_LIMIT = Duration.ofMinutes(4);
   private static final Duration POLL = Duration.ofMillis(20);
   private static final int PORTS_PER_NODE = 3;
@@ -46,10 +46,17 @@ final class LocalCluster implements AutoCloseable {
   private final Set<Long> ended = new HashSet<>();
   private final List<String> crashes = new ArrayList<>();
   private final Http http;
+  private String launcher;
 
-  /// @param home a folder for the cluster, backups and the log of commands
   LocalCluster(Path home, int nodes, int shards, int port)
       throws IOException, InterruptedException, GeneralSecurityException {
+    this(home, nodes, shards, port, LAUNCHER);
+  }
+
+  /// @param home a folder for the cluster, backups and the log of commands
+  LocalCluster(Path home, int nodes, int shards, int port, String launcher)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    this.launcher = launcher;
     this.home = Files.createDirectories(home).toAbsolutePath();
     dir = this.home.resolve("cluster");
     try {
@@ -91,6 +98,11 @@ final class LocalCluster implements AutoCloseable {
       }
     }
     up();
+  }
+
+  /// Nodes that start from now on run this checkout's build.
+  void useThisBuild() {
+    launcher = LAUNCHER;
   }
 
   /// Starts the nodes that are down, and waits until the cluster is whole.
@@ -187,6 +199,15 @@ final class LocalCluster implements AutoCloseable {
     return listing().nodes.stream().map(Node::name).toList();
   }
 
+  List<String> others(List<String> nodes) {
+    return names().stream().filter(name -> !nodes.contains(name)).toList();
+  }
+
+  void isolate(List<String> nodes) {
+    network.cut(nodes, others(nodes));
+    network.cut(others(nodes), nodes);
+  }
+
   List<String> withRole(String role) {
     return listing().nodes.stream().filter(n -> n.roles.contains(role)).map(Node::name).toList();
   }
@@ -228,7 +249,7 @@ final class LocalCluster implements AutoCloseable {
 
   private Process launchUp(String... options) throws IOException {
     noteCrashes();
-    List<String> command = new ArrayList<>(List.of(LAUNCHER, "up", "--dir", dir.toString()));
+    List<String> command = new ArrayList<>(List.of(launcher, "up", "--dir", dir.toString()));
     command.addAll(List.of(options));
     return new ProcessBuilder(command)
         .redirectErrorStream(true)

@@ -32,19 +32,28 @@ enum Mishap {
   FORGETFUL_VOTER,
   /// Needs root, to mount a small disk.
   FULL_DISK,
+  /// Drops the writes that were not synced. Needs root, to mount a disk image.
+  POWER_LOSS,
+  POWER_LOSS_EVERYWHERE,
   /// Half the time the leader dies during it.
   ROLLOUT,
   ADD_NODE,
   /// Another node dies while the shards move.
   DRAIN_NODE,
   OVERLOAD,
+  /// More requests than the gateways have room for.
+  FLOOD,
   /// Adds a household that is in two million segments, while a node rebuilds an empty disk.
   SKEW;
 
   /// All that this user can inject.
   static List<Mishap> possible() {
     boolean root = System.getProperty("user.name").equals("root");
-    return Stream.of(values()).filter(mishap -> root || mishap != FULL_DISK).toList();
+    return Stream.of(values()).filter(mishap -> root || !mishap.needsRoot()).toList();
+  }
+
+  private boolean needsRoot() {
+    return this == FULL_DISK || this == POWER_LOSS || this == POWER_LOSS_EVERYWHERE;
   }
 
   /// Whether clients of the other nodes must not notice it.

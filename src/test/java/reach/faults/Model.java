@@ -11,38 +11,42 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reach.faults.Question.Target;
 
-/// The truth about one snapshot: a bitmap of households for each segment, and exact greedy on them.
+/// The truth about one snapshot: the households of each segment, and exact greedy on them.
 final class Model {
-  private record Candidate(String segment, long gain) {}
+  private record Candidate(String segment, Members members, long gain) {}
+
+  private static final Comparator<Candidate> BEST_FIRST =
+      Comparator.comparingLong(Candidate::gain).reversed().thenComparing(Candidate::segment);
 
   private final Dataset data;
   private final List<String> names;
   private final int words;
-  private final long[][] bitmaps;
-  private final Map<String, long[]> byName = new HashMap<>();
-  private final Map<String, Integer> markers = new HashMap<>();
+  private final List<Members> byNumber = new ArrayList<>();
+  private final Map<String, Members> byName = new HashMap<>();
 
   Model(Dataset data) {
     this.data = data;
     names = data.segments();
     words = Math.ceilDiv(data.households(), Long.SIZE);
-    bitmaps = new long[names.size()][words];
     for (int i = 0; i < names.size(); i++) {
-      byName.put(names.get(i), bitmaps[i]);
+      byNumber.add(i < Dataset.SEGMENTS ? new Members.Dense(words) : new Members.Sparse());
+      byName.put(names.get(i), byNumber.getLast());
     }
   }
 
   void add(int batch) {
-    data.pairs(batch, (segment, household) -> set(bitmaps[segment], household));
-    markers.put(data.marker(batch), batch);
+    data.pairs(batch, (segment, household) -> byNumber.get(segment).add(household));
+    Members marker = new Members.Sparse();
+    IntStream.of(data.members(batch)).limit(Dataset.MARKED).forEach(marker::add);
+    byName.put(data.marker(batch), marker);
   }
 
   boolean holds(String segment) {
-    return byName.containsKey(segment) || markers.containsKey(segment) || lone(segment);
+    return byName.containsKey(segment) || lone(segment);
   }
 
   long reach(List<String> segments, @Nullable Target target) {
-    return overlap(union(segments), audience(target));
+    return gains(segments, target).stream().mapToLong(Long::longValue).sum();
   }
 
   /// What each segment adds to those before it.
@@ -50,37 +54,36 @@ final class Model {
     long[] uncovered = audience(target);
     List<Long> gains = new ArrayList<>();
     for (String segment : segments) {
-      long[] members = members(segment);
-      gains.add(overlap(members, uncovered));
-      remove(uncovered, members);
+      Members members = members(segment);
+      gains.add((long) members.countIn(uncovered));
+      members.removeFrom(uncovered);
     }
     return gains;
   }
 
   long size(String segment) {
-    long[] members = members(segment);
-    return overlap(members, members);
+    return members(segment).size();
   }
 
   /// Extends `start` to at most `k` segments by exact greedy. Markers are too small to compete.
   List<String> greedy(Question question, List<String> start) {
     long[] uncovered = audience(question.target());
-    remove(uncovered, union(start));
-    var queue =
-        new PriorityQueue<>(
-            Comparator.comparingLong(Candidate::gain).reversed().thenComparing(Candidate::segment));
-    names.stream()
-        .filter(question::mayPick)
-        .forEach(name -> queue.add(new Candidate(name, Long.MAX_VALUE)));
+    start.forEach(segment -> members(segment).removeFrom(uncovered));
+    var queue = new PriorityQueue<>(BEST_FIRST);
+    for (int i = 0; i < names.size(); i++) {
+      if (question.mayPick(names.get(i))) {
+        queue.add(new Candidate(names.get(i), byNumber.get(i), byNumber.get(i).size()));
+      }
+    }
     List<String> picks = new ArrayList<>(start);
     while (picks.size() < question.k() && !queue.isEmpty()) {
       Candidate best = queue.remove();
-      long gain = overlap(byName.get(best.segment()), uncovered);
-      if (gain == best.gain()) {
-        picks.add(best.segment());
-        remove(uncovered, byName.get(best.segment()));
+      long gain = best.members.countIn(uncovered);
+      if (gain > 0 && gain == best.gain) {
+        picks.add(best.segment);
+        best.members.removeFrom(uncovered);
       } else if (gain > 0) {
-        queue.add(new Candidate(best.segment(), gain));
+        queue.add(new Candidate(best.segment, best.members, gain));
       }
     }
     return picks;
@@ -88,7 +91,7 @@ final class Model {
 
   private boolean lone(String segment) {
     return segment.startsWith(data.lonePrefix())
-        && markers.containsKey(
+        && byName.containsKey(
             segment.substring(0, segment.lastIndexOf('/')).replace("/lone/", "/"));
   }
 
@@ -96,59 +99,31 @@ final class Model {
     long[] audience = new long[words];
     Arrays.fill(audience, -1L);
     if (target != null) {
-      target.allOf().forEach(segment -> retain(audience, union(List.of(segment))));
+      target.allOf().forEach(segment -> retainAny(audience, List.of(segment)));
       if (!target.anyOf().isEmpty()) {
-        retain(audience, union(target.anyOf()));
+        retainAny(audience, target.anyOf());
       }
-      remove(audience, union(target.noneOf()));
+      target.noneOf().forEach(segment -> members(segment).removeFrom(audience));
     }
     return audience;
   }
 
-  private long[] members(String segment) {
-    return byName.containsKey(segment) ? byName.get(segment) : union(List.of(segment));
+  private void retainAny(long[] audience, List<String> segments) {
+    long[] union = new long[words];
+    segments.forEach(segment -> members(segment).addTo(union));
+    for (int i = 0; i < words; i++) {
+      audience[i] &= union[i];
+    }
   }
 
-  private long[] union(List<String> segments) {
-    long[] union = new long[words];
-    for (String segment : segments) {
-      long[] bitmap = byName.get(segment);
-      if (bitmap != null) {
-        for (int i = 0; i < words; i++) {
-          union[i] |= bitmap[i];
-        }
-      } else if (lone(segment)) {
-        set(union, 0);
-      } else if (markers.containsKey(segment)) {
-        IntStream.of(data.members(markers.get(segment)))
-            .limit(Dataset.MARKED)
-            .forEach(household -> set(union, household));
+  private Members members(String segment) {
+    Members members = byName.get(segment);
+    if (members == null) {
+      members = new Members.Sparse();
+      if (lone(segment)) {
+        members.add(0);
       }
     }
-    return union;
-  }
-
-  private static void set(long[] bitmap, int household) {
-    bitmap[household / Long.SIZE] |= 1L << household;
-  }
-
-  private static void retain(long[] bitmap, long[] other) {
-    for (int i = 0; i < bitmap.length; i++) {
-      bitmap[i] &= other[i];
-    }
-  }
-
-  private static void remove(long[] bitmap, long[] other) {
-    for (int i = 0; i < bitmap.length; i++) {
-      bitmap[i] &= ~other[i];
-    }
-  }
-
-  private static long overlap(long[] a, long[] b) {
-    int count = 0;
-    for (int i = 0; i < a.length; i++) {
-      count += Long.bitCount(a[i] & b[i]);
-    }
-    return count;
+    return members;
   }
 }

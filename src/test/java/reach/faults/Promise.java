@@ -11,6 +11,8 @@ enum Promise {
   INTERFACE,
   /// A healed cluster repairs itself and answers.
   PROGRESS,
+  /// A flood is met with 429 or 503, and never with silence. A batch that got 429 is not saved.
+  OVERLOAD_REFUSED,
   /// With one node dead or paused, no live gateway refuses.
   NO_REFUSAL,
   /// With one node dead or paused, a wait grows by at most 3 s. Only this one depends on speed.

@@ -165,6 +165,35 @@ class PromisesIT {
         .contains(Promise.NO_REFUSAL, Promise.SHORT_WAIT);
   }
 
+  @Test
+  void noticesRefusalAfterHealing() {
+    long end = last(_ -> true).end();
+    assertThat(with(new Call(Kind.WATCH, "", end, end, -1, null, Reply.problem(503, "planted"))))
+        .contains(Promise.PROGRESS);
+  }
+
+  @Test
+  void noticesSilenceInFlood() {
+    long end = last(_ -> true).end();
+    var flood = new Event.Fault(Mishap.FLOOD.name(), end, end, false, List.of());
+    Call refused = new Call(Kind.WATCH, "", end, end, -1, null, Reply.problem(429, "planted"));
+    Call ignored = new Call(Kind.WATCH, "", end, end, -1, null, Reply.problem(0, "planted"));
+    assertThat(with(flood, refused)).doesNotContain(Promise.OVERLOAD_REFUSED);
+    assertThat(with(flood, refused, ignored)).contains(Promise.OVERLOAD_REFUSED);
+    assertThat(with(flood)).contains(Promise.OVERLOAD_REFUSED);
+  }
+
+  @Test
+  void noticesRefusedBatchThatWasSaved() {
+    Call found = last(call -> call.kind() == Kind.PROBE);
+    int batch = Dataset.FIRST_SKEWED - 1;
+    assertThat(
+            with(
+                new Call(Kind.SEND, "", 0, 0, batch, null, Reply.problem(429, "planted")),
+                new Call(Kind.PROBE, "", 0, found.end(), batch, found.question(), found.reply())))
+        .contains(Promise.OVERLOAD_REFUSED);
+  }
+
   private static boolean isPlan(Call call) {
     return call.reply().ok() && call.kind() == Kind.ASK && call.question().k() != null;
   }

@@ -18,7 +18,22 @@ record Questions(Dataset data, boolean alone) {
     return question.exactly(random.nextInt(question.k() == null ? 2 : 5) == 0);
   }
 
+  /// A plan over the long tail, or a part of it that its largest segments serve badly.
+  private Question tailPlan(SplittableRandom random) {
+    int k = random.nextBoolean() ? 300 : 2 + random.nextInt(150);
+    Selection exclude =
+        switch (random.nextInt(4)) {
+          case 0 -> under("tail/rising/");
+          case 1 -> under("tail/rising/", "tail/plain/");
+          default -> null;
+        };
+    return Question.plan(k, under("tail/"), exclude, null, target(random));
+  }
+
   private Question plan(SplittableRandom random) {
+    if (data.longTail() && random.nextInt(10) == 0) {
+      return tailPlan(random);
+    }
     int k = 2 + random.nextInt(random.nextInt(8) == 0 ? 150 : 24);
     Target target = target(random);
     Selection everything = alone ? null : under("");

@@ -48,6 +48,10 @@ final class Recorder {
     return record(Kind.WATCH, url, -1, null, () -> http.snapshot(url));
   }
 
+  Call ask(String url, Question question) throws InterruptedException {
+    return record(Kind.ASK, url, -1, question, () -> http.ask(url, question));
+  }
+
   /// Repeats a call until it is answered.
   static Call insist(Attempt<Call> attempt) throws InterruptedException {
     return insist(attempt, Call::reply);

@@ -37,7 +37,11 @@ record Reply(int status, boolean retryAfter, Body body) {
 
   /// Whether the service declined or never answered, which no safety promise forbids.
   boolean unanswered() {
-    return status == SILENCE || status == 429 || status == 503;
+    return status == SILENCE || refused();
+  }
+
+  boolean refused() {
+    return status == 429 || status == 503;
   }
 
   boolean unknownSegments() {

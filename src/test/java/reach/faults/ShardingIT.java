@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(OS.LINUX)
 class ShardingIT {
   /// Cut to a million pairs, so that it fits one batch and plans are still picked on a sample.
-  private static final Dataset DATA = new Dataset("", 7, 300_000);
+  private static final Dataset DATA = new Dataset("", 7, 300_000, false);
 
   private static final int MAX_ROWS = 1_000_000;
 

@@ -18,23 +18,21 @@ final class Waits {
   static void check(List<Call> all, List<Fault> faults, Verdict verdict) {
     List<Call> calls = all.stream().filter(call -> call.kind() != Kind.HANG_UP).toList();
     List<Call> calm =
-        calls.stream()
-            .filter(call -> call.kind() == Kind.ASK && call.reply().ok())
-            .filter(call -> faults.stream().noneMatch(fault -> fault.overlaps(call)))
-            .toList();
-    long usual = percentile(calm, 0.99);
+        calls.stream().filter(call -> faults.stream().noneMatch(f -> f.overlaps(call))).toList();
+    List<Call> asked = calm.stream().filter(c -> c.kind() == Kind.ASK && c.reply().ok()).toList();
+    long usual = percentile(asked, 0.99);
     verdict.note(
         "planners' waits outside recorded faults: median %.3f s, p99 %.3f s, longest %.3f s"
-            .formatted(percentile(calm, 0.5) / 1e6, usual / 1e6, percentile(calm, 1) / 1e6));
+            .formatted(percentile(asked, 0.5) / 1e6, usual / 1e6, percentile(asked, 1) / 1e6));
     noteCauses(calls, verdict);
+    if (!faults.isEmpty()) {
+      calm.stream()
+          .filter(call -> call.reply().refused())
+          .forEach(call -> verdict.broke(Promise.PROGRESS, "refused by a whole cluster", call));
+    }
     for (Fault fault : faults) {
-      List<Call> during =
-          calls.stream()
-              .filter(fault::overlaps)
-              .filter(call -> !fault.unnoticeable() || !fault.urls().contains(call.url()))
-              .filter(call -> faults.stream().filter(other -> other.overlaps(call)).count() == 1)
-              .toList();
-      List<Call> refused = during.stream().filter(call -> call.reply().unanswered()).toList();
+      List<Call> during = during(fault, faults, calls);
+      List<Call> unanswered = during.stream().filter(call -> call.reply().unanswered()).toList();
       long longest = percentile(during, 1);
       verdict.note(
           "%7.1f s  %-48s whole after %5.1f s; %5d calls, %4d unanswered, longest %5.2f s"
@@ -43,16 +41,51 @@ final class Waits {
                   fault.name(),
                   (fault.end() - fault.start()) / 1e6,
                   during.size(),
-                  refused.size(),
+                  unanswered.size(),
                   longest / 1e6));
       if (fault.unnoticeable()) {
-        refused.forEach(call -> verdict.broke(Promise.NO_REFUSAL, fault.name(), call));
+        unanswered.forEach(call -> verdict.broke(Promise.NO_REFUSAL, fault.name(), call));
         if (longest > usual + MAX_ADDED_MICROS) {
           Call slowest = during.stream().filter(c -> c.waitMicros() == longest).findFirst().get();
           verdict.broke(Promise.SHORT_WAIT, fault.name() + " took " + longest / 1e6, slowest);
         }
+      } else if (fault.name().equals(Mishap.FLOOD.name())) {
+        checkFlood(unanswered, verdict);
       }
     }
+  }
+
+  /// The calls that this fault was the first to meet. One that lasts into the next fault is cut off
+  /// there and counts as answered, since either could be the cause of what followed.
+  private static List<Call> during(Fault fault, List<Fault> faults, List<Call> calls) {
+    List<Fault> earlier = faults.stream().filter(f -> f.start() < fault.start()).toList();
+    long next =
+        faults.stream()
+            .mapToLong(Fault::start)
+            .filter(start -> start > fault.start())
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return calls.stream()
+        .filter(fault::overlaps)
+        .filter(call -> !fault.unnoticeable() || !fault.urls().contains(call.url()))
+        .filter(call -> call.start() < next && earlier.stream().noneMatch(f -> f.overlaps(call)))
+        .map(call -> call.end() < next ? call : cutOff(call, next))
+        .toList();
+  }
+
+  private static Call cutOff(Call call, long end) {
+    Reply pending = Reply.problem(200, "still waiting when the next fault began");
+    return new Call(
+        call.kind(), call.url(), call.start(), end, call.batch(), call.question(), pending);
+  }
+
+  private static void checkFlood(List<Call> unanswered, Verdict verdict) {
+    if (unanswered.stream().noneMatch(call -> call.reply().refused())) {
+      verdict.broke(Promise.OVERLOAD_REFUSED, "a flood provoked no refusal, so it shows nothing");
+    }
+    unanswered.stream()
+        .filter(call -> !call.reply().refused())
+        .forEach(call -> verdict.broke(Promise.OVERLOAD_REFUSED, "no reply in a flood", call));
   }
 
   private static void noteCauses(List<Call> calls, Verdict verdict) {

@@ -22,6 +22,10 @@ import reach.faults.Recorder.NoProgress;
 final class Workload {
   private static final int PRODUCERS = 3;
   private static final int AUDITORS = 3;
+  private static final int FLOOD_PLANNERS = 1_600;
+  private static final int FLOOD_PRODUCERS = 600;
+  private static final int FLOOD_LOADERS = 30;
+  private static final int CLOSING_QUESTIONS = 60;
   private static final Duration BATCH_PAUSE = Duration.ofMillis(300);
   private static final Duration WATCH_PAUSE = Duration.ofMillis(250);
   private static final Duration AUDIT_LIMIT = Duration.ofMinutes(10);
@@ -101,6 +105,16 @@ final class Workload {
     }
   }
 
+  /// Runs more clients than the gateways' lanes hold, with no rest. Some resend large batches.
+  void flood(Duration duration) throws InterruptedException {
+    try (Crew crew = new Crew()) {
+      crew.hire(FLOOD_PLANNERS * urls.size(), Duration.ZERO, this::plan);
+      crew.hire(FLOOD_PRODUCERS * urls.size(), duration, this::produce);
+      crew.hire(FLOOD_LOADERS * urls.size(), Duration.ZERO, this::resendBase);
+      Thread.sleep(duration);
+    }
+  }
+
   /// Sends the skewed batches, and asks questions that must take in their household.
   void skew() throws InterruptedException {
     Dataset data = questions.data();
@@ -148,6 +162,11 @@ final class Workload {
       delivered.add(batch);
     }
     auditor.sent(before, call);
+    return true;
+  }
+
+  private boolean resendBase(Client client, SplittableRandom random) throws InterruptedException {
+    client.send(random.nextInt(Dataset.BASE_BATCHES));
     return true;
   }
 
@@ -209,6 +228,7 @@ final class Workload {
       deliver(client, batches.getAndIncrement());
       Recorder.insist(() -> client.ask(Kind.ASK, questions.draw(seeds)));
     }
+    askEveryGateway();
     long last = recorder.newest();
     auditor.reopen();
     drain((each, _) -> auditor.step(each, last));
@@ -222,6 +242,16 @@ final class Workload {
           return count != null;
         });
     history.add(new Event.End(last));
+  }
+
+  /// Nothing is pinned, so each gateway answers from whatever state its own past has left it.
+  private void askEveryGateway() throws InterruptedException {
+    for (int i = 0; i < CLOSING_QUESTIONS; i++) {
+      Question question = questions.draw(seeds);
+      for (String url : urls) {
+        Recorder.insist(() -> recorder.ask(url, question));
+      }
+    }
   }
 
   private void drain(Step step) throws InterruptedException {

@@ -1,0 +1,159 @@
+package reach.faults;
+
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/// The mishaps that change what is on a disk.
+///
+/// Damage can lie unnoticed for any time, so the node that was last damaged stays a *suspect* until
+/// its disk is emptied. Disk faults go to the suspect first; no three copies are ever bad at once.
+final class DiskFaults {
+  private final LocalCluster cluster;
+  private @Nullable String suspect;
+
+  DiskFaults(LocalCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  String suspectOrAny(Dice dice) {
+    return suspect == null ? dice.any() : dice.victimOrAny(suspect);
+  }
+
+  void oldDisk(Dice dice) throws Exception {
+    String node = suspectOrAny(dice);
+    Path backup = backUp(node);
+    dice.hold();
+    cluster.kill(node);
+    Disks.copy(backup, cluster.data(node));
+  }
+
+  void powerLoss(Dice dice, String... nodes) throws Exception {
+    cluster.kill(nodes);
+    List<VolatileDisk> disks = new ArrayList<>();
+    try {
+      for (String node : nodes) {
+        disks.add(new VolatileDisk(cluster.data(node), cluster.scratch()));
+      }
+      cluster.up();
+      dice.hold();
+    } finally {
+      cluster.kill(nodes);
+      for (VolatileDisk disk : disks) {
+        disk.losePower();
+      }
+    }
+  }
+
+  void killAll(Dice dice) throws Exception {
+    String stale = dice.random().nextBoolean() ? suspectOrAny(dice) : null;
+    Path backup = stale == null ? null : backUp(stale);
+    Thread.sleep(Nemesis.CALM);
+    cluster.kill(cluster.names().toArray(String[]::new));
+    if (stale != null) {
+      Disks.copy(backup, cluster.data(stale));
+    }
+  }
+
+  void crashLoop(Dice dice) throws Exception {
+    String recipient = suspectOrAny(dice);
+    String donor = dice.any();
+    replaceDisks(recipient);
+    for (int i = 0; i < 3; i++) {
+      cluster.startFor(Duration.ofMillis(dice.random().nextInt(2_000, 6_000)));
+      cluster.kill(i == 1 ? donor : recipient);
+    }
+  }
+
+  void replaceDisks(String... nodes) throws Exception {
+    cluster.kill(nodes);
+    for (String node : nodes) {
+      Disks.empty(cluster.data(node));
+      suspect = node.equals(suspect) ? null : suspect;
+    }
+  }
+
+  void damage(Dice dice, boolean silently) throws Exception {
+    if (suspect != null && dice.random().nextBoolean()) {
+      replaceDisks(dice.victim(suspect));
+      cluster.up();
+    }
+    String node = suspectOrAny(dice);
+    suspect = node;
+    Disks.Damage damage = silently ? Disks.Damage.FLIP : dice.oneOf(List.of(Disks.Damage.values()));
+    dice.describe(damage.toString());
+    if (silently) {
+      cluster.pause(node);
+    } else {
+      cluster.kill(node);
+    }
+    cluster.log(
+        damage + " on " + node + ": " + Disks.damage(cluster.data(node), damage, dice.random()));
+    if (silently) {
+      cluster.resume(node);
+      dice.hold();
+    }
+  }
+
+  void forgetfulVoter(Dice dice) throws Exception {
+    String leader = dice.leader();
+    List<String> followers = new ArrayList<>(cluster.withRole("catalog"));
+    followers.remove(leader);
+    Collections.shuffle(followers, new Random(dice.random().nextLong()));
+    String forgetful = followers.get(0);
+    List<String> knowing = List.of(leader, followers.get(1));
+    List<String> ignorant = followers.subList(2, followers.size());
+    followers.forEach(dice::victim);
+    Path backup = backUp(forgetful);
+    cluster.isolate(ignorant);
+    dice.hold();
+    cluster.kill(forgetful);
+    if (dice.random().nextBoolean()) {
+      Disks.empty(cluster.data(forgetful));
+    } else {
+      Disks.copy(backup, cluster.data(forgetful));
+    }
+    cluster.pause(leader);
+    cluster.pause(knowing.getLast());
+    cluster.network().heal(false);
+    cluster.isolate(knowing);
+    cluster.resume(leader);
+    cluster.resume(knowing.getLast());
+    cluster.startFor(Duration.ofSeconds(12));
+    cluster.network().heal(dice.random().nextBoolean());
+  }
+
+  void fullDisk(Dice dice) throws Exception {
+    String role = dice.oneOf(List.of("catalog", "log", "shard", "gateway"));
+    String node = dice.victim(dice.oneOf(cluster.withRole(role)));
+    dice.describe(role);
+    cluster.kill(node);
+    SmallDisk disk = new SmallDisk(cluster.data(node), cluster.scratch());
+    try {
+      cluster.up();
+      try (FileChannel _ = disk.fill()) {
+        dice.hold();
+        cluster.kill(dice.any());
+        dice.hold();
+      }
+      cluster.up();
+    } finally {
+      cluster.kill(node);
+      disk.remove();
+    }
+  }
+
+  private Path backUp(String node) throws Exception {
+    Path backup = Files.createDirectories(cluster.scratch());
+    cluster.pause(node);
+    Disks.copy(cluster.data(node), backup);
+    cluster.resume(node);
+    return backup;
+  }
+}
