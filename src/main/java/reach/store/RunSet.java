@@ -22,6 +22,7 @@ final class RunSet {
   private static final long RECENT_PAIRS = 2_000_000;
   private static final int RECENT_RUNS = 512;
 
+  private final Rent rent;
   private List<Run> runs;
   private final Deque<Run> recent = new ArrayDeque<>();
   private long recentPairs;
@@ -30,7 +31,8 @@ final class RunSet {
 
   private boolean closed;
 
-  RunSet(List<Run> runs) {
+  RunSet(List<Run> runs, Rent rent) {
+    this.rent = rent;
     this.runs = List.copyOf(runs);
     runs.forEach(this::hold);
   }
@@ -58,6 +60,12 @@ final class RunSet {
     }
     runs.forEach(this::hold);
     return new View();
+  }
+
+  /// A view for one answer, which every run is charged for.
+  synchronized View viewToAnswer() {
+    rent.charge(runs);
+    return view();
   }
 
   /// The runs, for their sizes and spans only.
@@ -105,6 +113,13 @@ final class RunSet {
     return List.of();
   }
 
+  /// Claims files that are due for a merge by their sizes, or else by their [Rent].
+  synchronized List<Run> claimFiles(long maxPairs) {
+    Predicate<Run> free = run -> !run.inMemory() && !merging.contains(run);
+    List<Run> due = claimDue(free, maxPairs);
+    return due.isEmpty() ? claim(rent.paidFor(runs, free, MAX_FAN_IN, maxPairs)) : due;
+  }
+
   private List<Run> claim(List<Run> claimed) {
     if (closed) {
       return List.of();
@@ -130,6 +145,7 @@ final class RunSet {
 
   synchronized void replace(List<Run> inputs, Run merged) {
     runs = with(inputs, merged);
+    rent.replace(inputs, merged);
     hold(merged);
     inputs.forEach(this::release);
   }

@@ -5,13 +5,15 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.ReentrantLock;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.question.Request;
 
 /// A [Store] as a log-structured set of [Run]s. New snapshots become small runs in memory, a flush
-/// merges those into a file, and compaction merges files of a similar size.
+/// merges those into a file, and compaction merges files of a similar size, or that answers have
+/// paid for.
 public final class RunStore implements Store {
   /// Merges in memory delay the next snapshot, so they stay small.
   private static final long MEMORY_MERGE_PAIRS = 300_000;
@@ -23,6 +25,10 @@ public final class RunStore implements Store {
   /// Bounds the time and the spare disk that one merge takes.
   private static final long FILE_MERGE_PAIRS = 1_000_000_000;
 
+  /// All stores grow at the same rate. Each scales its thresholds by its own factor, or they would
+  /// all make their large merges at once.
+  private final double stagger = ThreadLocalRandom.current().nextDouble(0.6, 1.4);
+
   private final String identity;
   private final StoreFolder folder;
   private final RunSet runs;
@@ -33,7 +39,7 @@ public final class RunStore implements Store {
   private RunStore(String identity, StoreFolder folder) throws IOException {
     this.identity = identity;
     this.folder = folder;
-    runs = new RunSet(folder.openRuns());
+    runs = new RunSet(folder.openRuns(), new Rent(stagger));
   }
 
   /// Opens the store in a folder, or starts an empty one there.
@@ -87,7 +93,7 @@ public final class RunStore implements Store {
 
   @Override
   public boolean wantsFlush() {
-    return pairsInMemory() >= FLUSH_PAIRS;
+    return pairsInMemory() >= stagger * FLUSH_PAIRS;
   }
 
   @Override
@@ -105,7 +111,7 @@ public final class RunStore implements Store {
 
   @Override
   public boolean compact(long horizon) throws IOException {
-    return mergeToFile(runs.claimDue(run -> !run.inMemory(), FILE_MERGE_PAIRS), horizon);
+    return mergeToFile(runs.claimFiles(FILE_MERGE_PAIRS), horizon);
   }
 
   private boolean mergeToFile(List<Run> inputs, long horizon) throws IOException {
@@ -161,7 +167,7 @@ public final class RunStore implements Store {
   @Override
   public byte[] answer(byte[] bytes) {
     Request request = Request.read(bytes);
-    try (RunSet.View view = runs.view()) {
+    try (RunSet.View view = runs.viewToAnswer()) {
       if (request.snapshot() > through(view.runs)) {
         throw new Refusal(
             Reason.UNAVAILABLE, "snapshot " + request.snapshot() + " is not here yet");

@@ -95,6 +95,24 @@ class StoreModelTest {
   }
 
   @Test
+  void filesAreMergedOnceAnswersHavePaidForIt() throws IOException {
+    PairModel model = new Scenario(3, 500, 500).model(20, 400);
+    try (Store store = RunStore.open(dir, IDENTITY)) {
+      for (int file = 0; file < 2; file++) {
+        model.feed(store, 10);
+        store.flush();
+      }
+      int answers = 0;
+      for (; answers < 2_000 && !store.compact(0); answers++) {
+        model.check(store, 20, SIZES);
+      }
+      assertThat(answers).isBetween(100, 1_999);
+      assertThat(store.compact(0)).isFalse();
+      model.check(store, 7, SIZES);
+    }
+  }
+
+  @Test
   void forgottenAndFutureSnapshotsAreRefused() throws IOException {
     PairModel model = new Scenario(2, 50, 50).model(8, 50);
     try (Store store = RunStore.open(dir, IDENTITY)) {
