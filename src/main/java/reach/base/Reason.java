@@ -33,4 +33,10 @@ public enum Reason {
   public boolean retryable() {
     return status == 429 || status == 503;
   }
+
+  /// The reason to give a client when this one came from another node. Whatever went wrong between
+  /// nodes, the client's request is not at fault.
+  public Reason passedOn() {
+    return retryable() ? this : UNAVAILABLE;
+  }
 }

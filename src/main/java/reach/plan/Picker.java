@@ -21,6 +21,12 @@ final class Picker {
   /// The review must stay sharp however small the spec makes the sketches that it checks.
   private static final int MIN_PROBE_PAIRS = 125_000;
 
+  /// The share of the spec's covered households that gains corrected by exact sizes need.
+  private static final double CORRECTED_SHARE = 0.6;
+
+  /// Sizes are close if the shortlist's last is this share of its `k`th.
+  private static final double CLOSE_SIZES = 0.5;
+
   private final Problem problem;
   private final Samples samples;
   private final Shards shards;
@@ -66,6 +72,9 @@ final class Picker {
       return pick();
     }
     if (!problem.audience().isSelective() && !small) {
+      if (problem.audience().isEveryone()) {
+        trustExactSizes();
+      }
       return pick();
     }
     // Overall sizes say little about a selective target, and little data may fit whole.
@@ -89,8 +98,27 @@ final class Picker {
     int[] commonest = Shortlist.commonest(coverage, shortlist.length, problem.byName());
     shortlist = Shortlist.join(problem.include(), commonest, draft.picks(), shortlist);
     rate = coveredHouseholds / draft.reach();
+    double households = pilot.households() / pilot.arc().rate() * samples.picking(rate).rate();
+    // A small target leaves room in the budget for a looser cap.
+    cap = (int) Math.clamp(budget / (households + 1), cap, 64.0 * cap);
     pilotPairs = Arrays.stream(shortlist).map(coverage::sizeOfLabel).sum() / pilot.arc().rate();
     return pick();
+  }
+
+  /// An uncapped sketch of everyone has its gains corrected by exact sizes, and so needs fewer
+  /// households, unless the contenders' sizes are too close to tell them apart.
+  private void trustExactSizes() {
+    int[] sizes = problem.ranking().headSizes();
+    int lastPick = sizes[Math.min(problem.slots(), sizes.length) - 1];
+    double fewer = sizes[sizes.length - 1] < CLOSE_SIZES * lastPick ? CORRECTED_SHARE * rate : rate;
+    if (fits(fewer)) {
+      rate = Math.min(fewer, budget / shortlistPairs());
+    }
+  }
+
+  /// A sketch that nearly fits its budget is better whole, at a slightly lower threshold.
+  private boolean fits(double at) {
+    return Math.min(shortlistPairs(), pilotPairs) * Math.min(1, at) <= 2.0 * budget;
   }
 
   boolean canDeepen(Draft draft) {
@@ -118,15 +146,14 @@ final class Picker {
   }
 
   Draft pick() {
-    // A sketch that nearly fits its budget is better whole, at a slightly lower threshold.
-    boolean fits = Math.min(shortlistPairs(), pilotPairs) * Math.min(1, rate) <= 2.0 * budget;
+
     Sketch sketch =
         new Round(shards)
             .sketch(
                 problem.audience(),
                 new Segments.Ranked(shortlist),
                 samples.picking(rate),
-                fits || shortlistPairs() <= budget ? Sketch.UNCAPPED : cap,
+                fits(rate) || shortlistPairs() <= budget ? Sketch.UNCAPPED : cap,
                 budget)
             .get();
     return Draft.ofShortlist(problem, sketch, shortlist);

@@ -5,14 +5,16 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /// A pool's largest segments at one snapshot: a *head* in exact order, within a wider *tier*. No
 /// segment can add more than its size, so the sizes just outside them bound what they leave out.
 public final class Ranking {
   private final int[] head;
-  private final int[] headSizes;
+
   private final int[] tier;
+  private final int[] tierSizes;
   private final int beyondHead;
   private final int beyondTier;
 
@@ -43,7 +45,7 @@ public final class Ranking {
     }
     tier = ranked.toIntArray();
     head = Arrays.copyOf(tier, Math.min(headCount, tier.length));
-    headSizes = Arrays.stream(head).map(sizes::sizeOf).toArray();
+    tierSizes = Arrays.stream(tier).map(sizes::sizeOf).toArray();
     beyondHead = tier.length > head.length ? sizes.sizeOf(tier[head.length]) : beyondTier;
   }
 
@@ -53,11 +55,22 @@ public final class Ranking {
   }
 
   public int[] headSizes() {
-    return headSizes;
+    return Arrays.copyOf(tierSizes, head.length);
   }
 
-  int[] tier() {
-    return tier;
+  /// The head, and the rest of the tier down to the first size that does not matter. Smaller sizes
+  /// must not matter either.
+  int[] tier(IntPredicate matters) {
+    int low = head.length;
+    for (int high = tier.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (matters.test(tierSizes[middle])) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return Arrays.copyOf(tier, low);
   }
 
   /// The size of the largest segment outside the head; 0 if the head is the whole pool.

@@ -3,6 +3,7 @@ package reach.plan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -106,9 +107,10 @@ final class Review {
     Ranking ranking = problem.ranking();
     double tolerated = missedShare() * draft.reach();
     List<RoaringBitmap> pools = new ArrayList<>();
-    if (!draft.sawPool() && draft.roomFor(ranking.beyondHead(), problem) > tolerated) {
-      pools.add(withRunnersUp(ranking.tier()));
-      if (draft.roomFor(ranking.beyondTier(), problem) > tolerated) {
+    IntPredicate matters = size -> draft.roomFor(size, problem) > tolerated;
+    if (!draft.sawPool() && matters.test(ranking.beyondHead())) {
+      pools.add(withRunnersUp(ranking.tier(matters)));
+      if (matters.test(ranking.beyondTier())) {
         pools.add(problem.pool());
       }
     } else if (draft.capped() || unfilled()) {

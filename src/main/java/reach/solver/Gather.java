@@ -35,7 +35,7 @@ public final class Gather implements Shards {
   private final long snapshot;
   private final Deadline deadline;
   private volatile int awaitedGroup;
-  private Consumer<Question> beforeEach = _ -> {};
+
   private int rounds;
   private long scannedPairs;
   private long replyBytes;
@@ -45,11 +45,6 @@ public final class Gather implements Shards {
     this.caller = caller;
     this.snapshot = snapshot;
     this.deadline = deadline;
-  }
-
-  /// Shows each later question to an observer before it is sent.
-  void beforeEach(Consumer<Question> observer) {
-    beforeEach = observer;
   }
 
   @Override
@@ -81,7 +76,7 @@ public final class Gather implements Shards {
 
   /// One round that begins with group `first`, with at most `window` calls under way.
   private void ask(List<Question> questions, int first, int window, Consumer<Reply> receiver) {
-    questions.forEach(beforeEach);
+
     rounds++;
     byte[] request = new Request(snapshot, questions).toBytes();
     long digest = Request.digestOf(request);
@@ -122,10 +117,9 @@ public final class Gather implements Shards {
       if (refusal.reason() == Reason.SNAPSHOT_EXPIRED) {
         throw refusal;
       }
-      // Whatever else went wrong between nodes, it is not the client's request that is at fault.
-      Reason reason = refusal.reason().retryable() ? refusal.reason() : Reason.UNAVAILABLE;
       throw new Refusal(
-          reason, "no answer from " + sharding.describe(group) + ": " + refusal.detail());
+          refusal.reason().passedOn(),
+          "no answer from " + sharding.describe(group) + ": " + refusal.detail());
     }
   }
 

@@ -1,8 +1,13 @@
 package reach.solver;
 
 import java.time.Duration;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import reach.base.Deadline;
@@ -14,20 +19,30 @@ import reach.base.Refusal;
 /// Few at work keep the shards' queues short, and so the worst wait near the mean. A share, rather
 /// than a number, gives a busier gateway more of the shards' time, which evens out the waits at all
 /// gateways. A query that turns out to need much memory moves to a narrow lane of its own, where it
-/// cannot hold up light ones.
+/// cannot hold up light ones. One that a long line would keep past its deadline is refused early.
 final class Slots {
   private static final int QUERIES_PER_SLOT = 4;
   private static final int MIN_LIGHT = 4;
   private static final int MAX_LIGHT = 18;
   private static final int HEAVY = 2;
 
-  /// A place in line.
-  private record Turn(long dueNanos, Semaphore called) {}
+  /// A shorter line is never cut, since its pace says little.
+  private static final int LONG_LINE = 32;
 
-  private final Queue<Turn> waiting =
-      new PriorityQueue<>((a, b) -> Long.signum(a.dueNanos - b.dueNanos));
+  /// A place in line.
+  private record Turn(long dueNanos, long arrival, Deadline deadline, Semaphore called) {}
+
+  private final NavigableSet<Turn> waiting =
+      new TreeSet<>(Comparator.comparingLong(Turn::dueNanos).thenComparingLong(Turn::arrival));
   private final Semaphore heavy = new Semaphore(HEAVY, true);
-  private int working;
+
+  /// The latest times between two queries' ends while others waited.
+  private final long[] gapNanos = new long[LONG_LINE];
+
+  private long gaps;
+  private long lastEndNanos;
+  private long arrivals;
+  private final Set<Turn> working = new HashSet<>();
 
   /// One query's slot. For one thread.
   final class Slot implements AutoCloseable {
@@ -69,31 +84,71 @@ final class Slots {
 
   /// Waits for a slot, as if it had arrived `headStart` earlier.
   Slot take(Duration headStart, Deadline deadline) {
-    Turn turn = new Turn(System.nanoTime() - headStart.toNanos(), new Semaphore(0));
+    Turn turn = join(headStart, deadline);
     Slot slot = new Slot(deadline);
     slot.release = () -> leave(turn);
-    join(turn);
     slot.await(turn.called);
+    if (!isWorking(turn)) {
+      throw new Refusal(
+          Reason.OVERLOADED, "too many queries are waiting for this one to end in time");
+    }
     return slot;
   }
 
-  private synchronized void join(Turn turn) {
+  private synchronized Turn join(Duration headStart, Deadline deadline) {
+    long now = deadline.clock().nanos();
+    if (waiting.isEmpty()) {
+      lastEndNanos = now;
+    }
+    Turn turn = new Turn(now - headStart.toNanos(), arrivals++, deadline, new Semaphore(0));
     waiting.add(turn);
     admit();
+    return turn;
+  }
+
+  private synchronized boolean isWorking(Turn turn) {
+    return working.contains(turn);
   }
 
   private synchronized void leave(Turn turn) {
-    if (!waiting.remove(turn)) {
-      working--;
+    waiting.remove(turn);
+    if (working.remove(turn) && !waiting.isEmpty()) {
+      long now = turn.deadline.clock().nanos();
+      gapNanos[(int) (gaps++ % gapNanos.length)] = now - lastEndNanos;
+      lastEndNanos = now;
+      turnAwayTheHopeless();
     }
     admit();
   }
 
+  /// Otherwise every query in a long line would start just before its deadline, and none would end.
+  /// The pace is twice the median gap, which leaves slack and ignores a stall.
+  private void turnAwayTheHopeless() {
+    if (waiting.size() < LONG_LINE) {
+      return;
+    }
+    long[] sorted = gapNanos.clone();
+    Arrays.sort(sorted);
+    long pace = 2 * sorted[sorted.length / 2];
+    int ahead = working.size();
+    for (Iterator<Turn> line = waiting.iterator(); line.hasNext(); ) {
+      Turn turn = line.next();
+      if (turn.deadline.remaining().toNanos() < pace * ahead) {
+        line.remove();
+        turn.called.release();
+      } else {
+        ahead++;
+      }
+    }
+  }
+
   private void admit() {
-    int limit =
-        Math.clamp(Math.ceilDiv(working + waiting.size(), QUERIES_PER_SLOT), MIN_LIGHT, MAX_LIGHT);
-    for (; working < limit && !waiting.isEmpty(); working++) {
-      waiting.remove().called.release();
+    int present = working.size() + waiting.size();
+    int limit = Math.clamp(Math.ceilDiv(present, QUERIES_PER_SLOT), MIN_LIGHT, MAX_LIGHT);
+    while (working.size() < limit && !waiting.isEmpty()) {
+      Turn turn = waiting.removeFirst();
+      working.add(turn);
+      turn.called.release();
     }
   }
 }

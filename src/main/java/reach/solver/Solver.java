@@ -25,17 +25,15 @@ import reach.plan.PlanQuery;
 import reach.plan.Query;
 import reach.plan.ReachQuery;
 import reach.plan.SearchQuery;
+import reach.plan.Shards;
 import reach.plan.SizeTable;
-import reach.question.Question;
 import reach.question.Segments;
 import reach.rpc.Hedger;
 import reach.rpc.Transport;
 import reach.sketch.SketchSpec;
 
-/// Answers queries from the shards, a few at a time and in order of arrival.
+/// Answers queries from the shards, a few at a time, as [Slots] admits them.
 public final class Solver implements Queries, AutoCloseable {
-  /// A sketch of more pairs than this takes enough memory to count as heavy.
-  private static final int HEAVY_PAIRS = 2_500_000;
 
   /// Counting afresh costs a look-up for each segment, which is cheap for this many.
   private static final int FEW_SEGMENTS = 200_000;
@@ -45,6 +43,8 @@ public final class Solver implements Queries, AutoCloseable {
 
   /// A search asks no shard, and someone is typing.
   private static final Duration SEARCH_HEAD_START = Duration.ofSeconds(5);
+
+  private static final Duration UPGRADE_POLL = Duration.ofMillis(100);
 
   /// A query with the sizes read, and the snapshot that they were of.
   private record Surveyed<A>(Query.Job<A> job, long snapshot, Ledger.ActiveSpec active) {}
@@ -117,8 +117,15 @@ public final class Solver implements Queries, AutoCloseable {
     Ledger.Head head = ledger.head(deadline);
     check(when, head);
     Long pinned = when.snapshot();
-    sizes.want(head);
     try {
+      // After an upgrade, the controller soon activates a spec for this solver.
+      while (pinned == null
+          && head.specAt(head.snapshot()).spec().solver() < SketchSpec.SOLVER_VERSION) {
+        deadline.check("a sketch spec for solver version " + SketchSpec.SOLVER_VERSION);
+        Thread.sleep(UPGRADE_POLL);
+        head = ledger.head(deadline);
+      }
+      sizes.want(head);
       sizes.await(pinned == null ? head.snapshot() : pinned, deadline);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -176,13 +183,7 @@ public final class Solver implements Queries, AutoCloseable {
           "snapshot %d needs solver version %d; this build has version %d"
               .formatted(surveyed.snapshot, spec.solver(), SketchSpec.SOLVER_VERSION));
     }
-    Gather shards = gatherAt(surveyed.snapshot, deadline);
-    shards.beforeEach(
-        question -> {
-          if (question instanceof Question.Sample sample && sample.budget() > HEAVY_PAIRS) {
-            slot.becomeHeavy();
-          }
-        });
+    Shards shards = new HeavyLane(gatherAt(surveyed.snapshot, deadline), slot);
     A answer =
         surveyed.job.run(
             new Query.Setting(

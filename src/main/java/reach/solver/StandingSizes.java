@@ -111,8 +111,7 @@ final class StandingSizes implements AutoCloseable {
   private Refusal whyBehind() {
     Refusal last = lastRefusal;
     if (last != null) {
-      return new Refusal(
-          last.reason().retryable() ? last.reason() : Reason.UNAVAILABLE, last.detail());
+      return new Refusal(last.reason().passedOn(), last.detail());
     }
     Gather gather = underWay;
     return new Refusal(

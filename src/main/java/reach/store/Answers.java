@@ -15,17 +15,19 @@ import reach.sketch.Sketch;
 final class Answers {
   private final RunSet.View view;
   private final long snapshot;
+  private final List<Question> questions;
   private final Selectors selectors = new Selectors();
   private final List<Crowd> crowds = new ArrayList<>();
   private long scannedPairs;
 
-  private Answers(RunSet.View view, long snapshot) {
+  private Answers(RunSet.View view, Request request) {
     this.view = view;
-    this.snapshot = snapshot;
+    snapshot = request.snapshot();
+    questions = request.questions();
   }
 
   static Reply to(Request request, long digest, RunSet.View view, String identity) {
-    Answers answers = new Answers(view, request.snapshot());
+    Answers answers = new Answers(view, request);
     List<Sketch> sketches = new ArrayList<>();
     List<Tally> tallies = new ArrayList<>();
     for (Question question : request.questions()) {
@@ -56,9 +58,20 @@ final class Answers {
       Crowd crowd = audience.crowd();
       double sampled = Math.max(1, question.arc().rate() * view.households);
       crowds.add(crowd);
-      crowds.add(crowd.without(segments, counter.counted, counter.total() / sampled));
+      if (isSampled(question.audience().without(segments), question.arc())) {
+        crowds.add(crowd.without(segments, counter.counted, counter.total() / sampled));
+      }
     }
     return tally;
+  }
+
+  private boolean isSampled(Audience audience, Arc within) {
+    return questions.stream()
+        .anyMatch(
+            q ->
+                q instanceof Question.Sample s
+                    && s.audience().equals(audience)
+                    && within.contains(s.arc()));
   }
 
   private AudienceScan scan(Audience audience, Arc arc) {

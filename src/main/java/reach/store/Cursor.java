@@ -131,7 +131,12 @@ final class Cursor {
       bytes = new byte[Math.max(needed, 2 * bytes.length)];
     }
     end = 0;
-    file.read(firstPage, count, bytes, crc, from - lastJump > STREAMING_BYTES);
+    boolean streaming = from - lastJump > STREAMING_BYTES;
+    if (count > 2 && !streaming) {
+      // Each page is checked before the next is copied, so their waits would not overlap.
+      touched += file.touch(firstPage * Pages.CONTENT_BYTES, count * Pages.CONTENT_BYTES);
+    }
+    file.read(firstPage, count, bytes, crc, streaming);
     first = firstPage * Pages.CONTENT_BYTES;
     end = first + (long) count * Pages.CONTENT_BYTES;
   }

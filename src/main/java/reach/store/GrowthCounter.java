@@ -51,8 +51,8 @@ final class GrowthCounter {
       }
     } else {
       Selector.Lists lists = selector.listsIn(run);
-      for (int i = 0; i < lists.labels().size(); i++) {
-        add(lists.labels().getInt(i), lists.counts().getInt(i));
+      for (int i = 0; i < lists.size(); i++) {
+        add(lists.labels()[i], lists.counts()[i]);
       }
     }
   }

@@ -18,6 +18,7 @@ final class Members {
   private final long @Nullable [] bits;
   private double expected;
   private long count;
+  private long changes;
   private boolean exact;
 
   private Members(long @Nullable [] bits) {
@@ -63,6 +64,10 @@ final class Members {
     return bits == null ? 1 : Math.min(1, Math.max(count, exact ? 0 : 1) / expected);
   }
 
+  long changes() {
+    return changes;
+  }
+
   /// Adds or removes a household, and says whether that changed the set.
   boolean set(int household, boolean member) {
     long[] words = Objects.requireNonNull(bits);
@@ -71,6 +76,7 @@ final class Members {
     }
     words[household >>> 6] ^= 1L << household;
     count += member ? 1 : -1;
+    changes++;
     return true;
   }
 

@@ -9,17 +9,13 @@ import org.jspecify.annotations.Nullable;
 /// the same. For one thread.
 final class RunScan {
   // Rough costs in nanoseconds.
-  private static final double FIND_LIST = 400;
-  private static final double OPEN_LIST = 500;
+  private static final double FIND_LIST = 350;
+  private static final double OPEN_LIST = 350;
   private static final double SHARED_PAGE = 0.1;
-  private static final double POSTING = 2.5;
-  private static final double NEAR_ROW = 40;
-  private static final double FAR_ROW = 300;
-  private static final double ROW_PAIR = 1.7;
-
-  // Long rows come from many segments, whose filters no longer fit the processor's cache.
-  private static final double LONG_ROW = 500;
-  private static final double LONG_ROW_PAIR = 3.5;
+  private static final double POSTING = 3;
+  private static final double NEAR_ROW = 100;
+  private static final double FAR_ROW = 600;
+  private static final double ROW_PAIR = 3.5;
 
   /// Bounds the ordinals that are kept for later questions.
   private static final int MAX_REMEMBERED = 200_000;
@@ -27,7 +23,8 @@ final class RunScan {
   /// A gap takes about this much.
   private static final int POSTING_BYTES = 2;
 
-  /// Receives pairs, a row or part of a posting list at a time. It may reorder the arrays.
+  /// Receives pairs, a row or part of a posting list at a time. It may reorder the arrays. A scan
+  /// passes on its lists in the order of their labels.
   interface Sink {
     void row(RunScan scan, int ordinal, int[] labels, int count);
 
@@ -45,6 +42,9 @@ final class RunScan {
 
   /// The selected ordinals of all earlier ranges, unless one was scanned without any.
   private @Nullable IntArrayList earlier = new IntArrayList();
+
+  /// The [Members#changes] as of which `selected` holds members only; -1 if it may hold others.
+  private long selectedAt;
 
   private int to;
 
@@ -86,6 +86,7 @@ final class RunScan {
       earlier = null;
     }
     selected = null;
+    selectedAt = -1;
     from = to;
   }
 
@@ -97,6 +98,7 @@ final class RunScan {
   /// States that every member of later scans in this range is among these ascending ordinals.
   void restrictTo(IntArrayList ordinals) {
     selected = ordinals;
+    selectedAt = -1;
   }
 
   int household(int ordinal) {
@@ -135,9 +137,7 @@ final class RunScan {
       return false;
     }
     double degree = (double) run.pairs / run.households();
-    double perRow =
-        (share > 0.3 ? NEAR_ROW : FAR_ROW)
-            + (degree > LONG_ROW ? LONG_ROW_PAIR : ROW_PAIR) * degree;
+    double perRow = (share > 0.3 ? NEAR_ROW : FAR_ROW) + ROW_PAIR * degree;
     double members = (to - from) * share;
     double byRows =
         selected == null
@@ -149,7 +149,7 @@ final class RunScan {
     }
     Selector.Lists lists = selector.listsIn(run);
     double inRange = (double) lists.pairs() * (to - from) / run.households();
-    return inPages(lists.labels().size()) * OPEN_LIST + inRange * POSTING < byRows;
+    return inPages(lists.size()) * OPEN_LIST + inRange * POSTING < byRows;
   }
 
   private double findingCost(Selector selector) {
@@ -178,9 +178,10 @@ final class RunScan {
   private IntArrayList select(Members members) {
     if (selected == null) {
       selected = members.ordinalsIn(run.index.households(), from, to);
-    } else {
+    } else if (selectedAt != members.changes()) {
       selected.size(members.retain(run.index.households(), selected.elements(), selected.size()));
     }
+    selectedAt = members.changes();
     return selected;
   }
 
@@ -188,13 +189,13 @@ final class RunScan {
     ListFormat list = postings.list;
     // Testing an ordinal here is much cheaper than fetching and testing its household.
     boolean many =
-        lists.pairs() > (selected == null ? 2L * run.households() : run.households() / 2);
+        lists.pairs() > run.households() * (selected == null ? 0.25 : 0.02 + members.share() / 4);
     long[] marks = many && members.share() < 1 ? marks(select(members)) : null;
-    for (int i = 0; i < lists.labels().size(); i++) {
+    for (int i = 0; i < lists.size(); i++) {
       if (i % Cursor.BATCH == 0 && !run.inMemory()) {
-        prefetch(lists, i, Math.min(lists.labels().size(), i + Cursor.BATCH));
+        prefetch(lists, i, Math.min(lists.size(), i + Cursor.BATCH));
       }
-      list.open(lists.starts().getLong(i), lists.counts().getInt(i));
+      list.open(lists.starts()[i], lists.counts()[i]);
       int next = from == 0 ? 0 : list.chunkOf(from, likelyChunk());
       for (int previous = list.seek(next); next < list.chunks() && previous < to - 1; next++) {
         int count = list.next(next, previous, chunk, 0, to);
@@ -208,7 +209,7 @@ final class RunScan {
                 ? members.retain(run.index.households(), chunk, count)
                 : keepMarked(marks, count);
         if (count > 0) {
-          sink.postings(this, lists.labels().getInt(i), chunk, count);
+          sink.postings(this, lists.labels()[i], chunk, count);
         }
       }
     }
@@ -221,12 +222,12 @@ final class RunScan {
 
   private void prefetch(Selector.Lists lists, int first, int end) {
     for (int i = first; i < end; i++) {
-      postings.list.open(lists.starts().getLong(i), lists.counts().getInt(i));
+      postings.list.open(lists.starts()[i], lists.counts()[i]);
       guesses[i - first] = postings.list.peekChunk(likelyChunk());
     }
     double share = (double) (to - from) / run.households();
     for (int i = first; i < end; i++) {
-      int count = lists.counts().getInt(i);
+      int count = lists.counts()[i];
       long wanted = Math.min(count, ListFormat.CHUNK + (long) (share * count));
       postings.prefetch(guesses[i - first], POSTING_BYTES * wanted);
     }

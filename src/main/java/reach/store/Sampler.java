@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reach.base.Radix;
 import reach.question.Question;
 import reach.sketch.Sketch;
@@ -14,17 +15,24 @@ final class Sampler implements RunScan.Sink {
   /// The first piece holds this many stored pairs. It shows how dense the sketch is.
   private static final double FIRST_PIECE_PAIRS = 20_000;
 
-  /// Bounds the pairs that a piece holds before the cap.
+  /// Bounds the pairs that a piece holds at once.
   private static final double PIECE_PAIRS = 2_000_000;
 
   private long[] postings = new long[1024];
   private int postingCount;
+
+  /// Once a run has given more postings than it has households, how many more each has had. Lists
+  /// come in the cap's order, so the rest of a full household's can be dropped at once.
+  private int @Nullable [] degrees;
+
+  private final int cap;
   private SketchBuilder piece;
   private int[] labels = new int[64];
-  private long uncappedPairs;
+  private long heldPairs;
 
   private Sampler(Sketch.Terms terms) {
     piece = new SketchBuilder(terms);
+    cap = terms.cap();
   }
 
   static Sketch sample(
@@ -40,7 +48,7 @@ final class Sampler implements RunScan.Sink {
       audience.advance(
           FIRST_PIECE_PAIRS,
           Math.min(
-              PIECE_PAIRS / (sampler.uncappedPairs + 1),
+              PIECE_PAIRS / (sampler.heldPairs + 1),
               Math.max(0.1, 1.1 * question.share() / (cost + 1) - 1)));
       double growth = (double) (audience.done() - before) / (double) Math.max(1, before);
       // The pieces so far show how much room this one needs.
@@ -63,7 +71,7 @@ final class Sampler implements RunScan.Sink {
 
   @Override
   public void row(RunScan scan, int ordinal, int[] row, int count) {
-    uncappedPairs += count;
+    heldPairs += count;
     scan.rows.moveTo(ordinal);
     piece.add(scan.rows.position(), scan.rows.placement(), row, count);
   }
@@ -71,10 +79,17 @@ final class Sampler implements RunScan.Sink {
   @Override
   public void postings(RunScan scan, int label, int[] ordinals, int count) {
     postings = LongArrays.grow(postings, postingCount + count, postingCount);
-    for (int i = 0; i < count; i++) {
-      postings[postingCount + i] = RunWriter.pack(ordinals[i] - scan.from, label);
+    if (degrees == null && cap < Sketch.UNCAPPED && postingCount > scan.households()) {
+      degrees = new int[scan.households()];
     }
-    postingCount += count;
+    int[] seen = degrees;
+    int kept = postingCount;
+    for (int i = 0; i < count; i++) {
+      int offset = ordinals[i] - scan.from;
+      postings[kept] = RunWriter.pack(offset, label);
+      kept += seen == null ? 1 : (seen[offset]++ - cap) >>> 31;
+    }
+    postingCount = kept;
   }
 
   /// Regroups the postings of one run into rows.
@@ -104,5 +119,6 @@ final class Sampler implements RunScan.Sink {
       row(scan, ordinals[row], labels, length);
     }
     postingCount = 0;
+    degrees = null;
   }
 }

@@ -1,7 +1,5 @@
 package reach.store;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,10 +17,11 @@ final class Selector {
   /// A larger pool's filter would no longer fit the processor's cache.
   private static final int MAX_FILTERED = 50_000;
 
-  /// The posting lists that a run has for the selected segments.
+  /// The posting lists that a run has for the selected segments, in the order of their labels.
   ///
   /// @param starts each list's [ListFormat#start]
-  record Lists(LongArrayList starts, IntArrayList labels, IntArrayList counts, long pairs) {}
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  record Lists(long[] starts, int[] labels, int[] counts, int size, long pairs) {}
 
   private interface Labeller {
     int label(int[] row, int count);
@@ -118,10 +117,9 @@ final class Selector {
 
   private Lists locate(Run run) {
     long[] wanted = ascending();
-    LongArrayList starts = new LongArrayList(wanted.length);
-    IntArrayList labels = new IntArrayList(wanted.length);
-    IntArrayList counts = new IntArrayList(wanted.length);
-    long pairs = 0;
+    long[] starts = new long[wanted.length];
+    int[] labels = new int[wanted.length];
+    int[] counts = new int[wanted.length];
     PostingReader reader = new PostingReader(run);
     int[] entries = new int[wanted.length];
     for (int i = 0; i < wanted.length; i++) {
@@ -134,13 +132,22 @@ final class Selector {
         }
       }
       if (reader.advanceTo((int) (wanted[i] >>> 32), entries[i])) {
-        starts.add(reader.list.start());
-        labels.add((int) wanted[i]);
-        counts.add(reader.list.count);
-        pairs += reader.list.count;
+        int place = segments instanceof Segments.Ranked ? (int) wanted[i] : i;
+        starts[place] = reader.list.start();
+        labels[place] = (int) wanted[i];
+        counts[place] = reader.list.count;
       }
     }
-    return new Lists(starts, labels, counts, pairs);
+    int found = 0;
+    long pairs = 0;
+    for (int place = 0; place < wanted.length; place++) {
+      starts[found] = starts[place];
+      labels[found] = labels[place];
+      counts[found] = counts[place];
+      pairs += counts[place];
+      found += Integer.signum(counts[place]);
+    }
+    return new Lists(starts, labels, counts, found, pairs);
   }
 
   /// Each segment packed with its label, in segment order.

@@ -6,12 +6,16 @@ import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import reach.base.Clock;
 import reach.base.Deadline;
 import reach.base.Reason;
+import reach.base.Refusal;
 
 class SlotsTest {
   private final Slots slots = new Slots();
@@ -48,6 +52,51 @@ class SlotsTest {
       assertThat(working).hasSizeLessThanOrEqualTo(10);
       working.remove().close();
     }
+  }
+
+  @Test
+  void longLineRefusesEarlyThoseThatWouldEndTooLate() {
+    AtomicLong now = new AtomicLong();
+    Clock clock =
+        new Clock() {
+          @Override
+          public long nanos() {
+            return now.get();
+          }
+
+          @Override
+          public long epochMillis() {
+            return 0;
+          }
+
+          @Override
+          public void sleep(Duration duration) {}
+        };
+    Deadline deadline = Deadline.after(clock, Duration.ofMinutes(200));
+    Queue<Slots.Slot> working = new ConcurrentLinkedQueue<>();
+    Queue<Reason> refused = new ConcurrentLinkedQueue<>();
+    Runnable query =
+        () -> {
+          try {
+            working.add(slots.take(Duration.ZERO, deadline));
+          } catch (Refusal refusal) {
+            refused.add(refusal.reason());
+          }
+        };
+    List<Thread> queries =
+        Stream.generate(() -> Thread.startVirtualThread(query)).limit(300).toList();
+    await().until(() -> queries.stream().noneMatch(q -> q.getState() == Thread.State.RUNNABLE));
+    int served = 0;
+    for (; served + refused.size() < 300; served++) {
+      int done = served;
+      await()
+          .pollInterval(Duration.ofMillis(1))
+          .until(() -> !working.isEmpty() || done + refused.size() == 300);
+      now.addAndGet(Duration.ofMinutes(1).toNanos());
+      Optional.ofNullable(working.poll()).ifPresent(Slots.Slot::close);
+    }
+    assertThat(served).isBetween(100, 200);
+    assertThat(refused).containsOnly(Reason.OVERLOADED);
   }
 
   private Slots.Slot takeNow() {

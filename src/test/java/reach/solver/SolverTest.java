@@ -141,7 +141,19 @@ class SolverTest {
   void snapshotOfARetiredSolverIsGone() {
     commit();
     specs = List.of(new Ledger.ActiveSpec(1, 0, new SketchSpec(0, 1_000, 4, 1_000, 0)));
-    refusal(plan(1), Reason.SNAPSHOT_EXPIRED).hasMessageContaining("solver version 0");
+    refusal(plan(1).when(at(1)), Reason.SNAPSHOT_EXPIRED).hasMessageContaining("solver version 0");
+  }
+
+  @Test
+  void planAfterAnUpgradeWaitsForASpecOfItsSolver() {
+    commit();
+    Ledger.ActiveSpec retired = new Ledger.ActiveSpec(1, 0, new SketchSpec(0, 1_000, 4, 1_000, 0));
+    specs = List.of(retired);
+    refusal(plan(1).when(BRIEFLY), Reason.UNAVAILABLE).hasMessageContaining("solver version");
+    var waiting = CompletableFuture.supplyAsync(() -> solver.plan(plan(1).request()));
+    specs = List.of(retired, new Ledger.ActiveSpec(2, 2, retired.spec().upgraded()));
+    commit();
+    assertThat(waiting.join().reach()).isEqualTo(600);
   }
 
   @Test

@@ -1,0 +1,30 @@
+package reach.solver;
+
+import java.util.List;
+import reach.plan.Shards;
+import reach.question.Question;
+import reach.question.Reply;
+
+/// Moves a query to the heavy lane before it asks for a sketch that takes much memory.
+record HeavyLane(Shards shards, Slots.Slot slot) implements Shards {
+  private static final int HEAVY_PAIRS = 2_500_000;
+
+  @Override
+  public int groups() {
+    return shards.groups();
+  }
+
+  @Override
+  public Usage usage() {
+    return shards.usage();
+  }
+
+  @Override
+  public List<Reply> ask(List<Question> questions) {
+    if (questions.stream()
+        .anyMatch(q -> q instanceof Question.Sample sample && sample.budget() > HEAVY_PAIRS)) {
+      slot.becomeHeavy();
+    }
+    return shards.ask(questions);
+  }
+}
