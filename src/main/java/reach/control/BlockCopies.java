@@ -33,6 +33,9 @@ final class BlockCopies {
     var choices = new HashMap<List<String>, List<Member>>();
     for (int i = 0; i < log.blocks().size() && added.size() < MAX_NEW_HOLDERS; i++) {
       List<String> holders = log.blocks().get(i).holders();
+      if (gone.isEmpty() && holders.size() >= Layout.COPIES) {
+        continue;
+      }
       List<Member> best =
           choices.computeIfAbsent(holders, _ -> choose(survey, holders, gone, targets));
       if (!best.isEmpty()) {
@@ -61,8 +64,11 @@ final class BlockCopies {
     int wanted = survey.layout().copies(Role.LOG);
     var lackByHolders = new HashMap<List<String>, Integer>();
     int missing = 0;
+    boolean allUp =
+        survey.layout().members().stream()
+            .allMatch(node -> !node.has(Role.LOG) || survey.log(node.name()).isPresent());
     for (Block block : survey.manifest().log().blocks()) {
-      if (block.addsPairs()) {
+      if (block.addsPairs() && !(allUp && block.holders().size() >= wanted)) {
         missing +=
             lackByHolders.computeIfAbsent(
                 block.holders(),

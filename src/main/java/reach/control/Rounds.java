@@ -55,8 +55,7 @@ final class Rounds {
     this.machine = machine;
     time = new Timekeeper(host, manifest);
     Duration dead = Duration.ofSeconds(host.config().deadSeconds());
-    // Nodes behind dead deputies must be reached well before they are given up.
-    rollCall = new RollCall(host, dead.dividedBy(4));
+    rollCall = new RollCall(host);
     silentLogs = new Absences(host.scheduler(), SILENT_AFTER);
     goneLogs = new Absences(host.scheduler(), dead);
     goneShards = new Absences(host.scheduler(), dead);

@@ -20,6 +20,8 @@ final class Statuses {
   private final Survey survey;
   private final Layout layout;
   private final Map<String, List<Integer>> groupsOf = new HashMap<>();
+
+  /// Filled only if a node is draining, since a long log makes it dear.
   private final Set<String> blockHolders = new HashSet<>();
 
   private Statuses(Survey survey) {
@@ -30,7 +32,9 @@ final class Statuses {
         groupsOf.computeIfAbsent(node, _ -> new ArrayList<>()).add(group);
       }
     }
-    survey.manifest().log().blocks().forEach(block -> blockHolders.addAll(block.holders()));
+    if (!layout.view().draining().isEmpty()) {
+      survey.manifest().log().blocks().forEach(block -> blockHolders.addAll(block.holders()));
+    }
   }
 
   /// @param movesPlanned whether this round has changed any placement

@@ -39,6 +39,7 @@ public final class Founder implements AutoCloseable {
   private record Fork(String id) {}
 
   private final Host host;
+  private final RollCall rollCall;
   private final ManifestMachine machine;
   private final Marks forkMarks;
   private final Set<String> forksOwed = new CopyOnWriteArraySet<>();
@@ -54,6 +55,7 @@ public final class Founder implements AutoCloseable {
 
   private Founder(Host host, Allegiance allegiance, ManifestMachine machine) throws IOException {
     this.host = host;
+    rollCall = new RollCall(host);
     this.machine = machine;
     forkMarks = Marks.of(host, "fork");
     forksOwed.addAll(forkMarks.list());
@@ -124,7 +126,7 @@ public final class Founder implements AutoCloseable {
   /// Refuses unless every voter has promised to fork, since any of them may lead next.
   private void endHistory() {
     List<Member> voters = host.config().voters();
-    var promises = RollCall.take(host, voters, FORK, _ -> new Fork(nextFork), Fork.class);
+    var promises = rollCall.take(voters, FORK, _ -> new Fork(nextFork), Fork.class);
     if (promises.size() < voters.size()) {
       throw new Refusal(Reason.UNAVAILABLE, "a loss can be accepted only while every voter runs");
     }
@@ -169,20 +171,15 @@ public final class Founder implements AutoCloseable {
       unwoken = List.of();
     }
     var woken =
-        RollCall.take(
-            host, unwoken, Allegiance.WAKE, _ -> new Command.Read(), Allegiance.Followed.class);
+        rollCall.take(unwoken, Allegiance.WAKE, _ -> new Command.Read(), Allegiance.Followed.class);
     unwoken = unwoken.stream().filter(node -> !woken.containsKey(node.name())).toList();
   }
 
   private void foundIfAllAreBlank() {
     List<Member> founders = host.config().founders();
     var answers =
-        RollCall.take(
-            host,
-            founders,
-            Allegiance.FOLLOWED,
-            _ -> new Command.Read(),
-            Allegiance.Followed.class);
+        rollCall.take(
+            founders, Allegiance.FOLLOWED, _ -> new Command.Read(), Allegiance.Followed.class);
     Optional<String> remembers =
         answers.entrySet().stream()
             .filter(node -> !node.getValue().id().isEmpty())

@@ -32,6 +32,7 @@ final class Hearing implements Witnesses {
   record Statement(Witness.Memory memory, Roster roster) {}
 
   private final Host host;
+  private final RollCall rollCall;
   private final Supplier<Roster> known;
   private final Map<String, Witness.Memory> heard = new HashMap<>();
   private Roster roster = Roster.FOUNDERS;
@@ -41,6 +42,7 @@ final class Hearing implements Witnesses {
   /// @param known this node's own roster
   Hearing(Host host, Supplier<Roster> known) {
     this.host = host;
+    rollCall = new RollCall(host);
     this.known = known;
   }
 
@@ -55,7 +57,8 @@ final class Hearing implements Witnesses {
     Roster asked;
     do {
       asked = roster;
-      RollCall.take(host, silent(), TESTIFY, _ -> new Summons(term), Statement.class)
+      rollCall
+          .take(silent(), TESTIFY, _ -> new Summons(term), Statement.class)
           .forEach(this::record);
     } while (!asked.equals(roster));
 

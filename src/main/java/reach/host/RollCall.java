@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import reach.base.Deadline;
 import reach.base.Refusal;
@@ -24,6 +25,7 @@ public final class RollCall {
   private static final int VERSION = 1;
   private static final int FEW = 32;
   private static final int DEPUTIES_TRIED = 2;
+  private static final long MAX_TRUST_MILLIS = 20_000;
 
   /// Calls go out in small bursts, so that the caller's other work fits between.
   private static final int BURST = 25;
@@ -38,29 +40,20 @@ public final class RollCall {
 
   private final Host host;
   private final Deputies deputies;
+
+  /// How long deputies may fail before the caller asks all their nodes itself. While they are only
+  /// slow, or the caller is, a thousand handshakes would make things worse.
   private final Duration trust;
 
   /// The deputies whose latest relay failed, and until when they are trusted all the same.
-  private final Map<Member, Deadline> failing = new HashMap<>();
+  private final Map<Member, Deadline> failing = new ConcurrentHashMap<>();
 
-  /// For repeated roll calls, from one thread.
-  ///
-  /// @param trust how long deputies may fail before the caller asks all their nodes itself. One
-  ///   that was merely paused or starved must not open a thousand connections.
-  public RollCall(Host host, Duration trust) {
+  /// Keep it for repeated roll calls, since only those get past deputies that are gone.
+  public RollCall(Host host) {
     this.host = host;
-    this.trust = trust;
     deputies = new Deputies(host.config());
-  }
-
-  /// A single roll call, which does not wait for failing deputies.
-  public static <T> Map<String, T> take(
-      Host host,
-      List<Member> nodes,
-      String method,
-      Function<Member, Object> requests,
-      Class<T> answerType) {
-    return new RollCall(host, Duration.ZERO).take(nodes, method, requests, answerType);
+    // Nodes behind dead deputies must be reached well before they are given up.
+    trust = Duration.ofMillis(Math.min(MAX_TRUST_MILLIS, 1_000L * host.config().deadSeconds() / 3));
   }
 
   /// The answers that came in time, by node. Both ways, the messages are [Versioned].

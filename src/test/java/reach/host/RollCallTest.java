@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +26,14 @@ class RollCallTest {
     return new Member("n" + i, List.of(role), "rack" + i / 3 % 4, "n" + i, 1);
   }
 
+  private NodeConfig config(Member self, int deadSeconds) {
+    Path none = Path.of("unused");
+    return new NodeConfig(
+        "test", self, nodes, new Sharding(1, 1), "", false, none, none, 1, deadSeconds);
+  }
+
   private Host start(Member self) {
-    Path unused = Path.of("unused");
-    var config =
-        new NodeConfig("test", self, nodes, new Sharding(1, 1), "", false, unused, unused, 1, 1);
-    Host host = Host.of(config, network.join(self.rpc()), new CompositeMeterRegistry());
+    Host host = Host.of(config(self, 0), network.join(self.rpc()), new CompositeMeterRegistry());
     RollCall.relay(host);
     host.transport().serve("echo", (request, _) -> request);
     return host;
@@ -39,7 +41,7 @@ class RollCallTest {
 
   private void assertAllAnswerBut(List<Member> silent) {
     Map<String, String> answers =
-        RollCall.take(hosts.getFirst(), nodes, "echo", Member::name, String.class);
+        new RollCall(hosts.getFirst()).take(nodes, "echo", Member::name, String.class);
     var expected = new ArrayList<>(nodes);
     expected.removeAll(silent);
     assertThat(answers).containsOnlyKeys(expected.stream().map(Member::name).toList());
@@ -68,7 +70,9 @@ class RollCallTest {
   @Test
   void aCallerThatTrustsItsDeputiesDoesNotCallTheirNodesAtTheirFirstFailure() {
     deputies.all().forEach(deputy -> network.kill(deputy.rpc()));
-    var patient = new RollCall(hosts.getFirst(), Duration.ofHours(1));
+    Host caller = hosts.getFirst();
+    var patient =
+        new RollCall(Host.of(config(nodes.getFirst(), 60), caller.transport(), caller.meters()));
     assertThat(patient.take(nodes, "echo", Member::name, String.class)).containsOnlyKeys("n0");
   }
 
