@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /// Damage can lie unnoticed for any time, so the node that was last damaged stays a *suspect* until
 /// its disk is emptied. Disk faults go to the suspect first; no three copies are ever bad at once.
 final class DiskFaults {
+  /// Longer than the 10 s for which a reopening catalog waits for other nodes.
+  private static final Duration OLD_DISKS_RUN = Duration.ofSeconds(15);
+
   private final LocalCluster cluster;
   private @Nullable String suspect;
 
@@ -81,8 +84,7 @@ final class DiskFaults {
 
   void damage(Dice dice, boolean silently) throws Exception {
     if (suspect != null && dice.random().nextBoolean()) {
-      replaceDisks(dice.victim(suspect));
-      cluster.up();
+      clearSuspect(dice);
     }
     String node = suspectOrAny(dice);
     suspect = node;
@@ -102,16 +104,10 @@ final class DiskFaults {
   }
 
   void forgetfulVoter(Dice dice) throws Exception {
-    String leader = dice.leader();
-    List<String> followers = new ArrayList<>(cluster.withRole("catalog"));
-    followers.remove(leader);
-    Collections.shuffle(followers, new Random(dice.random().nextLong()));
-    String forgetful = followers.get(0);
-    List<String> knowing = List.of(leader, followers.get(1));
-    List<String> ignorant = followers.subList(2, followers.size());
-    followers.forEach(dice::victim);
+    List<String> voters = leaderFirst(dice);
+    String forgetful = voters.get(1);
     Path backup = backUp(forgetful);
-    cluster.isolate(ignorant);
+    cluster.isolate(voters.subList(3, voters.size()));
     dice.hold();
     cluster.kill(forgetful);
     if (dice.random().nextBoolean()) {
@@ -119,14 +115,90 @@ final class DiskFaults {
     } else {
       Disks.copy(backup, cluster.data(forgetful));
     }
-    cluster.pause(leader);
-    cluster.pause(knowing.getLast());
+    runWithout(List.of(voters.get(0), voters.get(2)), dice);
+  }
+
+  void twoForgetfulVoters(Dice dice) throws Exception {
+    clearSuspect(dice);
+    List<String> voters = leaderFirst(dice);
+    List<String> forgetful = voters.subList(1, 3);
+    backUpCatalogs(forgetful);
+    cluster.isolate(voters.subList(3, voters.size()));
+    dice.hold();
+    cluster.kill(forgetful.toArray(String[]::new));
+    swapCatalogs(forgetful);
+    runWithout(voters.subList(0, 1), dice);
+  }
+
+  void oldCatalog(Dice dice) throws Exception {
+    clearSuspect(dice);
+    List<String> voters = leaderFirst(dice);
+    backUpCatalogs(voters);
+    dice.hold();
+    boolean everyNode = dice.random().nextBoolean();
+    dice.describe(everyNode ? "all killed" : "");
+    cluster.kill((everyNode ? cluster.names() : voters).toArray(String[]::new));
+    swapCatalogs(voters);
+    cluster.runFor(OLD_DISKS_RUN);
+    cluster.kill(voters.toArray(String[]::new));
+    swapCatalogs(voters.subList(voters.size() / 2, voters.size()));
+  }
+
+  /// The voters, with the followers in random order.
+  private List<String> leaderFirst(Dice dice) throws Exception {
+    String leader = dice.leader();
+    List<String> voters = new ArrayList<>(cluster.withRole("catalog"));
+    voters.remove(leader);
+    Collections.shuffle(voters, new Random(dice.random().nextLong()));
+    voters.forEach(dice::victim);
+    voters.addFirst(leader);
+    return voters;
+  }
+
+  /// Lets in the voters that were cut off, and cuts off these before they can tell what they know.
+  private void runWithout(List<String> knowing, Dice dice) throws Exception {
+    for (String node : knowing) {
+      cluster.pause(node);
+    }
     cluster.network().heal(false);
     cluster.isolate(knowing);
-    cluster.resume(leader);
-    cluster.resume(knowing.getLast());
-    cluster.startFor(Duration.ofSeconds(12));
+    for (String node : knowing) {
+      cluster.resume(node);
+    }
+    cluster.runFor(OLD_DISKS_RUN);
     cluster.network().heal(dice.random().nextBoolean());
+  }
+
+  private void clearSuspect(Dice dice) throws Exception {
+    if (suspect != null) {
+      replaceDisks(dice.victim(suspect));
+      cluster.up();
+    }
+  }
+
+  private void backUpCatalogs(List<String> voters) throws Exception {
+    for (String voter : voters) {
+      cluster.pause(voter);
+      Disks.copy(catalog(voter), spareCatalog(voter));
+      cluster.resume(voter);
+    }
+  }
+
+  /// Exchanges each stopped voter's catalog with its spare copy.
+  private void swapCatalogs(List<String> voters) throws Exception {
+    for (String voter : voters) {
+      Disks.copy(catalog(voter), cluster.scratch());
+      Disks.copy(spareCatalog(voter), catalog(voter));
+      Disks.copy(cluster.scratch(), spareCatalog(voter));
+    }
+  }
+
+  private Path catalog(String voter) {
+    return cluster.data(voter).resolve("catalog");
+  }
+
+  private Path spareCatalog(String voter) {
+    return cluster.data(voter).resolveSibling("spare-catalog");
   }
 
   void fullDisk(Dice dice) throws Exception {

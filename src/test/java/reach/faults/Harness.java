@@ -72,9 +72,7 @@ public final class Harness {
       @Option(names = "--faults", split = ",", description = "Of: ${COMPLETION-CANDIDATES}.")
           @Nullable List<Mishap> chosen,
       @Option(names = "--upgrade-from", description = "An older `reach` to run the first third on.")
-          @Nullable String older,
-      @Option(names = "--rolling", description = "Upgrade one node at a time, not all at once.")
-          boolean rolling)
+          @Nullable String older)
       throws Exception {
     Files.createDirectory(dir);
     Path file = dir.resolve("history.jsonl");
@@ -93,7 +91,7 @@ public final class Harness {
             Duration before = older == null ? Duration.ZERO : load.duration().dividedBy(3);
             nemesis.playFor(before, mishaps);
             if (older != null) {
-              nemesis.upgrade(rolling);
+              nemesis.upgrade();
             }
             nemesis.playFor(load.duration().minus(before), mishaps);
           });

@@ -65,6 +65,10 @@ final class Http implements AutoCloseable {
     return call(request(url + "/v1/snapshot").build(), PATIENCE);
   }
 
+  boolean listens(String url) throws InterruptedException {
+    return call(request(url + "/healthz").build(), PATIENCE).status() != Reply.SILENCE;
+  }
+
   JsonNode get(String url) throws IOException, InterruptedException {
     HttpResponse<String> response =
         client.send(request(url).timeout(PATIENCE).build(), HttpResponse.BodyHandlers.ofString());

@@ -127,6 +127,17 @@ final class LocalCluster implements AutoCloseable {
     up.destroyForcibly().waitFor();
   }
 
+  /// Starts the nodes that are down, and gives them this long from when they all listen.
+  void runFor(Duration duration) throws IOException, InterruptedException {
+    startFor(Duration.ZERO);
+    for (String name : names()) {
+      while (process(name).isPresent() && !http.listens(url(name))) {
+        Thread.sleep(POLL.multipliedBy(10));
+      }
+    }
+    Thread.sleep(duration);
+  }
+
   String addNode() throws IOException, InterruptedException {
     up("--nodes=" + (names().size() + 1));
     if (!relayed.isEmpty()) {

@@ -12,6 +12,8 @@ enum Mishap {
   KILL_TWO,
   /// Then starts them all again; half the time one has an old disk.
   KILL_ALL,
+  /// All are killed, and must serve again while one stays cut off.
+  RESTART_WITHOUT_ONE,
   /// Kills a node again and again while it starts and catches up, and a peer with it.
   CRASH_LOOP,
   /// Long enough for its data to be copied elsewhere.
@@ -30,6 +32,10 @@ enum Mishap {
   SILENT_DAMAGE,
   /// A bare majority commits; one of it forgets, and is left with the voters that never heard.
   FORGETFUL_VOTER,
+  /// The same with two on old disks, so that no voter within reach remembers.
+  TWO_FORGETFUL_VOTERS,
+  /// Every voter runs on an old backup for a while, and then a majority get their disks back.
+  OLD_CATALOG,
   /// Needs root, to mount a small disk.
   FULL_DISK,
   /// Drops the writes that were not synced. Needs root, to mount a disk image.

@@ -49,21 +49,14 @@ final class Nemesis {
     play(mishap.toString(), mishap.unnoticeable(), () -> inject(mishap));
   }
 
-  /// Restarts every node on this checkout's build: all at once, or one at a time.
-  void upgrade(boolean rolling) throws Exception {
+  /// Stops every node, and starts them on this checkout's build.
+  void upgrade() throws Exception {
     play(
         Event.Fault.UPGRADE,
         false,
         () -> {
           cluster.useThisBuild();
-          if (rolling) {
-            for (String node : cluster.names()) {
-              cluster.kill(dice.victim(node));
-              cluster.up();
-            }
-          } else {
-            cluster.killAll();
-          }
+          cluster.killAll();
         });
   }
 
@@ -94,6 +87,13 @@ final class Nemesis {
       case PAUSE_LEADER -> pauseAndHold(dice.leader());
       case KILL_TWO -> killAndHold(dice.leader(), dice.any());
       case KILL_ALL -> disks.killAll(dice);
+      case RESTART_WITHOUT_ONE -> {
+        cluster.killAll();
+        cluster.isolate(List.of(disks.suspectOrAny(dice)));
+        cluster.startFor(Duration.ZERO);
+        workload.demandProgress();
+        cluster.network().heal(false);
+      }
       case CRASH_LOOP -> disks.crashLoop(dice);
       case LONG_DEATH -> {
         cluster.kill(dice.any());
@@ -106,6 +106,8 @@ final class Nemesis {
       case TWO_EMPTY_DISKS -> disks.replaceDisks(disks.suspectOrAny(dice), dice.any());
       case DAMAGED_FILES, SILENT_DAMAGE -> disks.damage(dice, mishap == Mishap.SILENT_DAMAGE);
       case FORGETFUL_VOTER -> disks.forgetfulVoter(dice);
+      case TWO_FORGETFUL_VOTERS -> disks.twoForgetfulVoters(dice);
+      case OLD_CATALOG -> disks.oldCatalog(dice);
       case FULL_DISK -> disks.fullDisk(dice);
       case POWER_LOSS -> disks.powerLoss(dice, dice.any());
       case POWER_LOSS_EVERYWHERE -> disks.powerLoss(dice, cluster.names().toArray(String[]::new));

@@ -129,6 +129,13 @@ final class Workload {
     Recorder.insist(() -> client.ask(Kind.ASK, Question.count(lone, null)));
   }
 
+  /// Returns once a batch has been acknowledged and a question answered.
+  void demandProgress() throws InterruptedException {
+    Client client = recorder.new Client(seeds.split());
+    deliver(client, batches.getAndIncrement());
+    Recorder.insist(() -> client.ask(Kind.ASK, questions.draw(seeds)));
+  }
+
   private void loadBase() throws InterruptedException {
     Client client = recorder.new Client(seeds.split());
     Recorder.insist(() -> recorder.watch(urls.getFirst()));
@@ -222,11 +229,9 @@ final class Workload {
   }
 
   private void finish() throws InterruptedException {
-    Client client = recorder.new Client(seeds.split());
     for (String url : urls) {
       Recorder.insist(() -> recorder.watch(url));
-      deliver(client, batches.getAndIncrement());
-      Recorder.insist(() -> client.ask(Kind.ASK, questions.draw(seeds)));
+      demandProgress();
     }
     askEveryGateway();
     long last = recorder.newest();
