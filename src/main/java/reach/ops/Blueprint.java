@@ -35,8 +35,8 @@ record Blueprint(
     }
     long voters = count(founders, Role.CATALOG);
     require(
-        voters % 2 == 1 && voters <= 7,
-        "the catalog needs 1, 3, 5 or 7 nodes (5 is best), got " + voters);
+        voters % 2 == 1 && voters <= 5,
+        "the catalog needs 1, 3 or 5 nodes (5 is best), got " + voters);
     require(
         count(added, Role.CATALOG) == 0,
         "the catalog's nodes are fixed when a cluster is made; an added node cannot be one");

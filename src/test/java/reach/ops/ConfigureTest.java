@@ -119,7 +119,7 @@ class ConfigureTest {
         "../b shard | line 4: ../b is not a host name",
         "b.example:70000 shard | line 4: a port must be",
         "a.example:7402 shard | line 4: a.example:7402 is taken",
-        "b.example catalog | 1, 3, 5 or 7 nodes",
+        "b.example catalog | 1, 3 or 5 nodes",
       })
   void badLineIsRefusedAndMakesNoCluster(String line, String message) throws IOException {
     Outcome outcome = configure(HOSTS + line);
@@ -127,6 +127,13 @@ class ConfigureTest {
     assertThat(outcome.exit()).isEqualTo(1);
     assertThat(outcome.err()).contains(message);
     assertThat(dir().resolve("token")).doesNotExist();
+  }
+
+  @Test
+  void moreVotersThanTheCatalogRunsWithAreRefused() throws IOException {
+    String sixMore = "b catalog\nc catalog\nd catalog\ne catalog\nf catalog\ng catalog\n";
+
+    assertThat(configure(HOSTS + sixMore).err()).contains("1, 3 or 5 nodes (5 is best), got 7");
   }
 
   @Test
