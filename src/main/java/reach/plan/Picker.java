@@ -3,6 +3,7 @@ package reach.plan;
 import java.util.Arrays;
 import org.roaringbitmap.RoaringBitmap;
 import reach.question.Segments;
+import reach.sketch.Arc;
 import reach.sketch.Coverage;
 import reach.sketch.Sketch;
 import reach.sketch.SketchSpec;
@@ -21,11 +22,11 @@ final class Picker {
   /// The review must stay sharp however small the spec makes the sketches that it checks.
   private static final int MIN_PROBE_PAIRS = 125_000;
 
-  /// The share of the spec's covered households that gains corrected by exact sizes need.
-  private static final double CORRECTED_SHARE = 0.6;
+  /// A sketch of up to this many budgets is better uncapped, at a lower threshold.
+  private static final double TARGET_OVERRUN = 2;
 
-  /// Sizes are close if the shortlist's last is this share of its `k`th.
-  private static final double CLOSE_SIZES = 0.5;
+  /// Without a target the checks of a cap are cheap, so a sketch gives up fewer households.
+  private static final double EVERYONE_OVERRUN = 1.35;
 
   private final Problem problem;
   private final Samples samples;
@@ -72,9 +73,7 @@ final class Picker {
       return pick();
     }
     if (!problem.audience().isSelective() && !small) {
-      if (problem.audience().isEveryone()) {
-        trustExactSizes();
-      }
+
       return pick();
     }
     // Overall sizes say little about a selective target, and little data may fit whole.
@@ -105,22 +104,6 @@ final class Picker {
     return pick();
   }
 
-  /// An uncapped sketch of everyone has its gains corrected by exact sizes, and so needs fewer
-  /// households, unless the contenders' sizes are too close to tell them apart.
-  private void trustExactSizes() {
-    int[] sizes = problem.ranking().headSizes();
-    int lastPick = sizes[Math.min(problem.slots(), sizes.length) - 1];
-    double fewer = sizes[sizes.length - 1] < CLOSE_SIZES * lastPick ? CORRECTED_SHARE * rate : rate;
-    if (fits(fewer)) {
-      rate = Math.min(fewer, budget / shortlistPairs());
-    }
-  }
-
-  /// A sketch that nearly fits its budget is better whole, at a slightly lower threshold.
-  private boolean fits(double at) {
-    return Math.min(shortlistPairs(), pilotPairs) * Math.min(1, at) <= 2.0 * budget;
-  }
-
   boolean canDeepen(Draft draft) {
     return !draft.arc().isWhole() && draft.pairs() < MAX_PAIRS / 2;
   }
@@ -146,14 +129,24 @@ final class Picker {
   }
 
   Draft pick() {
+    boolean everyone = problem.audience().isEveryone();
+    double pairs = Math.min(shortlistPairs(), pilotPairs) * Math.min(1, rate);
+    // A cap far above the mean degree would save little, and forfeit the correction by sizes.
+    boolean sparse = everyone && 3 * shortlistPairs() < (double) cap * problem.population();
+    boolean fits = sparse || pairs <= budget * (everyone ? EVERYONE_OVERRUN : TARGET_OVERRUN);
+    Arc arc = samples.picking(rate);
+    if (everyone && fits && shortlistPairs() * arc.rate() > budget) {
+      // The sizes show where the budget ends, so the shards need not read past it.
+      arc = arc.atRate(budget / shortlistPairs());
+    }
 
     Sketch sketch =
         new Round(shards)
             .sketch(
                 problem.audience(),
                 new Segments.Ranked(shortlist),
-                samples.picking(rate),
-                fits(rate) || shortlistPairs() <= budget ? Sketch.UNCAPPED : cap,
+                arc,
+                fits || shortlistPairs() <= budget ? Sketch.UNCAPPED : cap,
                 budget)
             .get();
     return Draft.ofShortlist(problem, sketch, shortlist);

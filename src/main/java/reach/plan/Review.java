@@ -34,6 +34,7 @@ final class Review {
 
   private final Problem problem;
   private final Draft draft;
+  private final Samples samples;
   private final Shards shards;
   private final Arc probing;
   private final int budget;
@@ -55,6 +56,7 @@ final class Review {
   Review(Problem problem, Draft draft, Samples samples, Shards shards, int budget, boolean exact) {
     this.problem = problem;
     this.draft = draft;
+    this.samples = samples;
     this.shards = shards;
     this.budget = budget;
     double covered = PROBE_COVERED_PER_SLOT * Math.max(300, problem.slots());
@@ -174,7 +176,7 @@ final class Review {
     }
     for (Probe probe : probes.reversed()) {
       if (outdoesRunnersUp(probe, 3)) {
-        Arc arc = probing.withLength(Math.max(probing.length(), draft.arc().length()));
+        Arc arc = samples.probing(draft.arc(), Math.max(probing.rate(), draft.arc().rate()));
         Rematch rematch = askRematch(new Round(shards), probe.additions(), arc).get();
         return rematch.improvement() > SURPRISE_SHARE
             ? Shortlist.join(rematch.winners(), contenders(probe))

@@ -27,14 +27,22 @@ final class Samples {
 
   Arc validating(Arc picking, double reach) {
     double rate = rateFor(VALIDATING, reach);
-    return spills(picking) || rate > PICKING_RATE
-        ? whole
-        : whole.turned(Arc.CIRCLE / 4).atRate(rate);
+    return spills(picking) || rate > PICKING_RATE ? whole : beforeReporting(rate);
   }
 
-  /// Households on which to look for better segments: next after those that were picked on.
+  /// Households on which to look for better segments, and as far as possible not those picked on.
   Arc probing(Arc picking, double rate) {
-    return whole.turned(spills(picking) ? picking.length() : Arc.CIRCLE / 4).atRate(rate);
+    if (spills(picking) || rate > PICKING_RATE) {
+      return whole.turned(Math.max(picking.length(), Arc.CIRCLE / 4)).atRate(rate);
+    }
+    return beforeReporting(rate);
+  }
+
+  /// The validating quarter is sampled from its end, so that its samples and the reporting one lie
+  /// together in each list on disk.
+  private Arc beforeReporting(double rate) {
+    Arc sample = whole.atRate(rate);
+    return sample.turned(Arc.CIRCLE / 2 - sample.length());
   }
 
   /// A sample in which about `reach` households should give a [Counts#reliable] count.

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /// the same. For one thread.
 final class RunScan {
   // Rough costs in nanoseconds.
-  private static final double FIND_LIST = 350;
-  private static final double OPEN_LIST = 350;
+  private static final double FIND_LIST = 500;
+  private static final double OPEN_LIST = 600;
   private static final double SHARED_PAGE = 0.1;
   private static final double POSTING = 3;
   private static final double NEAR_ROW = 100;
