@@ -65,6 +65,7 @@ public final class ManifestMachine implements Machine {
     long senderView = Long.MAX_VALUE;
     try {
       Envelope envelope = Versioned.read(command, Envelope.class);
+      Nulls.refuse(envelope, "envelope");
       senderView = envelope.viewVersion();
       return outcome(null, "", apply(envelope.command()), senderView);
     } catch (Refusal refusal) {

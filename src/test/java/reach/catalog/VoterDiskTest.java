@@ -183,7 +183,7 @@ final class VoterDiskTest {
     }
   }
 
-  private static byte[] segment(int first, int last) throws IOException {
+  static byte[] segment(int first, int last) throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     file.write("RaftLog1".getBytes(UTF_8));
     for (int index = first; index <= last; index++) {
