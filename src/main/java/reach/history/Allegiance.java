@@ -9,7 +9,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.catalog.Era;
 import reach.catalog.Lineage;
@@ -22,7 +21,6 @@ import reach.host.Versioned;
 import reach.host.VoterLine;
 import reach.manifest.History;
 import reach.manifest.ManifestClient;
-import reach.manifest.View;
 import reach.rpc.Transport;
 
 /// The history that one node follows. A blank disk takes the catalog's. Any other keeps its own,
@@ -39,7 +37,6 @@ public final class Allegiance implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final int SETTLED_MILLIS_PER_NODE = 50;
   private static final int TROUBLED_MILLIS_PER_NODE = 10;
-  private static final Duration SAVE_PERIOD = Duration.ofMillis(500);
   private static final String SEE = " See docs/catalog.md, \"Histories\".";
 
   /// @param id empty if the node follows none
@@ -55,12 +52,11 @@ public final class Allegiance implements AutoCloseable {
   private final Marks follows;
   private final Marks next;
   private final Marks split;
-  private final WitnessFiles files;
+  private final WitnessStand stand;
   private final Witness witness;
   private final List<HistoryTransport> transports = new CopyOnWriteArrayList<>();
   private final VoterLine voters;
   private final Loop loop;
-  private final Loop saving;
   private final CompletableFuture<String> followed = new CompletableFuture<>();
 
   /// What the replicas held at the start, if that kept the disk from moving on.
@@ -69,7 +65,6 @@ public final class Allegiance implements AutoCloseable {
   /// Whether the last news left out something that this node has seen.
   private boolean doubtful;
 
-  private volatile Roster roster;
   private volatile Optional<String> obstacle = Optional.empty();
 
   private Allegiance(Host host) {
@@ -77,12 +72,10 @@ public final class Allegiance implements AutoCloseable {
     follows = Marks.of(host, "follows");
     next = Marks.of(host, "next");
     split = Marks.of(host, "split");
-    files = new WitnessFiles(Marks.folder(host.config()));
-    witness = new Witness(host, files, () -> transports.forEach(HistoryTransport::refresh));
-    roster = files.readRoster();
+    stand = new WitnessStand(host, () -> transports.forEach(HistoryTransport::refresh));
+    witness = stand.witness();
     voters = new VoterLine(host, Newsdesk.NEWS);
     loop = Loop.onEveryNode(host, "history");
-    saving = new Loop(host.scheduler(), "witness");
   }
 
   /// Call this before any role starts. It does not wait for other nodes.
@@ -98,7 +91,6 @@ public final class Allegiance implements AutoCloseable {
               node.loop.wake();
               return node.describe();
             });
-    host.transport().serve(Hearing.TESTIFY, node::testify);
     node.loop.start(node::step);
     return node;
   }
@@ -111,17 +103,7 @@ public final class Allegiance implements AutoCloseable {
   /// Makes the node a witness of all that it learns, and has the client's commits noted. Call this
   /// once, before any role starts.
   public void attend(ManifestClient manifest) {
-    Host bound = host.with(transport());
-    manifest.afterCommit(new Notary(bound, manifest, witness)::cover);
-    bound
-        .transport()
-        .serve(
-            Notary.NOTE,
-            (request, deadline) -> {
-              witness.note(Versioned.read(request, Position.class), deadline);
-              return new byte[0];
-            });
-    saving.start(() -> save(manifest.layout().view()));
+    stand.open(transport(), manifest);
   }
 
   /// What the node's roles must call and serve through.
@@ -135,12 +117,8 @@ public final class Allegiance implements AutoCloseable {
     return transport;
   }
 
-  Witness witness() {
-    return witness;
-  }
-
-  Roster roster() {
-    return roster;
+  WitnessStand stand() {
+    return stand;
   }
 
   /// Why this node cannot take part until an operator steps in.
@@ -150,21 +128,6 @@ public final class Allegiance implements AutoCloseable {
 
   private byte[] describe() {
     return Versioned.write(new Followed(followed.getNow("")));
-  }
-
-  private byte[] testify(byte[] request, Deadline deadline) {
-    long term = Versioned.read(request, Hearing.Summons.class).term();
-    return Versioned.write(new Hearing.Statement(witness.testify(term, deadline), roster));
-  }
-
-  private Duration save(View view) throws IOException {
-    witness.save();
-    // Version 0 is the view of a node that has not heard from the catalog yet.
-    if (view.version() > 0 && !Roster.of(view).equals(roster)) {
-      files.write(Roster.of(view));
-      roster = Roster.of(view);
-    }
-    return SAVE_PERIOD;
   }
 
   private void moveOn(StoredSnapshot stored) throws IOException {
@@ -281,7 +244,6 @@ public final class Allegiance implements AutoCloseable {
   @Override
   public void close() {
     loop.close();
-    saving.close();
-    witness.save();
+    stand.close();
   }
 }

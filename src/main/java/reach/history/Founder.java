@@ -60,10 +60,10 @@ public final class Founder implements AutoCloseable {
     forkMarks = Marks.of(host, "fork");
     forksOwed.addAll(forkMarks.list());
     nextFork = randomId();
-    witness = allegiance.witness();
+    witness = allegiance.stand().witness();
     clients = allegiance.transport(this::requireCurrent);
     loop = new Loop(host.scheduler(), "founder");
-    var hearing = new Hearing(host, allegiance::roster);
+    var hearing = new Hearing(host, allegiance.stand()::roster);
     var links = new CatalogServer.Links(host.transport(), clients, this::endHistory, hearing);
     voter = CatalogServer.start(host.config(), machine, links);
     newsdesk = new Newsdesk(host.scheduler(), voter, () -> commit(new Command.Read()));

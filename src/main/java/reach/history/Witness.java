@@ -15,7 +15,7 @@ import reach.host.SharedRead;
 /// How far one node has seen the catalog get. It learns this from every reply, and moves to another
 /// [Era] only if all that it has seen is still in the catalog's log.
 final class Witness {
-  private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(30);
 
   /// @param seen the newest committed entry that the node has learned anything from
   /// @param promised it takes no note of an era before this term's
