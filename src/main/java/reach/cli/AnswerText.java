@@ -1,5 +1,7 @@
 package reach.cli;
 
+import static reach.base.Words.grouped;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -16,7 +18,7 @@ public final class AnswerText {
     List<String> lines = new ArrayList<>();
     if (!plan.segments().isEmpty()) {
       long largest = plan.segments().stream().mapToLong(PlanAnswer.Pick::size).max().orElse(0);
-      int width = Math.max("reach".length(), number(Math.max(largest, plan.reach())).length());
+      int width = Math.max("reach".length(), grouped(Math.max(largest, plan.reach())).length());
       int rankWidth = String.valueOf(plan.segments().size()).length();
       String row = "%" + rankWidth + "s" + ("  %" + width + "s").repeat(3) + "  %s";
       lines.add(row.formatted("#", "size", "gain", "reach", "segment"));
@@ -26,9 +28,9 @@ public final class AnswerText {
         lines.add(
             row.formatted(
                 lines.size(),
-                number(pick.size()),
-                number(pick.gain()),
-                number(reach),
+                grouped(pick.size()),
+                grouped(pick.gain()),
+                grouped(reach),
                 Terminal.printable(pick.id())));
       }
       lines.add("");
@@ -55,13 +57,13 @@ public final class AnswerText {
         answer.exact()
             ? "exact"
             : "%s to %s, with 99.9%% confidence"
-                .formatted(number(answer.reachLow()), number(answer.reachHigh()));
+                .formatted(grouped(answer.reachLow()), grouped(answer.reachHigh()));
     return "Reach: %s (%s) on snapshot %s"
         .formatted(count(answer.reach(), "household"), bounds, answer.snapshot());
   }
 
   static String count(long count, String noun) {
-    return number(count) + " " + noun + (count == 1 ? "" : "s");
+    return grouped(count) + " " + noun + (count == 1 ? "" : "s");
   }
 
   private static List<String> summary(PlanAnswer plan, int k) {
@@ -73,7 +75,7 @@ public final class AnswerText {
     } else if (picked < k) {
       lines.add(
           "Picked %s, not %s: more would add under 0.5%%."
-              .formatted(count(picked, "segment"), number(k)));
+              .formatted(count(picked, "segment"), grouped(k)));
     }
     lines.add(
         reach(
@@ -88,9 +90,9 @@ public final class AnswerText {
               Locale.ROOT,
               "That is %.1f%% of the target's %s. Buying the %s largest would reach %s.",
               percent,
-              number(comparison.targetHouseholds()),
-              number(k),
-              number(comparison.largestReach())));
+              grouped(comparison.targetHouseholds()),
+              grouped(k),
+              grouped(comparison.largestReach())));
     }
     return lines;
   }
@@ -99,9 +101,5 @@ public final class AnswerText {
   private static String cell(String id) {
     String text = Character.isLetter(id.codePointAt(0)) ? id : "'" + id;
     return '"' + Terminal.printable(text).replace("\"", "\"\"") + '"';
-  }
-
-  private static String number(long value) {
-    return String.format(Locale.ROOT, "%,d", value);
   }
 }

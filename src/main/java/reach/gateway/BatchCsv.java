@@ -13,6 +13,7 @@ import java.nio.charset.CharsetDecoder;
 import java.util.Arrays;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.Words;
 
 /// Streams the rows of a batch as bytes, without making strings: strict RFC 4180, except that a
 /// line may also end in a bare LF, and that empty lines may follow the last row.
@@ -122,7 +123,7 @@ final class BatchCsv {
       throw new Refusal(
           Reason.TOO_LARGE,
           "line %d: a batch holds at most %s rows"
-              .formatted(rowLine, Limits.grouped(Limits.BATCH_ROWS)));
+              .formatted(rowLine, Words.grouped(Limits.BATCH_ROWS)));
     }
     sink.row(buffer, segment, segmentLength, household, householdLength);
   }

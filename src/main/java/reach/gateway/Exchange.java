@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.Words;
 
 /// An admitted request and its connection. All bytes to and from the client pass through here, so
 /// that the lane knows who is slow.
@@ -170,7 +171,7 @@ final class Exchange implements AutoCloseable {
 
     static Refusal tooLarge(long maxBytes) {
       return new Refusal(
-          Reason.TOO_LARGE, "the body is over the limit of " + Limits.grouped(maxBytes) + " bytes");
+          Reason.TOO_LARGE, "the body is over the limit of " + Words.grouped(maxBytes) + " bytes");
     }
 
     @Override

@@ -1,7 +1,7 @@
 package reach.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static reach.gateway.Limits.grouped;
+import static reach.base.Words.grouped;
 import static reach.gateway.Limits.quoted;
 
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package reach.gateway;
 
-import java.util.Locale;
+import reach.base.Words;
 import reach.names.NameList;
 
 /// The stated limits of the HTTP interface.
@@ -21,15 +21,8 @@ final class Limits {
 
   private Limits() {}
 
-  /// A number as the docs write it, such as `100,000`.
-  static String grouped(long number) {
-    return String.format(Locale.ROOT, "%,d", number);
-  }
-
   /// The start of a user's text, for a message.
   static String quoted(String text) {
-    int[] start = text.codePoints().limit(ID_BYTES).toArray();
-    String shown = new String(start, 0, start.length);
-    return "\"" + shown + (shown.length() < text.length() ? "...\"" : "\"");
+    return Words.quoted(text, ID_BYTES);
   }
 }

@@ -13,9 +13,9 @@ import java.util.Objects;
 import java.util.Set;
 import reach.api.PlanRequest;
 import reach.api.ReachRequest;
-import reach.api.When;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.Words;
 import reach.solver.Queries;
 
 /// Serves the endpoints that the solver answers.
@@ -39,28 +39,19 @@ final class QueryRoutes {
 
   Reply plan(Exchange exchange) throws IOException {
     PlanRequest request =
-        exchange.read(Limits.QUERY_BYTES, json -> Questions.plan(json, exchange.ticket()::need));
+        exchange.read(
+            Limits.QUERY_BYTES,
+            json -> Questions.plan(json, exchange.ticket()::need, exchange.patience()::left));
     exchange.ticket().need((long) request.k() * BYTES_PER_PICK);
-    return Reply.ok(
-        queries.plan(
-            new PlanRequest(
-                request.k(),
-                request.candidates(),
-                request.exclude(),
-                request.include(),
-                request.target(),
-                request.exact(),
-                request.compare(),
-                exchange.patience().left(request.when()))));
+    return Reply.ok(queries.plan(request));
   }
 
   Reply reach(Exchange exchange) throws IOException {
     ReachRequest request =
-        exchange.read(Limits.QUERY_BYTES, json -> Questions.reach(json, exchange.ticket()::need));
-    When when = exchange.patience().left(request.when());
-    return Reply.ok(
-        queries.reach(
-            new ReachRequest(request.segments(), request.target(), request.exact(), when)));
+        exchange.read(
+            Limits.QUERY_BYTES,
+            json -> Questions.reach(json, exchange.ticket()::need, exchange.patience()::left));
+    return Reply.ok(queries.reach(request));
   }
 
   Reply search(Exchange exchange) {
@@ -80,7 +71,7 @@ final class QueryRoutes {
     String limit = Objects.requireNonNullElse(context.queryParam("limit"), DEFAULT_LIMIT);
     require(
         limit.matches("[1-9][0-9]{0,8}") && Integer.parseInt(limit) <= Limits.SEARCH_RESULTS,
-        "limit must be a whole number from 1 to " + Limits.grouped(Limits.SEARCH_RESULTS));
+        "limit must be a whole number from 1 to " + Words.grouped(Limits.SEARCH_RESULTS));
     return Reply.ok(queries.search(prefix, Integer.parseInt(limit)));
   }
 

@@ -1,5 +1,7 @@
 package reach.load;
 
+import reach.base.Words;
+
 /// Why an input cannot be read any further. Whoever catches it adds the input's name and place.
 final class BadInput extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -11,8 +13,6 @@ final class BadInput extends RuntimeException {
 
   /// A value from the input, cut to a length that suits a message.
   static String quote(String value) {
-    return value.codePointCount(0, value.length()) <= QUOTED_CHARACTERS
-        ? '"' + value + '"'
-        : '"' + value.substring(0, value.offsetByCodePoints(0, QUOTED_CHARACTERS)) + "...\"";
+    return Words.quoted(value, QUOTED_CHARACTERS);
   }
 }
