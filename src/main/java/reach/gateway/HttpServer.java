@@ -19,7 +19,6 @@ import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
-import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 import reach.cluster.NodeConfig;
 
@@ -57,8 +56,7 @@ final class HttpServer {
     javalin.http.prefer405over404 = true;
     javalin.http.compressionStrategy = CompressionStrategy.NONE;
 
-    var threads = new QueuedThreadPool(laneThreads + SPARE_THREADS);
-    threads.setName("http");
+    var threads = new HttpThreads(laneThreads + SPARE_THREADS);
     threads.setMaxEvictCount(SPARE_THREADS);
     threads.setStopTimeout(1000);
     javalin.jetty.threadPool = threads;

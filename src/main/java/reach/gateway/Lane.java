@@ -3,8 +3,8 @@ package reach.gateway;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongUnaryOperator;
 import reach.base.Deadline;
@@ -52,7 +52,7 @@ final class Lane {
   }
 
   /// @param disconnect closes the client's connection, without blocking
-  /// @param whileWaiting may refuse, to end a wait early; it must not block
+  /// @param whileWaiting may refuse, to end a wait early
   Ticket enter(long contentLength, Runnable disconnect, Runnable whileWaiting) {
     var ticket = new Ticket(disconnect, whileWaiting);
     lock.lock();
@@ -102,14 +102,14 @@ final class Lane {
     try {
       Deadline deadline = Deadline.after(PATIENCE);
       while (!(newcomer ? mayEnter(ticket, bytes) : mayGrow(ticket, bytes))) {
-        if (!newcomer || waiting.getFirst().equals(ticket)) {
+        boolean next = !newcomer || waiting.getFirst().equals(ticket);
+        if (next) {
           admitted.forEach(Ticket::disconnectIfSlow);
         }
         if (deadline.passed() || (newcomer && waiting.size() > maxWaiting)) {
           throw new Refusal(Reason.OVERLOADED, "this gateway has no room for more " + name);
         }
-        ticket.whileWaiting.run();
-        ticket.turn.awaitNanos(RECHECK.toNanos());
+        awaitTurn(ticket, next ? deadline.atMost(RECHECK) : deadline);
       }
       hold(ticket, bytes);
     } catch (InterruptedException e) {
@@ -120,6 +120,22 @@ final class Lane {
         waitingToGrow--;
       }
       wakeNext();
+    }
+  }
+
+  /// Gives up the lock meanwhile. On a busy node, hundreds of waiters that each took it now and
+  /// then would keep everyone else from it for seconds.
+  private void awaitTurn(Ticket ticket, Deadline until) throws InterruptedException {
+    ticket.turn.drainPermits();
+    lock.unlock();
+    try {
+      do {
+        ticket.whileWaiting.run();
+      } while (!ticket.turn.tryAcquire(
+              until.atMost(RECHECK).remaining().toNanos(), TimeUnit.NANOSECONDS)
+          && !until.passed());
+    } finally {
+      lock.lock();
     }
   }
 
@@ -141,13 +157,13 @@ final class Lane {
 
   private void wakeNext() {
     if (!waiting.isEmpty()) {
-      waiting.getFirst().turn.signal();
+      waiting.getFirst().turn.release();
     }
   }
 
   /// One request's place in the lane. Used by that request's thread.
   final class Ticket implements AutoCloseable {
-    private final Condition turn = lock.newCondition();
+    private final Semaphore turn = new Semaphore(0);
     private final Runnable disconnect;
     private final Runnable whileWaiting;
     private long bytes;
