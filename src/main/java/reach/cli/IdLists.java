@@ -8,12 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import reach.api.IdLimits;
 import reach.client.FileErrors;
 
 /// Lists of segment IDs, from the command line and from files with one ID a line.
 final class IdLists {
-  private static final int MOST_IDS = 100_000;
-
   private IdLists() {}
 
   static List<String> of(List<String> ids, List<Path> files) {
@@ -29,7 +28,9 @@ final class IdLists {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         String id = line.startsWith("\uFEFF") ? line.substring(1) : line;
         if (!id.isBlank()) {
-          require(ids.size() < MOST_IDS, file + " lists more than 100,000 segments, the limit");
+          require(
+              ids.size() < IdLimits.PER_LIST,
+              file + " lists more than 100,000 segments, the limit");
           ids.add(id);
         }
       }

@@ -30,6 +30,11 @@ public record NodeConfig(
     founders = List.copyOf(founders);
   }
 
+  /// Where a gateway keeps names while it runs.
+  public Path scratch() {
+    return data.resolve("names");
+  }
+
   public List<Member> voters() {
     return founders.stream().filter(member -> member.has(Role.CATALOG)).toList();
   }

@@ -1,5 +1,7 @@
 package reach.cluster;
 
+import java.util.Locale;
+
 /// A job that a node does. One node may do any set of them.
 public enum Role {
   /// Votes in the Raft group that orders blocks and holds the placement.
@@ -9,5 +11,10 @@ public enum Role {
   /// Holds replicas of shard groups.
   SHARD,
   /// Serves HTTP, and solves the plans that it receives.
-  GATEWAY
+  GATEWAY;
+
+  /// The role as files and people write it.
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
 }

@@ -1,17 +1,14 @@
 package reach.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import reach.api.Bearer;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.cluster.FoundingToken;
 import reach.manifest.ManifestClient;
 import reach.manifest.Token;
 
@@ -22,9 +19,7 @@ final class Access {
   /// A healthy catalog answers within this, so most requests never have their body read early.
   private static final Duration FIRST_TRY = Duration.ofMillis(100);
 
-  private static final Pattern BEARER = Pattern.compile("Bearer +(\\S+)", Pattern.CASE_INSENSITIVE);
-
-  private final byte[] foundingToken;
+  private final FoundingToken foundingToken;
   private final ManifestClient manifest;
 
   /// What a route asks of a token.
@@ -43,8 +38,8 @@ final class Access {
     }
   }
 
-  Access(String foundingToken, ManifestClient manifest) {
-    this.foundingToken = foundingToken.getBytes(UTF_8);
+  Access(FoundingToken foundingToken, ManifestClient manifest) {
+    this.foundingToken = foundingToken;
     this.manifest = manifest;
   }
 
@@ -54,20 +49,14 @@ final class Access {
 
   /// @param lane bounds the threads that wait for the catalog here
   void check(@Nullable String authorization, Right right, Lane lane, Patience patience) {
-    Matcher bearer = BEARER.matcher(authorization == null ? "" : authorization);
-    if (!bearer.matches()) {
-      throw new Refusal(
-          Reason.UNAUTHENTICATED, "the request needs the header Authorization: Bearer <token>");
-    }
-    Token.Role role = roleOf(bearer.group(1), lane, patience);
+    Token.Role role = roleOf(Bearer.tokenIn(authorization), lane, patience);
     if (!right.heldBy(role)) {
       throw new Refusal(Reason.FORBIDDEN, "a " + nameOf(role) + " token may not do this");
     }
   }
 
   private Token.Role roleOf(String secret, Lane lane, Patience patience) {
-    // The time that this takes depends only on the length of its first argument.
-    if (MessageDigest.isEqual(secret.getBytes(UTF_8), foundingToken)) {
+    if (foundingToken.is(secret)) {
       return Token.Role.OPERATOR;
     }
     try (var _ = lane.enter(0, () -> {}, patience::check)) {

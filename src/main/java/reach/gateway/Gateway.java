@@ -4,7 +4,6 @@ import static io.javalin.http.HandlerType.DELETE;
 import static io.javalin.http.HandlerType.GET;
 import static io.javalin.http.HandlerType.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static reach.base.Checks.require;
 import static reach.gateway.Access.Right.OPERATE;
 import static reach.gateway.Access.Right.PLAN;
 import static reach.gateway.Access.Right.PRODUCE;
@@ -16,14 +15,13 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.cluster.FoundingToken;
 import reach.cluster.NodeConfig;
 import reach.names.Dictionary;
 
@@ -44,7 +42,7 @@ public final class Gateway implements AutoCloseable {
     this.backend = backend;
     this.meters = meters;
     this.lanes = lanes;
-    access = new Access(foundingToken(config.secrets()), backend.manifest());
+    access = new Access(FoundingToken.read(config), backend.manifest());
     SslContextFactory.Server tls = config.https() ? Tls.from(config.secrets()) : null;
     Reply description = description();
     lanes.report(meters);
@@ -126,13 +124,6 @@ public final class Gateway implements AutoCloseable {
 
   private Reply metrics() {
     return Reply.of(200, PROMETHEUS_TEXT, meters.scrape().getBytes(UTF_8));
-  }
-
-  private static String foundingToken(Path secrets) throws IOException {
-    Path file = secrets.resolve("token");
-    String token = Files.readString(file).strip();
-    require(!token.isEmpty(), file + " is empty");
-    return token;
   }
 
   private static Reply description() throws IOException {

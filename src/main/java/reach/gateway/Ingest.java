@@ -48,7 +48,7 @@ final class Ingest {
   Ingest(NodeConfig config, Backend backend, MeterRegistry meters) {
     this.backend = backend;
     sharding = config.sharding();
-    scratch = config.data().resolve("names");
+    scratch = config.scratch();
     acknowledged = meters.counter("reach.ingest.pairs");
   }
 

@@ -1,11 +1,11 @@
 package reach.gateway;
 
+import reach.api.IdLimits;
 import reach.base.Words;
-import reach.names.NameList;
 
 /// The stated limits of the HTTP interface.
 final class Limits {
-  static final int ID_BYTES = NameList.MAX_NAME_BYTES;
+  static final int ID_BYTES = IdLimits.BYTES;
   static final int BATCH_ROWS = 1_000_000;
 
   /// A row of two IDs made of quotes, each doubled, with their delimiters.
@@ -14,7 +14,7 @@ final class Limits {
   static final long BATCH_BYTES = (BATCH_ROWS + 1L) * ROW_BYTES;
   static final int QUERY_BYTES = 64 << 20;
   static final int CONTROL_BYTES = 64 << 10;
-  static final int LIST_IDS = 100_000;
+  static final int LIST_IDS = IdLimits.PER_LIST;
   static final int K = 10_000;
   static final int TIMEOUT_MS = 3_600_000;
   static final int SEARCH_RESULTS = 1_000;

@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.List;
+import reach.api.IdLimits;
 
 /// Checks IDs, and packs pairs into the CSV bodies that `POST /v1/batches` takes.
 final class Batcher {
   static final int MOST_PAIRS = 200_000;
   static final int MOST_BYTES = 8 * 1024 * 1024;
 
-  private static final int LONGEST_ID_BYTES = 256;
+  private static final int LONGEST_ID_BYTES = IdLimits.BYTES;
   private static final int LONGEST_LINE_BYTES = 2 * (2 * LONGEST_ID_BYTES + 3);
   private static final byte[] HEADER = "segment,household\n".getBytes(UTF_8);
 

@@ -5,11 +5,12 @@ import static reach.base.Checks.invariant;
 import static reach.base.Checks.require;
 
 import java.util.Arrays;
+import reach.api.IdLimits;
 
 /// Names packed into one array, each as its length minus one and then its bytes. A full list fits
 /// one entry of the name log. Not thread-safe.
 public final class NameList {
-  public static final int MAX_NAME_BYTES = 256;
+  public static final int MAX_NAME_BYTES = IdLimits.BYTES;
   static final int MAX_PACKED_BYTES = 1_000_000;
 
   private byte[] bytes = new byte[1024];

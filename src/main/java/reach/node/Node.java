@@ -13,11 +13,9 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reach.base.Refusal;
 import reach.catalog.Catalog;
 import reach.catalog.CatalogServer;
 import reach.cluster.NodeConfig;
@@ -41,7 +39,6 @@ import reach.rpc.Transport;
 import reach.shard.ShardNode;
 import reach.solver.Solver;
 import reach.store.RunStore;
-import reach.store.Store;
 
 /// Every role of one member, wired together.
 public final class Node implements AutoCloseable {
@@ -76,7 +73,8 @@ public final class Node implements AutoCloseable {
     NettyTransport network = own(NettyTransport.start(config));
     Host unbound = Host.of(config, network, meters);
     RollCall.relay(unbound);
-    Allegiance allegiance = own(Allegiance.start(unbound, this::storedSnapshot));
+    Allegiance allegiance =
+        own(Allegiance.start(unbound, () -> ShardNode.newestSnapshot(config, RunStore::open)));
     Transport transport = allegiance.transport();
     Host host = unbound.with(transport);
     Catalog catalog = new DeputyCatalog(host);
@@ -114,7 +112,7 @@ public final class Node implements AutoCloseable {
       BooleanSupplier voterReady,
       Allegiance allegiance)
       throws IOException {
-    Dictionary names = own(Dictionary.open(config.data().resolve("names"), catalog));
+    Dictionary names = own(Dictionary.open(config.scratch(), catalog));
     WarmUp warmUp = own(WarmUp.start(names, manifest, host.transport()));
     Solver solver =
         own(new Solver(config.sharding(), manifest, host.transport(), names, names::sync, meters));
@@ -130,20 +128,6 @@ public final class Node implements AutoCloseable {
     var backend =
         new Backend(solver, names, blocks::append, manifest, plane::ready, allegiance::obstacle);
     own(Gateway.start(config, backend, meters));
-  }
-
-  private long storedSnapshot() throws IOException {
-    var newest = new AtomicLong();
-    ShardNode.verify(
-        config,
-        (replica, identity) -> {
-          try (Store store = RunStore.open(replica, identity)) {
-            newest.accumulateAndGet(store.flushed(), Math::max);
-          } catch (Refusal _) {
-            // The shard role cannot open it either, and will rebuild it.
-          }
-        });
-    return newest.get();
   }
 
   private void measureProcess(NettyTransport transport) {

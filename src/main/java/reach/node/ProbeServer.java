@@ -13,23 +13,22 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import reach.api.Bearer;
 import reach.base.Deadline;
 import reach.base.Refusal;
+import reach.cluster.FoundingToken;
 import reach.cluster.NodeConfig;
 import reach.manifest.ManifestClient;
 
 /// `/healthz`, `/readyz` and `/metrics` on a node that is not a gateway. The JDK's server starts in
 /// a fraction of the time and memory of the gateway's.
 final class ProbeServer implements AutoCloseable {
-  private static final String BEARER = "Bearer ";
   private static final Duration TOKEN_TIMEOUT = Duration.ofSeconds(5);
 
   static {
@@ -80,10 +79,10 @@ final class ProbeServer implements AutoCloseable {
       Supplier<Optional<String>> obstacle,
       PrometheusMeterRegistry meters)
       throws IOException {
-    byte[] founding = Files.readString(config.secrets().resolve("token")).strip().getBytes(UTF_8);
+    FoundingToken founding = FoundingToken.read(config);
     Predicate<String> validToken =
         token ->
-            MessageDigest.isEqual(token.getBytes(UTF_8), founding)
+            founding.is(token)
                 || manifest.authenticate(token, Deadline.after(TOKEN_TIMEOUT)).isPresent();
     return new ProbeServer(config, validToken, ready, obstacle, meters);
   }
@@ -128,11 +127,11 @@ final class ProbeServer implements AutoCloseable {
   }
 
   private Answer metrics(HttpExchange exchange) {
-    String header = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
+    String header = exchange.getRequestHeaders().getFirst("Authorization");
     try {
-      return header.startsWith(BEARER) && validToken.test(header.substring(BEARER.length()))
+      return validToken.test(Bearer.tokenIn(header))
           ? new Answer(200, meters.scrape())
-          : new Answer(401, "the request needs the header Authorization: Bearer <token>\n");
+          : new Answer(401, "the token is wrong or revoked\n");
     } catch (Refusal refusal) {
       return new Answer(refusal.reason().status(), refusal.detail() + "\n");
     }

@@ -31,7 +31,7 @@ record Blueprint(
 
   Blueprint {
     for (Role role : Role.values()) {
-      require(count(founders, role) > 0, "no node has the role " + HostList.nameOf(role));
+      require(count(founders, role) > 0, "no node has the role " + role.label());
     }
     long voters = count(founders, Role.CATALOG);
     require(

@@ -110,7 +110,7 @@ final class ClusterFolder {
   void list(Blueprint blueprint, Map<Member, Long> pids) throws IOException {
     List<Entry> entries = new ArrayList<>();
     for (Member member : blueprint.members()) {
-      List<String> roles = new ArrayList<>(member.roles().stream().map(HostList::nameOf).toList());
+      List<String> roles = new ArrayList<>(member.roles().stream().map(Role::label).toList());
       if (member.has(Role.GATEWAY)) {
         roles.add("solver");
       }

@@ -16,9 +16,14 @@ import reach.cluster.Sharding;
 /// The settings that are chosen once, when `up` or `configure` makes a cluster.
 final class ClusterOptions {
   private static final int DEFAULT_SHARDS = 600;
+  private static final int DEFAULT_PIN_SECONDS = 3600;
+  private static final int DEFAULT_DEAD_SECONDS = 60;
   private static final int SHARD_NODES_PER_GROUP = 3;
 
-  @Option(names = "--shards", paramLabel = "S", description = "Shards. Default: 600.")
+  @Option(
+      names = "--shards",
+      paramLabel = "S",
+      description = "Shards. Default: " + DEFAULT_SHARDS + ".")
   private @Nullable Integer shards;
 
   @Option(
@@ -32,14 +37,19 @@ final class ClusterOptions {
   @Option(
       names = "--pin-seconds",
       paramLabel = "SECONDS",
-      description = "How long a snapshot can be pinned after the next was made. Default: 3600.")
+      description =
+          "How long a snapshot can be pinned after the next was made. Default: "
+              + DEFAULT_PIN_SECONDS
+              + ".")
   private @Nullable Integer pinSeconds;
 
   @Option(
       names = "--dead-seconds",
       paramLabel = "SECONDS",
       description =
-          "How long a node may be silent before its data is copied elsewhere. Default: 60.")
+          "How long a node may be silent before its data is copied elsewhere. Default: "
+              + DEFAULT_DEAD_SECONDS
+              + ".")
   private @Nullable Integer deadSeconds;
 
   @Option(
@@ -58,8 +68,8 @@ final class ClusterOptions {
         local,
         new Sharding(shardCount, requireNonNullElse(groups, Math.min(shardCount, usual))),
         https,
-        requireNonNullElse(pinSeconds, 3600),
-        requireNonNullElse(deadSeconds, 60),
+        requireNonNullElse(pinSeconds, DEFAULT_PIN_SECONDS),
+        requireNonNullElse(deadSeconds, DEFAULT_DEAD_SECONDS),
         javaOptions,
         founders,
         List.of());

@@ -110,7 +110,7 @@ public final class ConfigureCommand implements Callable<Integer> {
     if (members.size() < nodesWanted || domains < domainsWanted) {
       err.printf(
           "warning: riding out a failure takes %d %s nodes in %d failure domains; the list has %d in %d%n",
-          nodesWanted, HostList.nameOf(role), domainsWanted, members.size(), domains);
+          nodesWanted, role.label(), domainsWanted, members.size(), domains);
     }
   }
 }

@@ -54,11 +54,6 @@ final class HostList {
     return members;
   }
 
-  /// A role as files and people write it.
-  static String nameOf(Role role) {
-    return role.name().toLowerCase(Locale.ROOT);
-  }
-
   private static Member parse(String line, int defaultPort) {
     String[] fields = line.split("\\s+", -1);
     require(fields.length == 2 || fields.length == 3, "expected: host[:port] roles [domain]");
@@ -78,7 +73,7 @@ final class HostList {
 
   private static Role role(String text) {
     return Arrays.stream(Role.values())
-        .filter(role -> nameOf(role).equalsIgnoreCase(text))
+        .filter(role -> role.label().equalsIgnoreCase(text))
         .findFirst()
         .orElseThrow(
             () ->

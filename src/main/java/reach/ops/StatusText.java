@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import reach.base.Columns;
+import reach.cluster.Role;
 import reach.manifest.ClusterStatus;
 
 /// A cluster's status, for people.
@@ -19,7 +20,7 @@ final class StatusText {
       rows.add(
           List.of(
               node.name(),
-              node.roles().stream().map(HostList::nameOf).collect(Collectors.joining(",")),
+              node.roles().stream().map(Role::label).collect(Collectors.joining(",")),
               node.domain(),
               state(node),
               String.valueOf(node.groups()),

@@ -11,8 +11,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import reach.base.Deadline;
+import reach.base.Refusal;
 import reach.base.WireReader;
 import reach.cluster.NodeConfig;
 import reach.host.Host;
@@ -21,6 +23,7 @@ import reach.host.SystemDisk;
 import reach.log.LogReader;
 import reach.manifest.BootNumber;
 import reach.manifest.ManifestClient;
+import reach.store.Store;
 
 /// The shard role. It answers `shard.query`, whose request is a little-endian group number and then
 /// a request for that group's store.
@@ -87,6 +90,21 @@ public final class ShardNode implements AutoCloseable {
       String identity = ReplicaFolders.identity(config.clusterId(), replica.getKey());
       verifier.verify(replica.getValue(), identity);
     }
+  }
+
+  /// The newest snapshot that any replica in a data folder holds, while the role is not running.
+  public static long newestSnapshot(NodeConfig config, StoreOpener opener) throws IOException {
+    var newest = new AtomicLong();
+    verify(
+        config,
+        (replica, identity) -> {
+          try (Store store = opener.open(replica, identity)) {
+            newest.accumulateAndGet(store.flushed(), Math::max);
+          } catch (Refusal _) {
+            // The role cannot open it either, and will rebuild it.
+          }
+        });
+    return newest.get();
   }
 
   private void run(Loop loop, Loop.Step step) {
