@@ -20,12 +20,16 @@ public final class DeputyCatalog implements Catalog {
   private static final Duration NAMES_PATIENCE = Duration.ofMillis(800);
 
   private static final int PATIENT_BYTES_PER_MILLI = 200;
+  private static final int PATIENT_REPLY_BYTES_PER_MILLI = 700;
 
   private final CatalogClient voters;
   private final DeputyCalls deputies;
 
   /// The longest that the name log is known to be, which tells a deputy that its cache is behind.
   private final AtomicLong knownLength = new AtomicLong();
+
+  /// After a large reply the next will be large too, and so will those to the deputy's other nodes.
+  private volatile int lastReplyBytes;
 
   public DeputyCatalog(Host host) {
     voters = new CatalogClient(host.config().voters(), host.transport());
@@ -57,10 +61,14 @@ public final class DeputyCatalog implements Catalog {
   @Override
   public List<byte[]> readNames(long from, Deadline deadline) {
     String method = from < knownLength.get() ? Deputy.FETCH_NAMES : Deputy.POLL_NAMES;
-    return deputies.ask(
-        new Peers.Call(method, Protocol.encodeNumber(from), NAMES_PATIENCE, deadline),
-        Protocol::decodeList,
-        () -> voters.readNames(from, deadline));
+    Duration patience = NAMES_PATIENCE.plusMillis(lastReplyBytes / PATIENT_REPLY_BYTES_PER_MILLI);
+    List<byte[]> entries =
+        deputies.ask(
+            new Peers.Call(method, Protocol.encodeNumber(from), patience, deadline),
+            Protocol::decodeList,
+            () -> voters.readNames(from, deadline));
+    lastReplyBytes = entries.stream().mapToInt(entry -> entry.length).sum();
+    return entries;
   }
 
   private Receipt submitAll(List<byte[]> commands, Deadline deadline) {

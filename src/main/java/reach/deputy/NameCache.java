@@ -14,7 +14,7 @@ import reach.host.Scheduler;
 final class NameCache {
   private static final long MAX_BYTES = 96 << 20;
   private static final int OVERHEAD_BYTES = 96;
-  private static final int REPLY_BYTES = 2 << 20;
+  private static final int REPLY_BYTES = 768 << 10;
   private static final Duration POLL_PERIOD = Duration.ofMillis(500);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -62,12 +62,10 @@ final class NameCache {
   }
 
   private List<byte[]> fetch(long from) {
-    List<byte[]> found = cached(from);
-    if (found.isEmpty()) {
-      found = catalog.readNames(from, scheduler.after(TIMEOUT));
-      keep(from, found);
+    if (cached(from).isEmpty()) {
+      keep(from, catalog.readNames(from, scheduler.after(TIMEOUT)));
     }
-    return found;
+    return cached(from);
   }
 
   private synchronized List<byte[]> cached(long from) {
