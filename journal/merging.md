@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 2M pairs/s, ingest alone took 5 of 32 cores on wide data and 8 to 9 on deep. A profile of all nodes gave about a third
+At 2M pairs/s, ingest alone took 5 of 32 cores on wide data and about 8 on deep. A profile of all nodes gave about a third
 to the stores, a fifth to the catalog, a tenth each to calls and to the JIT, and a tenth or more to the gateways. A pair is
 indexed once and merged about seven times, on each of three replicas.
 
@@ -48,7 +48,7 @@ With 2B wide or 500M deep pairs and 2M pairs/s, an answer saw 14 or 15 runs, and
 
 So runs in memory cost next to nothing, and a file 5 to 11 ms. Merging more eagerly by size would slow every bulk load,
 which asks nothing. Instead each answer charges each file about what it cost to read apart, and files are merged once
-their charges would have paid for it. That at most doubles the better choice's cost, whatever the mix of loads and plans.
+their charges would have paid for it.
 
 A simulation of one replica, taking 0.5M pairs/s from a start of 500M, gave these means. Cost is reading apart plus
 merging, in millions of pairs merged a second.

@@ -114,10 +114,14 @@ final class RunSet {
   }
 
   /// Claims files that are due for a merge by their sizes, or else by their [Rent].
-  synchronized List<Run> claimFiles(long maxPairs) {
+  ///
+  /// @param affordablePairs bounds the second kind, which the store can do without
+  synchronized List<Run> claimFiles(long maxPairs, long affordablePairs) {
     Predicate<Run> free = run -> !run.inMemory() && !merging.contains(run);
     List<Run> due = claimDue(free, maxPairs);
-    return due.isEmpty() ? claim(rent.paidFor(runs, free, MAX_FAN_IN, maxPairs)) : due;
+    return due.isEmpty()
+        ? claim(rent.paidFor(runs, free, MAX_FAN_IN, Math.min(maxPairs, affordablePairs)))
+        : due;
   }
 
   private List<Run> claim(List<Run> claimed) {

@@ -25,6 +25,10 @@ public final class RunStore implements Store {
   /// Bounds the time and the spare disk that one merge takes.
   private static final long FILE_MERGE_PAIRS = 1_000_000_000;
 
+  /// A merge that only saves time must leave most of the free disk alone. A pair takes about 6
+  /// bytes.
+  private static final int SPARE_BYTES_PER_PAIR = 40;
+
   /// All stores grow at the same rate. Each scales its thresholds by its own factor, or they would
   /// all make their large merges at once.
   private final double stagger = ThreadLocalRandom.current().nextDouble(0.6, 1.4);
@@ -111,7 +115,8 @@ public final class RunStore implements Store {
 
   @Override
   public boolean compact(long horizon) throws IOException {
-    return mergeToFile(runs.claimFiles(FILE_MERGE_PAIRS), horizon);
+    long affordablePairs = folder.freeBytes() / SPARE_BYTES_PER_PAIR;
+    return mergeToFile(runs.claimFiles(FILE_MERGE_PAIRS, affordablePairs), horizon);
   }
 
   private boolean mergeToFile(List<Run> inputs, long horizon) throws IOException {

@@ -58,6 +58,10 @@ final class StoreFolder {
     }
   }
 
+  long freeBytes() {
+    return dir.toFile().getUsableSpace();
+  }
+
   Path newRunPath() {
     return dir.resolve(UUID.randomUUID() + RUN_SUFFIX);
   }
