@@ -25,7 +25,8 @@ A failed boot also waited up to 40 ms for each node before its retry, so up to 4
 Five real voters, each pinned to one core, and 995 light nodes in three processes on the same eight cores at a lower
 priority. They had real sockets, TLS, clients and dictionaries, but no pairs: shard nodes only answered heartbeats, and
 commits named blocks that did not exist. Each second they offered about 1,000 reads, 1,000 name syncs, 600 commits and
-2,000 look-ups. The machine was shared, the network was loopback, and each column is one run.
+2,000 look-ups. The machine was shared, the network was loopback, and each column is one run. All three use the faster
+first placement described below.
 
 | | before | with deputies | and the quick compiler alone |
 |---|---|---|---|
@@ -49,13 +50,15 @@ Real one-core machines are slower, so I also stopped all voters for 7 ms in ever
 It took every commit, the median rose to 124 ms, and there was no election. Slower steps simply carry more requests each.
 
 On 53 real nodes with 30M pairs, pausing the leader and then a deputy for 7 s, and killing the deputy, cost plans at most
-0.95 s and no refusal. **None of this has run on separate machines yet.**
+0.95 s in one run and 1.3 s in another, and no refusal. At that size deputies cost a little: the median plan took 113 and 126 ms
+against 109 ms before, and the median acknowledgement 114 and 146 ms against 95 ms. The second run also has the check for old
+disks, which adds a sync to each. **None of this has run on separate machines yet.**
 
 ## The 43 MB/s
 
 I had looked for repeated reads. The repeats are in the log. Gateways that start a load together meet the same new names,
 each appends them before it has read the others' entries, and then every gateway reads all the copies. That is gateways
-squared: above, the log was 29 times its least size. I infer that this was the source on 281 machines, since I no longer
+squared: above, the log was 29 times its least size, and a real load through 12 gateways left 45 MB where there are now 14. I infer that this was the source on 281 machines, since I no longer
 have that log.
 
 A deputy now joins the waiting entries and drops names that it passed on lately, and one voter does the same for the
@@ -67,7 +70,7 @@ overlap, and can starve a slow gateway, so I did not build it.
 - **Log nodes as deputies, not followers.** Followers are idle, but four of them would have 250 nodes each, and a busy
   follower slows every commit. It must also be fit to lead at any moment.
 - **Group commit, not leases or Raft's read index.** Leases trust clocks. Reads can ride in entries that commits need anyway.
-- **Entries 15 ms apart.** At 10 ms, Ratis and gRPC took about 25% of the leader's core; at 15 ms, 18%. A read's median rose
+- **Entries 15 ms apart.** At 10 ms, Ratis and gRPC took about 25% of the leader's core; at 15 ms, 17%. A read's median rose
   from 27 to 32 ms. Small clusters have no spacing.
 - **Nodes fetch a new view.** Pushed in heartbeats, it was written out once for each node. Fetched, it is a read, and equal
   reads share one reply.
