@@ -100,7 +100,7 @@ abstract class WithCluster {
   void awaitStored() throws IOException {
     try (ReachClient client = client()) {
       long snapshot = client.snapshot();
-      await().atMost(WAIT).until(() -> StatusCommand.fetch(client).truncated() == snapshot);
+      await().atMost(WAIT).until(() -> StatusCommand.fetch(client).truncated() >= snapshot);
     }
   }
 
