@@ -16,7 +16,7 @@ import reach.sketch.Sketch;
 /// @param gains each pick's expected gain among all households; inflated by luck in the sample and
 ///   deflated by the cap
 /// @param runnersUp the segments that greedy would take next, as many again
-/// @param sawPool whether the sketch held every candidate, and not a shortlist
+/// @param sawPool whether the sketch held every candidate that greedy could take
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
 record Draft(
     int[] picks,
@@ -51,12 +51,12 @@ record Draft(
     int[] included = new int[problem.include().length];
     Arrays.setAll(included, label -> label);
     IntComparator byName = (a, b) -> problem.byName().compare(shortlist[a], shortlist[b]);
-    return of(
-        problem,
-        pick(problem, coverage, included, byName, weight),
-        label -> shortlist[label],
-        sketch,
-        problem.ranking().beyondHead() == 0);
+    List<Greedy.Pick> picks = pick(problem, coverage, included, byName, weight);
+    boolean trueGains = sketch.arc().isWhole() && !sketch.capped();
+    int lastGain = trueGains && picks.size() >= problem.k() ? picks.get(problem.k() - 1).gain() : 0;
+    // No segment adds more than its size.
+    boolean sawPool = problem.ranking().beyondHead() < Math.max(1, lastGain);
+    return of(problem, picks, label -> shortlist[label], sketch, sawPool);
   }
 
   private static List<Greedy.Pick> pick(

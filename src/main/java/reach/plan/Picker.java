@@ -13,6 +13,8 @@ final class Picker {
   /// No sketch is asked to hold more pairs than this.
   static final int MAX_PAIRS = 12_000_000;
 
+  static final int MAX_FIRST_PAIRS = MAX_PAIRS / 4;
+
   /// The `k` that a spec's numbers are for. Other plans scale them.
   private static final double SPEC_K = 300;
 
@@ -48,7 +50,7 @@ final class Picker {
     this.shards = shards;
     double scale = Math.max(0.5, problem.slots() / SPEC_K);
     coveredHouseholds = spec.coveredHouseholds() * scale;
-    budget = (int) Math.min(MAX_PAIRS / 4, spec.sketchPairs() * Math.max(1, scale));
+    budget = (int) Math.min(MAX_FIRST_PAIRS, spec.sketchPairs() * Math.max(1, scale));
     cap = spec.degreeCap();
     shortlist = Shortlist.join(problem.include(), problem.ranking().head());
     rate = coveredHouseholds / problem.guessReach();
@@ -72,11 +74,25 @@ final class Picker {
       rate = 1;
       return pick();
     }
-    if (!problem.audience().isSelective() && !small) {
-
+    if (problem.audience().isSelective()) {
+      return afterPilot(small ? budget : budget / PILOTS_PER_BUDGET);
+    }
+    if (!small) {
       return pick();
     }
-    // Overall sizes say little about a selective target, and little data may fit whole.
+    // A pool that fits gets exact greedy. A long one is costly to read, and its shortlist may do.
+    boolean poolFits =
+        (double) problem.ranking().poolPairs() <= budget - pairsOf(problem.include());
+    if (poolFits && problem.ranking().beyondTier() == 0) {
+      return afterPilot(budget);
+    }
+    rate = 1;
+    Draft draft = pick();
+    return poolFits && !draft.isExact() ? afterPilot(budget) : draft;
+  }
+
+  /// Overall sizes say little about a selective target, so this starts with a sketch of the pool.
+  private Draft afterPilot(int pilotBudget) {
     RoaringBitmap pool =
         RoaringBitmap.or(problem.pool(), RoaringBitmap.bitmapOf(problem.include()));
     Sketch pilot =
@@ -86,7 +102,7 @@ final class Picker {
                 new Segments.Pool(pool),
                 samples.whole(),
                 Sketch.UNCAPPED,
-                small ? budget : budget / PILOTS_PER_BUDGET)
+                pilotBudget)
             .get();
     Coverage coverage = new Coverage(pilot);
     Draft draft = Draft.ofPool(problem, pilot, coverage);
@@ -154,6 +170,10 @@ final class Picker {
 
   /// The pairs of the shortlist among all households, as far as its sizes are known.
   private double shortlistPairs() {
-    return Arrays.stream(shortlist).mapToDouble(problem.sizes()::get).sum();
+    return pairsOf(shortlist);
+  }
+
+  private double pairsOf(int[] segments) {
+    return Arrays.stream(segments).mapToDouble(problem.sizes()::get).sum();
   }
 }

@@ -17,6 +17,7 @@ public final class Ranking {
   private final int[] tierSizes;
   private final int beyondHead;
   private final int beyondTier;
+  private final long poolPairs;
 
   /// Ranks by size and then by name. The tier holds the head and at most `tierCount` segments.
   public Ranking(
@@ -47,6 +48,13 @@ public final class Ranking {
     head = Arrays.copyOf(tier, Math.min(headCount, tier.length));
     tierSizes = Arrays.stream(tier).map(sizes::sizeOf).toArray();
     beyondHead = tier.length > head.length ? sizes.sizeOf(tier[head.length]) : beyondTier;
+    boolean mayFit = Arrays.stream(headSizes()).asLongStream().sum() <= Picker.MAX_FIRST_PAIRS;
+    poolPairs = mayFit ? sizes.pairsUpTo(pool, Picker.MAX_FIRST_PAIRS) : Long.MAX_VALUE;
+  }
+
+  /// The sum of the pool's sizes, or any number that is too large for a first sketch if it is.
+  long poolPairs() {
+    return poolPairs;
   }
 
   /// The largest segments, largest first.

@@ -40,8 +40,8 @@ public final class ReachQuery implements Query<ReachAnswer> {
     return setting -> {
       var counter =
           new ReachCounter(setting.shards(), new Samples(setting.spec().seed()), audience);
-      Segments ranked = new Segments.Ranked(numbers);
-      Counts counts = exact ? counter.exactly(ranked) : counter.count(ranked, guess);
+      Segments all = new Segments.Pool(RoaringBitmap.bitmapOfUnordered(numbers));
+      Counts counts = exact ? counter.exactly(all) : counter.count(all, guess);
       return new ReachAnswer(
           setting.snapshot(), counts.reach(), counts.low(), counts.high(), counts.exact());
     };

@@ -157,6 +157,16 @@ public final class SizeTable {
     return found;
   }
 
+  /// The sum of the pool's sizes, or the first partial sum that is over a bound.
+  long pairsUpTo(RoaringBitmap pool, long bound) {
+    long pairs = 0;
+    for (PeekableIntIterator members = pool.getIntIterator();
+        members.hasNext() && pairs <= bound; ) {
+      pairs += sizeOf(members.next());
+    }
+    return pairs;
+  }
+
   /// How many of the pool's segments have a household.
   public long present(RoaringBitmap pool) {
     return pool.stream().filter(segment -> sizeOf(segment) > 0).count();

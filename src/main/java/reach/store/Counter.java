@@ -10,7 +10,7 @@ final class Counter implements RunScan.Sink {
   /// Bounds the pairs that are held at once.
   private static final double PIECE_PAIRS = 4_000_000;
 
-  /// The current piece's households under each label, with repeats.
+  /// The current piece's households under each rank, with repeats. Other labels need no order.
   private final IntArrayList[] found;
 
   private final boolean ranked;
@@ -53,11 +53,15 @@ final class Counter implements RunScan.Sink {
 
   @Override
   public void row(RunScan scan, int ordinal, int[] labels, int count) {
+    if (!ranked) {
+      counts[0] += mark(scan.household(ordinal));
+      return;
+    }
     int lowest = labels[0];
     for (int i = 1; i < count; i++) {
       lowest = Math.min(lowest, labels[i]);
     }
-    found[ranked ? lowest : 0].add(scan.household(ordinal));
+    found[lowest].add(scan.household(ordinal));
   }
 
   @Override
@@ -66,24 +70,33 @@ final class Counter implements RunScan.Sink {
     for (int i = 0; i < count; i++) {
       ordinals[i] = households[ordinals[i]];
     }
-    IntArrayList list = found[ranked ? label : 0];
-    list.addElements(list.size(), ordinals, 0, count);
+    if (ranked) {
+      found[label].addElements(found[label].size(), ordinals, 0, count);
+    } else {
+      counts[0] += markAll(ordinals, count);
+    }
   }
 
   private void countPiece() {
     for (int label = 0; label < found.length; label++) {
-      int[] households = found[label].elements();
-      int size = found[label].size();
-      int repeats = 0;
-      for (int i = 0; i < size; i++) {
-        int household = households[i];
-        long word = counted[household >>> 6];
-        repeats += (int) (word >>> household) & 1;
-        counted[household >>> 6] = word | 1L << household;
-      }
-      counts[label] += size - repeats;
-      pairs += size;
+      counts[label] += markAll(found[label].elements(), found[label].size());
+      pairs += found[label].size();
       found[label].clear();
     }
+  }
+
+  private int markAll(int[] households, int count) {
+    int fresh = 0;
+    for (int i = 0; i < count; i++) {
+      fresh += mark(households[i]);
+    }
+    return fresh;
+  }
+
+  /// 1 if the household was not counted before, and otherwise 0.
+  private int mark(int household) {
+    long word = counted[household >>> 6];
+    counted[household >>> 6] = word | 1L << household;
+    return (int) (~word >>> household) & 1;
   }
 }

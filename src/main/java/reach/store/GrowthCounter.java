@@ -1,5 +1,6 @@
 package reach.store;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -8,8 +9,9 @@ import reach.question.Question;
 import reach.question.Segments;
 import reach.question.Tally;
 
-/// Counts the pairs that each segment gained between two snapshots. A run that lies wholly between
-/// them gives the lengths of its posting lists; one that straddles either is read by rows.
+/// Counts the pairs that each segment gained between two snapshots. A run that starts between them
+/// gives the lengths of its posting lists, less what came too late. Otherwise the rows that changed
+/// are read.
 final class GrowthCounter {
   /// Beyond this many counts, an array over all labels is smaller than a list.
   private static final int MAX_LISTED = 2_000_000;
@@ -29,11 +31,12 @@ final class GrowthCounter {
     for (Run run : runs) {
       int after = run.span.tagAt(since);
       int through = run.span.tagAt(snapshot);
-      if (after < 0 && through == Integer.MAX_VALUE) {
+      if (after < 0 && through >= 0) {
         counter.addLists(run, question.segments(), selector);
         counter.households += run.span.householdsAfter() - run.span.householdsBefore();
-      } else if (after < through) {
-        counter.addRows(run, after, through, selector);
+        counter.addRows(run, through, Integer.MAX_VALUE, selector, -1);
+      } else {
+        counter.addRows(run, after, through, selector, 1);
       }
     }
     return counter.tally();
@@ -57,20 +60,24 @@ final class GrowthCounter {
     }
   }
 
-  private void addRows(Run run, int after, int through, Selector selector) {
+  /// Adds the pairs with a tag above `after` and up to `through`, or takes them back.
+  private void addRows(Run run, int after, int through, Selector selector, int sign) {
+    if (after >= through) {
+      return;
+    }
     RowReader rows = new RowReader(run);
-    for (int ordinal = 0; ordinal < run.households(); ordinal++) {
-      rows.moveTo(ordinal);
-      rows.open();
+    IntArrayList changed = run.lastTags.after(after, 0, run.households());
+    for (int next = 0; next < changed.size(); next++) {
+      rows.visitRow(changed.elements(), next, changed.size());
       if (rows.household() >= run.span.householdsBefore()
           && rows.minTag > after
           && rows.minTag <= through) {
-        households++;
+        households += sign;
       }
       int count = rows.read(after, through, selector.limit());
       count = selector.label(rows.segments, count);
       for (int i = 0; i < count; i++) {
-        add(rows.segments[i], 1);
+        add(rows.segments[i], sign);
       }
     }
   }
@@ -80,7 +87,7 @@ final class GrowthCounter {
       dense[label] += count;
       return;
     }
-    listed.add(RunWriter.pack(label, count));
+    listed.add((long) label << 32 | Integer.toUnsignedLong(count));
     if (listed.size() == MAX_LISTED) {
       dense = IntArrays.grow(dense, (int) (listed.longStream().max().orElseThrow() >>> 32) + 1);
       listed.forEach(entry -> dense[(int) (entry >>> 32)] += (int) entry);

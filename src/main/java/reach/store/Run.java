@@ -59,6 +59,7 @@ final class Run {
   final Span span;
   final long pairs;
   final Index index;
+  final LastTags lastTags = new LastTags(this);
 
   Run(Pages pages, Span span, long pairs, Index index) {
     this.pages = pages;

@@ -17,11 +17,11 @@ final class RunScan {
   private static final double FAR_ROW = 600;
   private static final double ROW_PAIR = 3.5;
 
+  /// A tenth of what loading a row's last tag costs, since later questions use it too.
+  private static final double LAST_TAG = 10;
+
   /// Bounds the ordinals that are kept for later questions.
   private static final int MAX_REMEMBERED = 200_000;
-
-  /// A gap takes about this much.
-  private static final int POSTING_BYTES = 2;
 
   /// Receives pairs, a row or part of a posting list at a time. It may reorder the arrays. A scan
   /// passes on its lists in the order of their labels.
@@ -33,10 +33,9 @@ final class RunScan {
 
   final Run run;
   final RowReader rows;
-  private final PostingReader postings;
+
   private final int maxTag;
-  private final int[] chunk = new int[ListFormat.CHUNK];
-  private final long[] guesses = new long[Cursor.BATCH];
+
   private @Nullable IntArrayList selected;
   private final @Nullable IntArrayList among;
 
@@ -58,7 +57,7 @@ final class RunScan {
     this.among = among;
     this.run = run;
     rows = new RowReader(run);
-    postings = new PostingReader(run);
+
     maxTag = run.span.tagAt(snapshot);
   }
 
@@ -110,32 +109,49 @@ final class RunScan {
     if (from == to || selector.size() == 0 || members.share() == 0) {
       return;
     }
-    if (prefersPostings(members.share(), selector)) {
-      scanPostings(members, selector.listsIn(run), sink);
-    } else {
-      scanRows(members, selector, sink);
+    if (!prefersPostings(members.share(), selector)) {
+      scanRows(select(members), selector, sink);
+      return;
     }
+    Selector.Lists lists = selector.listsIn(run);
+    ListScan scan = new ListScan(run, from, to);
+    ListScan.Filter filter;
+    if (maxTag != Integer.MAX_VALUE) {
+      IntArrayList unchanged = select(members).clone();
+      scanRows(run.lastTags.takeAfter(maxTag, unchanged), selector, sink);
+      filter = scan.only(unchanged);
+    } else if (members.share() < 1 && isWorthSelecting(lists, members)) {
+      filter = scan.only(select(members));
+    } else {
+      filter = (ordinals, count) -> members.retain(run.index.households(), ordinals, count);
+    }
+    scannedPairs +=
+        scan.read(
+            lists, filter, (label, ordinals, count) -> sink.postings(this, label, ordinals, count));
+  }
+
+  /// Testing an ordinal is much cheaper than fetching and testing its household.
+  private boolean isWorthSelecting(Selector.Lists lists, Members members) {
+    return lists.pairs()
+        > run.households() * (selected == null ? 0.25 : 0.02 + members.share() / 4);
   }
 
   /// Passes on each member that has a pair here, as a row with the single label 0.
   void scanHouseholds(Members members, Sink sink) {
+    int[] label = {0};
     for (int ordinal : select(members)) {
       if (maxTag != Integer.MAX_VALUE) {
         rows.moveTo(ordinal);
         rows.open();
       }
       if (maxTag == Integer.MAX_VALUE || rows.minTag <= maxTag) {
-        chunk[0] = 0;
-        sink.row(this, ordinal, chunk, 1);
+        sink.row(this, ordinal, label, 1);
       }
     }
   }
 
   private boolean prefersPostings(double share, Selector selector) {
-    // Only rows carry tags, so only they can show the run as it was part of the way through.
-    if (maxTag != Integer.MAX_VALUE) {
-      return false;
-    }
+
     double degree = (double) run.pairs / run.households();
     double perRow = (share > 0.3 ? NEAR_ROW : FAR_ROW) + ROW_PAIR * degree;
     double members = (to - from) * share;
@@ -143,6 +159,13 @@ final class RunScan {
         selected == null
             ? members * perRow + (to - from)
             : Math.min(members, selected.size()) * perRow;
+    if (maxTag != Integer.MAX_VALUE) {
+      if (!run.lastTags.loaded() && byRows < run.households() * LAST_TAG) {
+        return false;
+      }
+      // The rows that changed after the snapshot are read either way.
+      byRows *= 1 - (double) run.lastTags.after(maxTag, from, to).size() / (to - from);
+    }
     // Lists are found once for all pieces, so it pays when rows have cost as much in all.
     if (!selector.hasLists(run) && findingCost(selector) > selector.chargeRows(run, byRows)) {
       return false;
@@ -162,8 +185,7 @@ final class RunScan {
     return Math.min((double) lists, pages + SHARED_PAGE * lists);
   }
 
-  private void scanRows(Members members, Selector selector, Sink sink) {
-    IntArrayList ordinals = select(members);
+  private void scanRows(IntArrayList ordinals, Selector selector, Sink sink) {
     for (int i = 0; i < ordinals.size(); i++) {
       rows.visitRow(ordinals.elements(), i, ordinals.size());
       int count = rows.read(-1, maxTag, selector.limit());
@@ -183,85 +205,5 @@ final class RunScan {
     }
     selectedAt = members.changes();
     return selected;
-  }
-
-  private void scanPostings(Members members, Selector.Lists lists, Sink sink) {
-    ListFormat list = postings.list;
-    // Testing an ordinal here is much cheaper than fetching and testing its household.
-    boolean many =
-        lists.pairs() > run.households() * (selected == null ? 0.25 : 0.02 + members.share() / 4);
-    long[] marks = many && members.share() < 1 ? marks(select(members)) : null;
-    for (int i = 0; i < lists.size(); i++) {
-      if (i % Cursor.BATCH == 0 && !run.inMemory()) {
-        prefetch(lists, i, Math.min(lists.size(), i + Cursor.BATCH));
-      }
-      list.open(lists.starts()[i], lists.counts()[i]);
-      int next = from == 0 ? 0 : list.chunkOf(from, likelyChunk());
-      for (int previous = list.seek(next); next < list.chunks() && previous < to - 1; next++) {
-        int count = list.next(next, previous, chunk, 0, to);
-        previous = chunk[count - 1];
-        scannedPairs += count;
-        if (chunk[0] < from || previous >= to) {
-          count = keepInRange(count);
-        }
-        count =
-            marks == null
-                ? members.retain(run.index.households(), chunk, count)
-                : keepMarked(marks, count);
-        if (count > 0) {
-          sink.postings(this, lists.labels()[i], chunk, count);
-        }
-      }
-    }
-  }
-
-  /// The chunk of the open list in which the range would start if its ordinals were evenly spread.
-  private int likelyChunk() {
-    return (int) (postings.list.count * ((double) from / run.households()) / ListFormat.CHUNK);
-  }
-
-  private void prefetch(Selector.Lists lists, int first, int end) {
-    for (int i = first; i < end; i++) {
-      postings.list.open(lists.starts()[i], lists.counts()[i]);
-      guesses[i - first] = postings.list.peekChunk(likelyChunk());
-    }
-    double share = (double) (to - from) / run.households();
-    for (int i = first; i < end; i++) {
-      int count = lists.counts()[i];
-      long wanted = Math.min(count, ListFormat.CHUNK + (long) (share * count));
-      postings.prefetch(guesses[i - first], POSTING_BYTES * wanted);
-    }
-  }
-
-  private long[] marks(IntArrayList ordinals) {
-    long[] marks = new long[(to - from) / 64 + 1];
-    for (int i = 0; i < ordinals.size(); i++) {
-      int offset = ordinals.getInt(i) - from;
-      marks[offset >>> 6] |= 1L << offset;
-    }
-    return marks;
-  }
-
-  private int keepMarked(long[] marks, int count) {
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      int offset = chunk[i] - from;
-      chunk[kept] = chunk[i];
-      kept += (int) (marks[offset >>> 6] >>> offset) & 1;
-    }
-    return kept;
-  }
-
-  private int keepInRange(int count) {
-    int start = 0;
-    while (start < count && chunk[start] < from) {
-      start++;
-    }
-    int end = start;
-    while (end < count && chunk[end] < to) {
-      end++;
-    }
-    System.arraycopy(chunk, start, chunk, 0, end - start);
-    return end - start;
   }
 }
