@@ -82,7 +82,7 @@ final class Admission {
     }
     var fence = new Gate.Fence(reopeningTerm);
     // Voters first: witnesses must not give up an era that the catalog could stay in.
-    if (!(gate.afterFence(fence, poll(self, reopeningTerm)) instanceof Gate.Enter)) {
+    if (!gate.holds(fence, poll(self, reopeningTerm))) {
       return new Gate.Wait();
     }
     Testimony testimony = links.witnesses().hear(reopeningTerm);

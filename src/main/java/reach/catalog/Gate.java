@@ -43,7 +43,7 @@ record Gate(int voters, boolean acceptLoss) {
     }
     long term = newestTerm(reports);
     // An empty log has no history, and none is founded while a node remembers one.
-    if (count(reports, Standing.CURRENT) <= voters / 2
+    if (!mostAreCurrent(reports)
         && (acceptLoss || !everyone || !newestEntry(reports).equals(Position.NONE))) {
       return new Reopen(term);
     }
@@ -52,16 +52,23 @@ record Gate(int voters, boolean acceptLoss) {
     return everyone ? enter(reports, term) : new Fence(term + 1);
   }
 
+  /// A voter that was current at the first poll may have come back on an old disk since.
   Verdict afterFence(Fence fence, List<Report> reports) {
-    List<Report> fenced = reports.stream().filter(report -> report.term() >= fence.term()).toList();
-    return enough(fenced) ? enter(fenced, fence.term()) : new Wait();
+    List<Report> fenced = fenced(fence, reports);
+    return enough(fenced) && mostAreCurrent(fenced) ? enter(fenced, fence.term()) : new Wait();
+  }
+
+  /// Whether enough voters have moved to the term for the witnesses to be heard.
+  boolean holds(Fence fence, List<Report> reports) {
+    return enough(fenced(fence, reports));
   }
 
   Verdict afterHearing(Fence fence, Testimony testimony, List<Report> reports) {
-    Verdict verdict = afterFence(fence, reports);
-    if (!(verdict instanceof Enter(Floor floor))) {
-      return verdict;
+    if (!holds(fence, reports)) {
+      return new Wait();
     }
+    Enter verdict = enter(fenced(fence, reports), fence.term());
+    Floor floor = verdict.floor();
     if (!acceptLoss && !floor.last().atLeast(testimony.newest())) {
       return new Behind(floor.last());
     }
@@ -70,6 +77,14 @@ record Gate(int voters, boolean acceptLoss) {
       return new Reopen(known);
     }
     return acceptLoss || testimony.awaited().isEmpty() ? verdict : new Wait();
+  }
+
+  private boolean mostAreCurrent(List<Report> reports) {
+    return count(reports, Standing.CURRENT) > voters / 2;
+  }
+
+  private static List<Report> fenced(Fence fence, List<Report> reports) {
+    return reports.stream().filter(report -> report.term() >= fence.term()).toList();
   }
 
   private boolean enough(List<Report> reports) {

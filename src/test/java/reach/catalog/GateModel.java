@@ -446,7 +446,11 @@ final class GateModel {
         }
       }
       Voter voter = next.voters[i];
-      Step step = voter.step;
+      if (voter.step == Step.FENCE_TO_REOPEN && gate.holds(new Gate.Fence(fence), reports)) {
+        voter.step = Step.HEAR;
+        visit(next);
+        continue;
+      }
       Gate.Verdict verdict = judge(voter, reports);
       voter.fence = 0;
       voter.step = Step.FENCE;
@@ -460,10 +464,6 @@ final class GateModel {
           long term = Math.max(after, next.highestStood) + 1;
           voter.fence = term <= maxTerm ? (int) term : 0;
           voter.step = term <= maxTerm ? Step.FENCE_TO_REOPEN : Step.FENCE;
-        }
-        case Gate.Enter _ when step == Step.FENCE_TO_REOPEN -> {
-          voter.fence = fence;
-          voter.step = Step.HEAR;
         }
         case Gate.Enter(Floor floor) -> {
           voter.raise(floor.term());
@@ -480,7 +480,7 @@ final class GateModel {
     }
     var fence = new Gate.Fence(voter.fence);
     if (voter.step != Step.JUDGE) {
-      return gate.afterFence(fence, reports);
+      return voter.step == Step.FENCE ? gate.afterFence(fence, reports) : new Gate.Wait();
     }
     // A term has one entry, so the term alone decides whether a log reaches it.
     Position newest = voter.heard == 0 ? Position.NONE : new Position(voter.heard, 0);

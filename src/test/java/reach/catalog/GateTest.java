@@ -107,6 +107,16 @@ final class GateTest {
     assertThat(decide(5, BACK, BACK, RUNNING, RUNNING)).isEqualTo(new Reopen(4));
   }
 
+  /// The shortest run that needs this has five voters and two old disks, which is slow to explore.
+  @Test
+  void aFenceDoesNotDoOnceASecondVoterHasRestarted() {
+    var gate = new Gate(5, false);
+    assertThat(gate.afterFence(new Fence(4), List.of(BACK, RUNNING, RUNNING, RUNNING)))
+        .isInstanceOf(Enter.class);
+    assertThat(gate.afterFence(new Fence(4), List.of(BACK, BACK, RUNNING, RUNNING)))
+        .isInstanceOf(Wait.class);
+  }
+
   @Test
   void aHearingHoldsUpTheVotersThatAreBehindUntilTheLossIsAccepted() {
     var level = new Testimony(LAST, "n5", 9, List.of());
