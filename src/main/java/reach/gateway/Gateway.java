@@ -52,7 +52,7 @@ public final class Gateway implements AutoCloseable {
     server =
         Javalin.create(
             javalin -> {
-              HttpServer.configure(javalin, config, tls, lanes.maxThreads());
+              JettySettings.configure(javalin, config, tls, lanes.maxThreads());
               addRoutes(
                   new Router(javalin.routes, access, lanes, backend.obstacle(), meters),
                   description);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import reach.cluster.NodeConfig;
 
 /// The settings of Javalin and Jetty: the listener, threads, the page and its security headers.
-final class HttpServer {
+final class JettySettings {
   private static final int SPARE_THREADS = 128;
   private static final int MAX_CONNECTIONS = 10_000;
   private static final int ACCEPT_QUEUE = 4096;
@@ -42,7 +42,7 @@ final class HttpServer {
           "Cross-Origin-Opener-Policy",
           "same-origin");
 
-  private HttpServer() {}
+  private JettySettings() {}
 
   /// @param laneThreads the most threads that the lanes can hold
   static void configure(
@@ -63,13 +63,13 @@ final class HttpServer {
     javalin.jetty.addConnector((server, http) -> connector(server, http, config, tls));
     javalin.jetty.modifyServer(
         server -> {
-          server.setErrorHandler(HttpServer::sendProblem);
+          server.setErrorHandler(JettySettings::sendProblem);
           var limit = new NetworkConnectionLimit(MAX_CONNECTIONS, server);
           limit.setEndPointIdleTimeout(CROWDED_IDLE_TIMEOUT.toMillis());
           server.addBean(limit);
         });
     javalin.jetty.modifyServletContextHandler(
-        handler -> handler.setErrorHandler(HttpServer::sendProblem));
+        handler -> handler.setErrorHandler(JettySettings::sendProblem));
 
     javalin.routes.before(context -> SECURITY_HEADERS.forEach(context::header));
     javalin.staticFiles.add("/web", Location.CLASSPATH);
