@@ -155,8 +155,7 @@ public final class Solver implements Queries, AutoCloseable {
     if (current.isPresent()) {
       return current.get();
     }
-    RoaringBitmap segments = query.segments();
-    boolean few = segments.getLongCardinality() <= FEW_SEGMENTS;
+    boolean few = query.segments().getLongCardinality() <= FEW_SEGMENTS;
     if (!few) {
       slot.becomeHeavy();
     }
@@ -167,6 +166,8 @@ public final class Solver implements Queries, AutoCloseable {
                 few || at.snapshot() > 2 * snapshot
                     ? new Start(new SizeTable(), 0)
                     : new Start(table.copy(), at.snapshot()));
+    // Only now does it hold every segment that the copy has, some of them from after the snapshot.
+    RoaringBitmap segments = query.segments();
     gatherAt(Math.max(snapshot, start.snapshot), deadline)
         .addGrowth(
             Math.min(snapshot, start.snapshot),

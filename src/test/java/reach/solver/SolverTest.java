@@ -127,6 +127,29 @@ class SolverTest {
   }
 
   @Test
+  void pinnedPlanOnAHugePoolIgnoresASegmentThatIsNamedMeanwhile() {
+    IntStream.range(0, 3).forEach(_ -> commit());
+    GrowingNames names = new GrowingNames(250_000);
+    var transport = network.join(new Address("other", 1));
+    try (var other =
+        new Solver(SHARDING, ledger, transport, names, _ -> {}, new SimpleMeterRegistry())) {
+      other.search("", 1);
+      names.growOnceCounted(
+          newcomer -> {
+            PairBatch batch = new PairBatch();
+            IntStream.range(0, 5_000).forEach(i -> batch.add(Household.of("new/" + i), newcomer));
+            commit(batch.slices(SHARDING));
+            assertThat(other.search("", 1).segments().getFirst().size()).isEqualTo(5_000);
+          });
+
+      PlanAnswer pinned = other.plan(plan(1).compared().when(at(2)).request());
+
+      assertThat(snapshot).isEqualTo(4);
+      assertThat(pinned.comparison()).isEqualTo(new PlanAnswer.Comparison(600, 600));
+    }
+  }
+
+  @Test
   void snapshotsOutsideTheKeptRangeAreRefused() {
     IntStream.range(0, 3).forEach(_ -> commit());
     horizon = 2;
@@ -314,7 +337,10 @@ class SolverTest {
   }
 
   private void commit() {
-    byte[][] slices = nextSlices();
+    commit(nextSlices());
+  }
+
+  private void commit(byte[][] slices) {
     for (int group = 0; group < slices.length; group++) {
       stores.get(group).apply(List.of(slices[group]));
     }
