@@ -1,5 +1,6 @@
 package reach.store;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.zip.CRC32C;
 
 /// One thread's window on [Pages]. It reads further ahead the longer it moves straight on.
@@ -8,7 +9,7 @@ final class Cursor {
   static final int SLACK_BYTES = 16;
 
   /// How many scattered reads are prefetched together.
-  static final int BATCH = 16;
+  static final int BATCH = 64;
 
   private static final int MAX_AHEAD_PAGES = 32;
   private static final int MAX_PREFETCH_BYTES = 1024;
@@ -28,6 +29,11 @@ final class Cursor {
   private long end;
   private int aheadPages;
   private long lastJump;
+
+  /// The pages to prefetch before the next read.
+  private long[] queue = LongArrays.EMPTY_ARRAY;
+
+  private int queued;
 
   /// Keeps the compiler from dropping prefetches.
   @SuppressWarnings("unused")
@@ -61,13 +67,34 @@ final class Cursor {
   /// for memory, and the waits of a batch of these overlap. Any range is safe.
   void prefetch(long from, long length) {
     if (pages instanceof Pages.InFile file) {
-      touched += file.touch(from, Math.clamp(length, 1, MAX_PREFETCH_BYTES));
+      long last = (from + Math.clamp(length, 1, MAX_PREFETCH_BYTES) - 1) / Pages.CONTENT_BYTES;
+      enqueue(Math.max(0, from) / Pages.CONTENT_BYTES, Math.min(file.pages(), last + 1));
+    }
+  }
+
+  private void enqueue(long firstPage, long endPage) {
+    for (long page = firstPage; page < endPage; page++) {
+      if (queued == queue.length) {
+        queue = LongArrays.grow(queue, queued + BATCH);
+      }
+      queue[queued++] = page;
+    }
+  }
+
+  private void fetch(Pages.InFile file) {
+    if (queued > 0) {
+      touched += file.touch(queue, queued);
+      queued = 0;
     }
   }
 
   /// A guess at the int at an offset. It is unchecked, so it may only steer a [#prefetch].
   int peek(long from) {
-    return pages instanceof Pages.InFile file ? file.peek(from) : 0;
+    if (!(pages instanceof Pages.InFile file)) {
+      return 0;
+    }
+    fetch(file);
+    return file.peek(from);
   }
 
   int intAt(long from) {
@@ -134,8 +161,9 @@ final class Cursor {
     boolean streaming = from - lastJump > STREAMING_BYTES;
     if (count > 2 && !streaming) {
       // Each page is checked before the next is copied, so their waits would not overlap.
-      touched += file.touch(firstPage * Pages.CONTENT_BYTES, count * Pages.CONTENT_BYTES);
+      enqueue(firstPage, firstPage + count);
     }
+    fetch(file);
     file.read(firstPage, count, bytes, crc, streaming);
     first = firstPage * Pages.CONTENT_BYTES;
     end = first + (long) count * Pages.CONTENT_BYTES;

@@ -87,6 +87,13 @@ final class ListFormat {
     return table;
   }
 
+  /// Prefetches what [#peekChunk] and [#chunkOf] will read, if the open list has several chunks.
+  void prefetchSkip(int chunk) {
+    if (chunks > 1) {
+      skips.prefetch(table + 8L * Math.max(0, chunk - 1), 16);
+    }
+  }
+
   /// A guess at where one of the open list's chunks is, which may only steer a prefetch.
   long peekChunk(int chunk) {
     return chunk == 0 ? body : body + skips.peek(table + 8L * chunk - 4);

@@ -22,7 +22,6 @@ final class ListScan {
   private final PostingReader reader;
   private final ListFormat list;
   private final int[] chunk = new int[ListFormat.CHUNK];
-  private final long[] guesses = new long[Cursor.BATCH];
 
   ListScan(Run run, int from, int to) {
     this.run = run;
@@ -78,15 +77,16 @@ final class ListScan {
   }
 
   private void prefetch(Selector.Lists lists, int first, int end) {
-    for (int i = first; i < end; i++) {
+    for (int i = first; i < end && from > 0; i++) {
       list.open(lists.starts()[i], lists.counts()[i]);
-      guesses[i - first] = list.peekChunk(likelyChunk());
+      list.prefetchSkip(likelyChunk());
     }
     double share = (double) (to - from) / run.households();
     for (int i = first; i < end; i++) {
       int count = lists.counts()[i];
       long wanted = Math.min(count, ListFormat.CHUNK + (long) (share * count));
-      reader.prefetch(guesses[i - first], POSTING_BYTES * wanted);
+      list.open(lists.starts()[i], count);
+      reader.prefetch(list.peekChunk(likelyChunk()), POSTING_BYTES * wanted);
     }
   }
 

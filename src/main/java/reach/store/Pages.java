@@ -72,13 +72,12 @@ sealed interface Pages {
       }
     }
 
-    /// Loads a byte from each cache line of the pages that hold a range, as far as the file goes,
-    /// and returns their meaningless sum.
-    int touch(long from, int length) {
-      long last = Math.min(pages() - 1, (from + length - 1) / CONTENT_BYTES);
+    /// Loads a byte from each cache line of some pages, and returns their meaningless sum. The loop
+    /// is short so that the processor can wait for many pages at once.
+    int touch(long[] pages, int count) {
       int sum = 0;
-      for (long page = Math.max(0, from) / CONTENT_BYTES; page <= last; page++) {
-        long at = page * PAGE_BYTES;
+      for (int i = 0; i < count; i++) {
+        long at = pages[i] * PAGE_BYTES;
         sum +=
             mapped.get(ValueLayout.JAVA_BYTE, at)
                 + mapped.get(ValueLayout.JAVA_BYTE, at + 64)
