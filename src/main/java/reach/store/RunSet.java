@@ -48,9 +48,7 @@ final class RunSet {
 
     @Override
     public void close() {
-      synchronized (RunSet.this) {
-        runs.forEach(RunSet.this::release);
-      }
+      unmap(release(runs));
     }
   }
 
@@ -133,10 +131,12 @@ final class RunSet {
     return List.copyOf(claimed);
   }
 
-  synchronized void unclaim(List<Run> claimed) {
-    claimed.forEach(merging::remove);
-    claimed.forEach(this::release);
-    notifyAll();
+  void unclaim(List<Run> claimed) {
+    unmap(release(claimed));
+    synchronized (this) {
+      claimed.forEach(merging::remove);
+      notifyAll();
+    }
   }
 
   /// The current runs with `merged` in place of `inputs`, or at the end if there are none.
@@ -151,7 +151,7 @@ final class RunSet {
     runs = with(inputs, merged);
     rent.replace(inputs, merged);
     hold(merged);
-    inputs.forEach(this::release);
+    unmap(release(inputs));
   }
 
   /// Waits for merges to end, and unmaps each file once nobody reads it.
@@ -161,7 +161,7 @@ final class RunSet {
       while (!merging.isEmpty()) {
         wait();
       }
-      runs.forEach(this::release);
+      unmap(release(runs));
     }
   }
 
@@ -169,9 +169,22 @@ final class RunSet {
     holders.merge(run, 1, Integer::sum);
   }
 
-  private void release(Run run) {
-    if (holders.merge(run, -1, Integer::sum) == 0) {
-      holders.remove(run);
+  /// Returns the runs that nobody holds any more.
+  private synchronized List<Run> release(List<Run> held) {
+    List<Run> unused = new ArrayList<>();
+    for (Run run : held) {
+      if (holders.merge(run, -1, Integer::sum) == 0) {
+        holders.remove(run);
+        unused.add(run);
+      }
+    }
+    return unused;
+  }
+
+  /// This frees a deleted file's blocks, which can take a quarter of a second. So the last holder
+  /// of a replaced file, a reader or its merge, calls it without the lock.
+  private static void unmap(List<Run> unused) {
+    for (Run run : unused) {
       if (run.pages instanceof Pages.InFile file) {
         file.arena().close();
       }
