@@ -40,6 +40,7 @@ final class Failover {
   private final Gateways gateways;
   private final String token;
   private final AtomicLong refusalsSeen = new AtomicLong();
+  private volatile boolean closed;
 
   Failover(HttpClient http, Gateways gateways, String token) {
     // The HTTP client would quote a bad header value, and so the token, in its exception.
@@ -63,6 +64,12 @@ final class Failover {
 
   long refusalsSeen() {
     return refusalsSeen.get();
+  }
+
+  /// Ends every call, which would otherwise take the closed connections for dead gateways.
+  void close() {
+    closed = true;
+    http.shutdownNow();
   }
 
   private record Attempt(CompletableFuture<HttpResponse<byte[]>> response, long startNanos) {}
@@ -104,6 +111,9 @@ final class Failover {
     Answer run() {
       try {
         while (!deadline.passed()) {
+          if (closed) {
+            throw new Refusal(Reason.UNAVAILABLE, "the client is closed");
+          }
           if (running.isEmpty() || (repeatable && askAnother.passed())) {
             startNext();
           }

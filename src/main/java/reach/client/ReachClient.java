@@ -37,7 +37,6 @@ public final class ReachClient implements AutoCloseable {
 
   record Latest(long snapshot) {}
 
-  private final HttpClient http;
   private final Failover failover;
 
   /// Connects over HTTP, or over HTTPS with the JVM's trusted certificates.
@@ -55,8 +54,7 @@ public final class ReachClient implements AutoCloseable {
     if (tls != null) {
       builder.sslContext(tls);
     }
-    this.http = builder.build();
-    this.failover = new Failover(http, new Gateways(gateways), token);
+    this.failover = new Failover(builder.build(), new Gateways(gateways), token);
   }
 
   /// The default pool has a thread for each upload. Until the cipher is compiled each is busy, and
@@ -140,6 +138,6 @@ public final class ReachClient implements AutoCloseable {
   /// Abandons any calls in flight.
   @Override
   public void close() {
-    http.shutdownNow();
+    failover.close();
   }
 }

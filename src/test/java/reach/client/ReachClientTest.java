@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.awaitility.Awaitility.await;
 
 import java.net.URI;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
@@ -210,6 +212,20 @@ class ReachClientTest {
     gateway.close();
     assertThatThrownBy(client::snapshot)
         .hasMessage("cannot reach %s: nothing is listening there", gateway.url());
+  }
+
+  @Test
+  void closingEndsTheCallsInFlightAndRefusesLaterOnes() {
+    FakeGateway gateway = gateway(request -> request.body().isEmpty() ? SNAPSHOT : Reply.SILENCE);
+    ReachClient client = client(gateway);
+    client.snapshot();
+    var inFlight = CompletableFuture.runAsync(() -> client.ingest(BATCH));
+    await().until(() -> gateway.requests().size() == 2);
+
+    client.close();
+
+    assertThatThrownBy(inFlight::join).hasRootCauseMessage("the client is closed");
+    assertThatThrownBy(client::snapshot).hasMessage("the client is closed");
   }
 
   @Test
