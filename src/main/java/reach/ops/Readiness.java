@@ -1,5 +1,7 @@
 package reach.ops;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.http.HttpClient;
@@ -55,18 +57,24 @@ final class Readiness {
         ReachClient client = new ReachClient(blueprint.urls(), folder.token())) {
       while (true) {
         requireAllRunning();
-        Optional<String> obstacle = unreadyNodes(http).or(() -> missingCopies(client));
+        List<Member> unready = unreadyNodes(http);
+        Optional<String> obstacle =
+            unready.isEmpty() ? missingCopies(client) : Optional.of(describe(unready));
         if (obstacle.isEmpty()) {
           return;
         }
         if (deadline.passed()) {
           throw new Refusal(
               Reason.UNAVAILABLE,
-              "after %d s, %s. The nodes are still running; their logs are in %s"
-                  .formatted(timeout.toSeconds(), obstacle.get(), folder.dir().resolve("nodes")));
+              "after %d s, %s. The nodes are still running; their logs are in %s%s"
+                  .formatted(
+                      timeout.toSeconds(),
+                      obstacle.get(),
+                      folder.dir().resolve("nodes"),
+                      hint(unready)));
         }
         if (report.passed()) {
-          progress.println("Waiting: " + obstacle.get());
+          progress.println("Waiting: " + obstacle.get() + hint(unready));
           report = Deadline.after(REPORT_EVERY);
         }
         Thread.sleep(POLL);
@@ -74,21 +82,32 @@ final class Readiness {
     }
   }
 
-  private Optional<String> unreadyNodes(HttpClient http) {
+  private List<Member> unreadyNodes(HttpClient http) {
     List<Member> members = blueprint.members();
     var probes = members.stream().map(member -> probe(http, member)).toList();
-    List<String> unready = new ArrayList<>();
+    List<Member> unready = new ArrayList<>();
     for (int i = 0; i < members.size(); i++) {
       Optional<HttpResponse<String>> answer = probes.get(i).join();
       Member member = members.get(i);
       answer.ifPresent(response -> refuseIfStuck(member, response));
       if (answer.filter(ready -> ready.statusCode() == 200).isEmpty()) {
-        unready.add(member.name());
+        unready.add(member);
       }
     }
-    return unready.isEmpty()
-        ? Optional.empty()
-        : Optional.of("these nodes are not ready: " + String.join(" ", unready));
+    return unready;
+  }
+
+  private static String describe(List<Member> unready) {
+    return "these nodes are not ready: " + unready.stream().map(Member::name).collect(joining(" "));
+  }
+
+  /// A node logs what it waits for, such as peers that run another build.
+  private String hint(List<Member> unready) throws IOException {
+    if (unready.isEmpty()) {
+      return "";
+    }
+    Member first = unready.getFirst();
+    return "%n  %s last logged: %s".formatted(first.name(), tail(logOf(first), 1));
   }
 
   private CompletableFuture<Optional<HttpResponse<String>>> probe(HttpClient http, Member member) {
@@ -131,20 +150,28 @@ final class Readiness {
       if (NodeProcesses.isRunning(node.getValue(), folder.node(member))) {
         missedOnce.remove(member);
       } else if (!missedOnce.add(member)) {
-        Path log = folder.node(member).resolve(NodeProcesses.LOG_NAME);
+        Path log = logOf(member);
         throw new Refusal(
             Reason.UNAVAILABLE,
-            "%s has stopped. The end of %s:%n%s".formatted(member.name(), log, tail(log)));
+            "%s has stopped. The end of %s:%n%s"
+                .formatted(member.name(), log, tail(log, LOG_LINES)));
       }
     }
   }
 
-  private static String tail(Path log) throws IOException {
+  private Path logOf(Member member) {
+    return folder.node(member).resolve(NodeProcesses.LOG_NAME);
+  }
+
+  private static String tail(Path log, int count) throws IOException {
+    if (!Files.exists(log)) {
+      return "";
+    }
     List<String> lines =
         new String(Files.readAllBytes(log), StandardCharsets.UTF_8)
             .lines()
             .filter(line -> !line.startsWith("\t"))
             .toList();
-    return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_LINES), lines.size()));
+    return String.join("\n", lines.subList(Math.max(0, lines.size() - count), lines.size()));
   }
 }

@@ -137,6 +137,17 @@ class ClusterIT {
   }
 
   @Test
+  void upThatGivesUpQuotesTheLogOfANodeThatIsNotReady() throws Exception {
+    up("--nodes", 1, "--port", Ports.findFree(1));
+    run("down").succeeded();
+
+    Outcome outcome = launch("up", "--wait-seconds", 0);
+
+    assertThat(outcome.exit()).isEqualTo(1);
+    assertThat(outcome.err()).contains("not ready: n0").containsPattern("n0 last logged: \\S+");
+  }
+
+  @Test
   void nodeThatRunsOutOfMemoryStopsAndUpSaysWhy() throws Exception {
     Outcome outcome =
         launch(
