@@ -63,7 +63,7 @@ public final class Founder implements AutoCloseable {
     witness = allegiance.stand().witness();
     clients = allegiance.transport(this::requireCurrent);
     loop = new Loop(host.scheduler(), "founder");
-    var hearing = new Hearing(host, allegiance.stand()::roster);
+    var hearing = new Hearing(host, () -> allegiance.stand().roster().union(checkpointedRoster()));
     var links = new CatalogServer.Links(host.transport(), clients, this::endHistory, hearing);
     voter = CatalogServer.start(host.config(), machine, links);
     newsdesk = new Newsdesk(host.scheduler(), voter, () -> commit(new Command.Read()));
@@ -103,6 +103,11 @@ public final class Founder implements AutoCloseable {
               throw new Refusal(Reason.UNAVAILABLE, cause);
             });
     witness.see(voter.lineage().head());
+  }
+
+  /// Release 0.1.0 stored no roster, and the log nodes that it drained may be gone for good.
+  private Roster checkpointedRoster() {
+    return Roster.of(machine.state().layout().view());
   }
 
   private boolean leads() {
