@@ -1,15 +1,15 @@
 package reach.catalog;
 
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import reach.catalog.Report.Standing;
@@ -58,6 +58,9 @@ final class GateModel {
     /// The voters whose vote (for a candidate) or acknowledgement (for a leader) it holds.
     int backers;
 
+    /// The voters that may have given it a pre-vote in this term, and then forgotten the term.
+    int lapsed;
+
     Standing standing = Standing.WHOLE;
     boolean open = true;
     Floor floor = new Floor(0, 0, Position.NONE);
@@ -77,6 +80,7 @@ final class GateModel {
       copy.log = log;
       copy.role = role;
       copy.backers = backers;
+      copy.lapsed = lapsed;
       copy.standing = standing;
       copy.open = open;
       copy.floor = floor;
@@ -98,6 +102,7 @@ final class GateModel {
       if (newTerm > term) {
         term = (int) newTerm;
         voted = false;
+        lapsed = 0;
         follow();
       }
     }
@@ -117,7 +122,7 @@ final class GateModel {
       return new Report(open ? Standing.CURRENT : standing, term, last());
     }
 
-    /// Everything but `backers`, without the parts of the floor that can no longer matter.
+    /// Everything but the sets of voters, without the parts of the floor that can no longer matter.
     @SuppressWarnings("EnumOrdinal")
     long key() {
       long bound = 0;
@@ -200,8 +205,12 @@ final class GateModel {
   private final Witness witness;
   private final Rule rule;
   private final Gate gate;
-  private final Set<BigInteger> seen = new HashSet<>();
+
+  /// Fingerprints. Among 100 million states, two collide with odds of 1 in 3,700.
+  private final LongSet seen = new LongOpenHashSet();
+
   private final Deque<World> queue = new ArrayDeque<>();
+  private final HashStream64 key = Hashing.komihash5_0().hashStream();
   private String violation;
   private String run = "";
   private int recoveries;
@@ -319,10 +328,16 @@ final class GateModel {
     }
   }
 
-  /// Needs a pre-vote, which leaves a majority in the candidate's term. One may have forgotten it.
+  /// Needs a pre-vote, which leaves a majority in the candidate's term. Some may have forgotten it.
   private void stand(World world, int i) {
     Voter voter = world.voters[i];
-    long near = Arrays.stream(world.voters).filter(v -> v.forgot || v.term >= voter.term).count();
+    int near = 0;
+    for (int j = 0; j < size; j++) {
+      Voter other = world.voters[j];
+      // A lone forgetful disk is allowed more: it backs anyone, for good.
+      boolean lapsed = maxForgetful == 1 ? other.forgot : (voter.lapsed >> j & 1) != 0;
+      near += lapsed || other.term >= voter.term ? 1 : 0;
+    }
     if (voter.term < maxTerm && near > size / 2 && voter.floor.allowsLog(voter.last())) {
       World next = world.copy();
       Voter candidate = next.edit(i);
@@ -416,8 +431,7 @@ final class GateModel {
   }
 
   /// No restart keeps the vote, because the disk check drops it.
-  private static World rebooted(
-      World world, int i, Standing standing, int term, int log, boolean forgot) {
+  private World rebooted(World world, int i, Standing standing, int term, int log, boolean forgot) {
     World next = world.copy();
     next.restarts++;
     Voter voter = new Voter();
@@ -428,6 +442,12 @@ final class GateModel {
     voter.floor = null;
     voter.open = false;
     next.voters[i] = voter;
+    for (int j = 0; j < size && maxForgetful > 1; j++) {
+      int asking = world.voters[j].term;
+      if (j != i && term < asking && asking <= world.voters[i].term) {
+        next.edit(j).lapsed |= 1 << i;
+      }
+    }
     return next;
   }
 
@@ -441,11 +461,13 @@ final class GateModel {
       List<Report> reports = new ArrayList<>();
       for (int j = 0; j < size; j++) {
         if ((answering >> j & 1) != 0) {
-          next.edit(j).raise(fence);
+          if (fence > next.voters[j].term) {
+            next.edit(j).raise(fence);
+          }
           reports.add(next.voters[j].report());
         }
       }
-      Voter voter = next.voters[i];
+      Voter voter = next.edit(i);
       if (voter.step == Step.FENCE_TO_REOPEN && gate.holds(new Gate.Fence(fence), reports)) {
         voter.step = Step.HEAR;
         visit(next);
@@ -495,21 +517,28 @@ final class GateModel {
   }
 
   private void visit(World world) {
-    long[] keys = Arrays.stream(world.voters).mapToLong(Voter::key).toArray();
-    Integer[] order = IntStream.range(0, size).boxed().toArray(Integer[]::new);
-    Arrays.sort(order, Comparator.comparingLong(i -> keys[i]));
+    long[] keys = new long[size];
+    int[] order = new int[size];
+    for (int i = 0; i < size; i++) {
+      keys[i] = world.voters[i].key();
+      order[i] = i;
+    }
+    IntArrays.stableSort(order, (a, b) -> Long.compare(keys[a], keys[b]));
     long shared = world.committed | world.termsLed << 5 | world.noted << 10 | world.dropped << 15;
     // Equal only for worlds that differ in their voters' names at most.
-    var key = ByteBuffer.allocate(Long.BYTES * (size + 1));
+    key.reset();
     key.putLong(shared | world.restarts << 20 | world.promised << 23 | world.highestStood << 26);
-    for (int place = 0; place < size; place++) {
-      long packed = keys[order[place]];
+    for (int i : order) {
+      Voter voter = world.voters[i];
+      long packed = keys[i];
       for (int other : order) {
-        packed = packed << 1 | (world.voters[order[place]].backers >> other & 1);
+        boolean matters = voter.term < maxTerm && world.voters[other].term < voter.term;
+        packed = packed << 1 | (voter.backers >> other & 1);
+        packed = packed << 1 | (matters ? voter.lapsed >> other & 1 : 0);
       }
       key.putLong(packed);
     }
-    if (seen.add(new BigInteger(key.array()))) {
+    if (seen.add(key.getAsLong())) {
       queue.add(world);
     }
   }
