@@ -89,15 +89,5 @@ final class Handlers {
     public long nanos() {
       return SYSTEM.nanos() + (reply.isCompletedExceptionally() ? timeout.toNanos() : 0);
     }
-
-    @Override
-    public long epochMillis() {
-      return SYSTEM.epochMillis();
-    }
-
-    @Override
-    public void sleep(Duration duration) throws InterruptedException {
-      SYSTEM.sleep(duration);
-    }
   }
 }

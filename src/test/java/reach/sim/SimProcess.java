@@ -138,14 +138,4 @@ final class SimProcess implements Scheduler, Clock {
   public long nanos() {
     return originNanos + world.nanos();
   }
-
-  @Override
-  public long epochMillis() {
-    return world.random.nextLong(1L << 42);
-  }
-
-  @Override
-  public void sleep(Duration duration) {
-    pause(duration);
-  }
 }

@@ -57,21 +57,7 @@ class SlotsTest {
   @Test
   void longLineRefusesEarlyThoseThatWouldEndTooLate() {
     AtomicLong now = new AtomicLong();
-    Clock clock =
-        new Clock() {
-          @Override
-          public long nanos() {
-            return now.get();
-          }
-
-          @Override
-          public long epochMillis() {
-            return 0;
-          }
-
-          @Override
-          public void sleep(Duration duration) {}
-        };
+    Clock clock = now::get;
     Deadline deadline = Deadline.after(clock, Duration.ofMinutes(200));
     Queue<Slots.Slot> working = new ConcurrentLinkedQueue<>();
     Queue<Reason> refused = new ConcurrentLinkedQueue<>();
