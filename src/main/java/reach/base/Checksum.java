@@ -1,5 +1,8 @@
 package reach.base;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /// The checksum of stored formats.
@@ -15,5 +18,25 @@ public final class Checksum {
 
   public static int of(byte[] bytes) {
     return of(bytes, 0, bytes.length);
+  }
+
+  /// The content, followed by its checksum in little-endian order.
+  public static byte[] seal(byte[] content) {
+    byte[] sealed = Arrays.copyOf(content, content.length + Integer.BYTES);
+    littleEndian(sealed).putInt(content.length, of(content));
+    return sealed;
+  }
+
+  /// The content that was sealed. Refuses as `DAMAGED`, naming the subject, if there is none.
+  public static byte[] unseal(byte[] sealed, String subject) {
+    int end = sealed.length - Integer.BYTES;
+    if (end < 1 || littleEndian(sealed).getInt(end) != of(sealed, 0, end)) {
+      throw new Refusal(Reason.DAMAGED, subject + " fails its checksum");
+    }
+    return Arrays.copyOf(sealed, end);
+  }
+
+  private static ByteBuffer littleEndian(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
   }
 }

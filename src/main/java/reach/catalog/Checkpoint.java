@@ -1,7 +1,5 @@
 package reach.catalog;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.List;
 import java.util.stream.Stream;
 import reach.base.Checksum;
@@ -41,19 +39,14 @@ record Checkpoint(Lineage lineage, long names, byte[] state) {
     lineage.ends().forEach(end -> write(end, out));
     out.writeLong(names);
     out.writeBytes(state);
-    out.writeInt(0);
-    byte[] file = out.toBytes();
-    littleEndian(file).putInt(file.length - 4, Checksum.of(file, 0, file.length - 4));
-    return file;
+    return Checksum.seal(out.toBytes());
   }
 
   /// Refuses as `DAMAGED`, or as `MISMATCH` for a whole file of another version.
   static Checkpoint decode(byte[] file, String clusterId) {
-    WireReader in = new WireReader(file);
-    if (file.length < 8
-        || littleEndian(file).getInt(file.length - 4) != Checksum.of(file, 0, file.length - 4)
-        || in.readInt() != MAGIC) {
-      throw new Refusal(Reason.DAMAGED, "the catalog's checkpoint fails its checksum");
+    WireReader in = new WireReader(Checksum.unseal(file, "the catalog's checkpoint"));
+    if (file.length < 2 * Integer.BYTES || in.readInt() != MAGIC) {
+      throw new Refusal(Reason.DAMAGED, "the catalog's checkpoint is another kind of file");
     }
     long version = in.readVarint();
     if (version < 1 || version > VERSION) {
@@ -81,9 +74,5 @@ record Checkpoint(Lineage lineage, long names, byte[] state) {
 
   private static Position read(WireReader in) {
     return new Position(in.readLong(), in.readLong());
-  }
-
-  private static ByteBuffer littleEndian(byte[] file) {
-    return ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN);
   }
 }

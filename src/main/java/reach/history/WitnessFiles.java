@@ -5,7 +5,6 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -49,7 +48,7 @@ record WitnessFiles(Path folder) {
     out.writeLong(memory.seen().term());
     out.writeLong(memory.seen().index());
     out.writeLong(memory.promised());
-    byte[] content = sealed(out);
+    byte[] content = Checksum.seal(out.toBytes());
     Path file = folder.resolve(SEEN);
     if (file.toFile().length() != content.length) {
       replace(file, content);
@@ -63,7 +62,7 @@ record WitnessFiles(Path folder) {
   void write(Roster roster) throws IOException {
     WireWriter out = begin();
     out.writeBytes(Json.write(roster));
-    replace(folder.resolve(ROSTER), sealed(out));
+    replace(folder.resolve(ROSTER), Checksum.seal(out.toBytes()));
   }
 
   /// Changes nothing. Refuses as `DAMAGED`, naming the file.
@@ -99,13 +98,7 @@ record WitnessFiles(Path folder) {
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }
-    int end = bytes.length - Integer.BYTES;
-    if (end < 1
-        || new WireReader(Arrays.copyOfRange(bytes, end, bytes.length)).readInt()
-            != Checksum.of(bytes, 0, end)) {
-      throw new Refusal(Reason.DAMAGED, file + " fails its checksum");
-    }
-    var in = new WireReader(bytes);
+    var in = new WireReader(Checksum.unseal(bytes, file.toString()));
     in.expectVersion(file.toString(), VERSION);
     return Optional.of(in);
   }
@@ -114,10 +107,5 @@ record WitnessFiles(Path folder) {
     var out = new WireWriter();
     out.writeVarint(VERSION);
     return out;
-  }
-
-  private static byte[] sealed(WireWriter out) {
-    out.writeInt(Checksum.of(out.toBytes()));
-    return out.toBytes();
   }
 }
