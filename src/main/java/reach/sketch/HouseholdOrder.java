@@ -5,6 +5,9 @@ import it.unimi.dsi.fastutil.ints.IntComparator;
 
 /// Sorts households by hash and then placement, in linear time because hashes are uniform.
 public final class HouseholdOrder {
+  /// One pass of insertion orders all the buckets up to this size.
+  private static final int SHORT_BUCKET = 16;
+
   private HouseholdOrder() {}
 
   /// The indexes of the first `count` households in ascending order. Equal ones end up adjacent.
@@ -38,10 +41,21 @@ public final class HouseholdOrder {
                 : Integer.compare(placements[a], placements[b]);
     int start = 0;
     for (int end : ends) {
-      if (end - start > 1) {
+      if (end - start > SHORT_BUCKET) {
         IntArrays.quickSort(order, start, end, comparator);
       }
       start = end;
+    }
+    for (int i = 1; i < count; i++) {
+      int moved = order[i];
+      long hash = hashes[moved];
+      int at = i;
+      for (;
+          at > 0 && hashes[order[at - 1]] >= hash && comparator.compare(order[at - 1], moved) > 0;
+          at--) {
+        order[at] = order[at - 1];
+      }
+      order[at] = moved;
     }
     return order;
   }

@@ -2,10 +2,10 @@ package reach.sketch;
 
 /// A set of numbers by their low bits. It is small enough to stay in the processor's cache, and
 /// passes about one in fifty of the numbers that are not in it. Thread-safe.
-public final class NumberFilter {
+final class NumberFilter {
   private final long[] words;
 
-  public NumberFilter(int[] numbers) {
+  NumberFilter(int[] numbers) {
     words = new long[Integer.highestOneBit(numbers.length + 32)];
     for (int number : numbers) {
       words[(number >>> 6) & (words.length - 1)] |= 1L << number;
@@ -18,7 +18,7 @@ public final class NumberFilter {
   }
 
   /// Moves the numbers that may be in the set to the front of a row, and counts them.
-  public int keepLikely(int[] row, int count) {
+  int keepLikely(int[] row, int count) {
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int number = row[i];

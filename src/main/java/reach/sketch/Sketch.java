@@ -2,9 +2,9 @@ package reach.sketch;
 
 import static reach.base.Checks.require;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.WireReader;
@@ -141,11 +141,17 @@ public final class Sketch {
     return kept.buildInOrder();
   }
 
-  /// This sketch with only some labels. It equals a sketch of those alone if it is uncapped.
-  public Sketch keeping(IntPredicate label) {
+  /// This sketch with only a pool's labels. It equals a sketch of those alone if it is uncapped.
+  public Sketch keeping(PoolSieve pool) {
     SketchBuilder kept = new SketchBuilder(terms);
+    int[] copy = IntArrays.EMPTY_ARRAY;
     for (int row = 0; row < rows; row++) {
-      kept.addRow(this, row, label);
+      copy = IntArrays.grow(copy, degree(row), 0);
+      System.arraycopy(labels, starts[row], copy, 0, degree(row));
+      int count = pool.keep(copy, degree(row));
+      if (count > 0) {
+        kept.append(hashes[row], placements[row], copy, 0, count);
+      }
     }
     return kept.buildInOrder();
   }

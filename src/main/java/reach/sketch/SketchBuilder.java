@@ -3,7 +3,6 @@ package reach.sketch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /// Samples, unites and caps pairs that arrive in any order. Not thread-safe.
 public final class SketchBuilder {
@@ -41,10 +40,10 @@ public final class SketchBuilder {
   }
 
   /// Adds some of a household's segments, if the household is sampled. May reorder `row`.
-  public void add(long position, int placement, int[] row, int count) {
+  public void add(long position, int placement, int[] row, int from, int to) {
     long hash = terms.arc().hashOf(position);
-    if (hash < terms.arc().length() && count > 0) {
-      append(hash, placement, row, 0, lowest.keep(row, 0, count));
+    if (hash < terms.arc().length() && to > from) {
+      append(hash, placement, row, from, lowest.keep(row, from, to));
     }
   }
 
@@ -60,18 +59,6 @@ public final class SketchBuilder {
 
   void addRow(Sketch part, int row) {
     append(part.hashes[row], part.placements[row], part.labels, part.starts[row], part.degree(row));
-  }
-
-  void addRow(Sketch part, int row, IntPredicate keep) {
-    int start = labels.size();
-    for (int pair = part.starts[row]; pair < part.starts[row + 1]; pair++) {
-      if (keep.test(part.labels[pair])) {
-        labels.add(part.labels[pair]);
-      }
-    }
-    if (labels.size() > start) {
-      append(part.hashes[row], part.placements[row], part.labels, 0, 0);
-    }
   }
 
   /// Builds from rows that came from sketches, each household once and in order.
@@ -114,7 +101,7 @@ public final class SketchBuilder {
     return new Sketch(terms, rows, rowHashes, rowPlacements, rowStarts, rowLabels);
   }
 
-  private void append(long hash, int placement, int[] row, int from, int count) {
+  void append(long hash, int placement, int[] row, int from, int count) {
     hashes.add(hash);
     placements.add(placement);
     labels.addElements(labels.size(), row, from, count);

@@ -1,13 +1,12 @@
 package reach.solver;
 
-import java.util.BitSet;
 import java.util.List;
-import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 import reach.plan.Shards;
 import reach.question.Question;
 import reach.question.Reply;
 import reach.question.Segments;
+import reach.sketch.PoolSieve;
 import reach.sketch.Sketch;
 
 /// Applies a huge pool to the groups' sketches here, when sending it to every group would move more
@@ -76,9 +75,9 @@ public record PoolFilter(Shards shards, int segments) implements Shards {
   }
 
   private static void filter(List<Reply> replies, int index, RoaringBitmap pool) {
-    BitSet kept = BitSetUtil.bitsetOf(pool);
+    PoolSieve sieve = new PoolSieve(pool);
     for (Reply reply : replies) {
-      reply.sketches().set(index, reply.sketches().get(index).keeping(kept::get));
+      reply.sketches().set(index, reply.sketches().get(index).keeping(sieve));
     }
   }
 }

@@ -77,7 +77,8 @@ final class Cursor {
       if (queued == queue.length) {
         queue = LongArrays.grow(queue, queued + BATCH);
       }
-      queue[queued++] = page;
+      queue[queued] = page;
+      queued += queued > 0 && queue[queued - 1] == page ? 0 : 1;
     }
   }
 

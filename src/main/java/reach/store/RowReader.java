@@ -127,10 +127,8 @@ final class RowReader {
   void visit(int[] ordinals, int next, int end) {
     if (next % Cursor.BATCH == 0 && !run.inMemory()) {
       for (int i = next; i < Math.min(end, next + Cursor.BATCH); i++) {
-        if (i == next || ordinals[i] / Run.BLOCK != ordinals[i - 1] / Run.BLOCK) {
-          moveTo(ordinals[i]);
-          table.prefetch(entry, Run.ENTRY_BYTES);
-        }
+        moveTo(ordinals[i]);
+        table.prefetch(entry, Run.ENTRY_BYTES);
       }
     }
     moveTo(ordinals[next]);

@@ -60,12 +60,14 @@ final class Run {
   final long pairs;
   final Index index;
   final LastTags lastTags = new LastTags(this);
+  final ListPlaces listPlaces;
 
   Run(Pages pages, Span span, long pairs, Index index) {
     this.pages = pages;
     this.span = span;
     this.pairs = pairs;
     this.index = index;
+    listPlaces = new ListPlaces(pairs);
   }
 
   static Run open(Pages.InFile file) {

@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 /// the same. For one thread.
 final class RunScan {
   // Rough costs in nanoseconds.
-  private static final double FIND_LIST = 500;
-  private static final double OPEN_LIST = 600;
+  private static final double FIND_LIST = 250;
+  private static final double OPEN_LIST = 450;
   private static final double SHARED_PAGE = 0.1;
   private static final double POSTING = 3;
   private static final double NEAR_ROW = 100;
-  private static final double FAR_ROW = 600;
+  private static final double FAR_ROW = 450;
   private static final double ROW_PAIR = 3.5;
 
   /// A tenth of what loading a row's last tag costs, since later questions use it too.

@@ -1,11 +1,7 @@
 package reach.store;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import reach.base.Radix;
 import reach.question.Question;
 import reach.sketch.Sketch;
 import reach.sketch.SketchBuilder;
@@ -18,21 +14,13 @@ final class Sampler implements RunScan.Sink {
   /// Bounds the pairs that a piece holds at once.
   private static final double PIECE_PAIRS = 2_000_000;
 
-  private long[] postings = new long[1024];
-  private int postingCount;
-
-  /// Once a run has given more postings than it has households, how many more each has had. Lists
-  /// come in the cap's order, so the rest of a full household's can be dropped at once.
-  private int @Nullable [] degrees;
-
-  private final int cap;
+  private final Regrouper postings;
   private SketchBuilder piece;
-  private int[] labels = new int[64];
   private long heldPairs;
 
   private Sampler(Sketch.Terms terms) {
     piece = new SketchBuilder(terms);
-    cap = terms.cap();
+    postings = new Regrouper(terms.cap());
   }
 
   static Sketch sample(
@@ -71,54 +59,29 @@ final class Sampler implements RunScan.Sink {
 
   @Override
   public void row(RunScan scan, int ordinal, int[] row, int count) {
-    heldPairs += count;
     scan.rows.moveTo(ordinal);
-    piece.add(scan.rows.position(), scan.rows.placement(), row, count);
+    add(scan.rows, row, 0, count);
   }
 
   @Override
   public void postings(RunScan scan, int label, int[] ordinals, int count) {
-    postings = LongArrays.grow(postings, postingCount + count, postingCount);
-    if (degrees == null && cap < Sketch.UNCAPPED && postingCount > scan.households()) {
-      degrees = new int[scan.households()];
-    }
-    int[] seen = degrees;
-    int kept = postingCount;
-    for (int i = 0; i < count; i++) {
-      int offset = ordinals[i] - scan.from;
-      postings[kept] = RunWriter.pack(offset, label);
-      kept += seen == null ? 1 : (seen[offset]++ - cap) >>> 31;
-    }
-    postingCount = kept;
+    postings.add(scan, label, ordinals, count);
   }
 
-  /// Regroups the postings of one run into rows.
   private void addPostings(RunScan scan) {
-    int count = postingCount;
-    if (count == 0) {
+    if (postings.isEmpty()) {
       return;
     }
-    long[] sorted = Radix.sortByHighHalf(postings, count);
-    int[] ordinals = new int[Math.min(count, scan.households()) + 1];
-    int rows = 0;
-    for (int i = 0, previous = -1; i < count; i++) {
-      int offset = (int) (sorted[i] >>> 32);
-      ordinals[rows] = scan.from + offset;
-      rows += (previous - offset) >>> 31;
-      previous = offset;
+    Regrouper.Rows rows = postings.take(scan);
+    int count = rows.ordinals().length;
+    for (int row = 0, from = 0; row < count; from = rows.ends()[row++]) {
+      scan.rows.visit(rows.ordinals(), row, count);
+      add(scan.rows, rows.labels(), from, rows.ends()[row]);
     }
+  }
 
-    for (int row = 0, next = 0; row < rows; row++) {
-      int offset = ordinals[row] - scan.from;
-      int length = 0;
-      for (; next < count && (int) (sorted[next] >>> 32) == offset; next++) {
-        labels = IntArrays.grow(labels, length + 1, length);
-        labels[length++] = (int) sorted[next];
-      }
-      scan.rows.visit(ordinals, row, rows);
-      row(scan, ordinals[row], labels, length);
-    }
-    postingCount = 0;
-    degrees = null;
+  private void add(RowReader household, int[] labels, int from, int to) {
+    heldPairs += to - from;
+    piece.add(household.position(), household.placement(), labels, from, to);
   }
 }

@@ -4,19 +4,15 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 import reach.base.Radix;
 import reach.question.Segments;
-import reach.sketch.NumberFilter;
+import reach.sketch.PoolSieve;
 import reach.sketch.Ranks;
 
 /// A question's [Segments], made ready for either way through a run: a test for each segment of a
 /// row, or the places of their posting lists. Each is built when first needed. For one thread.
 final class Selector {
-  /// A larger pool's filter would no longer fit the processor's cache.
-  private static final int MAX_FILTERED = 50_000;
-
   /// The posting lists that a run has for the selected segments, in the order of their labels.
   ///
   /// @param starts each list's [ListFormat#start]
@@ -32,7 +28,7 @@ final class Selector {
   private final int limit;
   private final Map<Run, Lists> listsByRun = new HashMap<>();
   private final Map<Run, Double> rowCosts = new HashMap<>();
-  private long @Nullable [] ascending;
+  private int @Nullable [] ordered;
   private @Nullable Labeller labeller;
 
   Selector(Segments segments) {
@@ -79,35 +75,11 @@ final class Selector {
       labeller =
           switch (segments) {
             case Segments.Ranked(int[] numbers) -> new Ranks(numbers)::replace;
-            case Segments.Pool(RoaringBitmap numbers) -> keeping(numbers);
+            case Segments.Pool(RoaringBitmap numbers) -> new PoolSieve(numbers)::keep;
             case Segments.All() -> (_, all) -> all;
           };
     }
     return labeller.label(row, count);
-  }
-
-  private Labeller keeping(RoaringBitmap pool) {
-    if (size > MAX_FILTERED) {
-      long[] bits = BitSetUtil.toLongArray(pool);
-      return (row, count) -> keep(bits, row, count);
-    }
-    int[] numbers = pool.toArray();
-    NumberFilter filter = new NumberFilter(numbers);
-    long[] bits = new long[limit / 64 + 1];
-    for (int number : numbers) {
-      bits[number >>> 6] |= 1L << number;
-    }
-    return (row, count) -> keep(bits, row, filter.keepLikely(row, count));
-  }
-
-  private static int keep(long[] bits, int[] row, int count) {
-    int kept = 0;
-    for (int i = 0; i < count && row[i] >>> 6 < bits.length; i++) {
-      int segment = row[i];
-      row[kept] = segment;
-      kept += (int) (bits[segment >>> 6] >>> segment) & 1;
-    }
-    return kept;
   }
 
   /// Finds the selected segments' lists in a run. Not for [Segments.All].
@@ -116,33 +88,29 @@ final class Selector {
   }
 
   private Lists locate(Run run) {
-    long[] wanted = ascending();
+    int[] wanted = numbers();
     long[] starts = new long[wanted.length];
-    int[] labels = new int[wanted.length];
+    for (int i = 0; i < wanted.length; i++) {
+      starts[i] = run.listPlaces.get(wanted[i]);
+    }
     int[] counts = new int[wanted.length];
-    PostingReader reader = new PostingReader(run);
-    int[] entries = new int[wanted.length];
+    long[] unknown = new long[wanted.length];
+    int unknowns = 0;
     for (int i = 0; i < wanted.length; i++) {
-      entries[i] = reader.entryOf((int) (wanted[i] >>> 32), i == 0 ? -1 : entries[i - 1]);
+      unknown[unknowns] = RunWriter.pack(wanted[i], i);
+      unknowns += starts[i] == 0 ? 1 : 0;
+      counts[i] = ListPlaces.countOf(starts[i]);
+      starts[i] = ListPlaces.startOf(starts[i]);
     }
-    for (int i = 0; i < wanted.length; i++) {
-      if (i % Cursor.BATCH == 0) {
-        for (int ahead = i; ahead < Math.min(wanted.length, i + Cursor.BATCH); ahead++) {
-          reader.prefetchEntry(entries[ahead]);
-        }
-      }
-      if (reader.advanceTo((int) (wanted[i] >>> 32), entries[i])) {
-        int place = segments instanceof Segments.Ranked ? (int) wanted[i] : i;
-        starts[place] = reader.list.start();
-        labels[place] = (int) wanted[i];
-        counts[place] = reader.list.count;
-      }
-    }
+    boolean ranked = segments instanceof Segments.Ranked;
+    search(
+        run, ranked ? Radix.sortByHighHalf(unknown, unknowns) : unknown, unknowns, starts, counts);
+    int[] labels = new int[wanted.length];
     int found = 0;
     long pairs = 0;
     for (int place = 0; place < wanted.length; place++) {
       starts[found] = starts[place];
-      labels[found] = labels[place];
+      labels[found] = ranked ? place : wanted[place];
       counts[found] = counts[place];
       pairs += counts[place];
       found += Integer.signum(counts[place]);
@@ -150,20 +118,41 @@ final class Selector {
     return new Lists(starts, labels, counts, found, pairs);
   }
 
-  /// Each segment packed with its label, in segment order.
-  private long[] ascending() {
-    if (ascending == null) {
-      int[] numbers =
+  /// Finds lists through the run's index.
+  ///
+  /// @param wanted ascending segments, each packed with its place in `starts` and `counts`
+  private static void search(Run run, long[] wanted, int length, long[] starts, int[] counts) {
+    PostingReader reader = new PostingReader(run);
+    int[] entries = new int[length];
+    for (int i = 0; i < length; i++) {
+      entries[i] = reader.entryOf((int) (wanted[i] >>> 32), i == 0 ? -1 : entries[i - 1]);
+    }
+    for (int i = 0; i < length; i++) {
+      if (i % Cursor.BATCH == 0) {
+        for (int ahead = i; ahead < Math.min(length, i + Cursor.BATCH); ahead++) {
+          reader.prefetchEntry(entries[ahead]);
+        }
+      }
+      int segment = (int) (wanted[i] >>> 32);
+      int place = (int) wanted[i];
+      if (reader.advanceTo(segment, entries[i])) {
+        starts[place] = reader.list.start();
+        counts[place] = reader.list.count;
+      }
+      run.listPlaces.put(segment, starts[place], counts[place]);
+    }
+  }
+
+  /// The segments in the order of their labels.
+  private int[] numbers() {
+    if (ordered == null) {
+      ordered =
           switch (segments) {
             case Segments.Ranked(int[] ranked) -> ranked;
             case Segments.Pool(RoaringBitmap pool) -> pool.toArray();
             case Segments.All() -> throw new IllegalStateException("all segments are not a list");
           };
-      boolean ranked = segments instanceof Segments.Ranked;
-      long[] packed = new long[numbers.length];
-      Arrays.setAll(packed, i -> RunWriter.pack(numbers[i], ranked ? i : numbers[i]));
-      ascending = ranked ? Radix.sortByHighHalf(packed, packed.length) : packed;
     }
-    return ascending;
+    return ordered;
   }
 }

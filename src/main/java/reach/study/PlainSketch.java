@@ -71,7 +71,7 @@ final class PlainSketch {
       if (arc.hashOf(household.position()) < arc.length()) {
         source.segmentsOf(number, row);
         int[] labels = row.intStream().map(s -> labelOfSegment[s]).filter(l -> l >= 0).toArray();
-        sketch.add(household.position(), household.placement(), labels, labels.length);
+        sketch.add(household.position(), household.placement(), labels, 0, labels.length);
       }
     }
     return sketch.build();

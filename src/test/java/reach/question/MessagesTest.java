@@ -51,7 +51,7 @@ class MessagesTest {
   static byte[] reply() {
     SketchBuilder sketch = new SketchBuilder(new Sketch.Terms(Arc.whole(1), 2, 9));
     for (Household household : List.of(Household.of("a"), Household.of("b"))) {
-      sketch.add(household.position(), household.placement(), new int[] {900, 3, 200}, 3);
+      sketch.add(household.position(), household.placement(), new int[] {900, 3, 200}, 0, 3);
     }
     Tally.Builder tally = new Tally.Builder();
     tally.add(2, 300);

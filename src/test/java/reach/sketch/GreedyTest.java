@@ -32,7 +32,7 @@ class GreedyTest {
         sets.computeIfAbsent(label, _ -> new BitSet()).set(number);
       }
       Household household = Household.of("h" + number);
-      builder.add(household.position(), household.placement(), row, row.length);
+      builder.add(household.position(), household.placement(), row, 0, row.length);
     }
     IntToDoubleFunction weight = label -> weighted ? 0.5 + label % 3 : 1;
     int first = random.nextInt(10);

@@ -142,7 +142,8 @@ class SketchTest {
   private static Sketch build(Sketch.Terms terms, List<Pair> pairs) {
     SketchBuilder builder = new SketchBuilder(terms);
     for (Pair pair : pairs) {
-      builder.add(pair.household.position(), pair.household.placement(), new int[] {pair.label}, 1);
+      builder.add(
+          pair.household.position(), pair.household.placement(), new int[] {pair.label}, 0, 1);
     }
     return builder.build();
   }

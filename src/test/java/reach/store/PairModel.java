@@ -89,7 +89,7 @@ final class PairModel {
       Set<Integer> row = row(household, 0, snapshot);
       if (holds(sample.audience(), row)) {
         int[] labels = labels(row, labelOf);
-        builder.add(household.position(), household.placement(), labels, labels.length);
+        builder.add(household.position(), household.placement(), labels, 0, labels.length);
       }
     }
     return builder.build().justOver(sample.share(), sample.budget());

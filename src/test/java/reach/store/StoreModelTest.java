@@ -95,6 +95,22 @@ class StoreModelTest {
   }
 
   @Test
+  void listsOfALargeRunAreTheSameWhenTheirPlacesAreRemembered() throws IOException {
+    Scenario scenario = new Scenario(4, 300_000, 3_000);
+    PairModel model = scenario.model(24, 250_000);
+    try (Store store = RunStore.open(dir, IDENTITY)) {
+      model.feed(store, 24);
+      store.flush();
+      assertThat(store.diskBytes()).isGreaterThan(8_000_000);
+      for (int i = 0; i < 8; i++) {
+        Question question = scenario.question(0, 24);
+        model.check(store, 24, question, question);
+        model.check(store, 24, question);
+      }
+    }
+  }
+
+  @Test
   void filesAreMergedOnceAnswersHavePaidForIt() throws IOException {
     PairModel model = new Scenario(3, 500, 500).model(20, 400);
     try (Store store = RunStore.open(dir, IDENTITY)) {
