@@ -53,3 +53,12 @@ bad deep runs, whose files had been loaded before 36 GB of others; I did not sep
 `9f110d5` removes the pacing and keeps read-ahead where a store fits in memory. Ingest alone went back to 4.7 cores, and the
 deep p99 to under 4 s in all three runs. On wide data the p99 (2.25, 1.64, 2.07 s) is no better than `d17163d`'s, so
 the head start evened out the classes without moving the main number beyond the noise.
+
+## A long line collapsed
+
+The fault harness sent 1,600 plans at once to release 0.1.0. First come, first served meant that each query started just
+before its deadline, used the shards, and timed out. Refusals came late, and little was answered.
+
+A gateway now refuses, with 429, the waiting queries that its present pace would not end in time. The pace is twice the median of
+the last 32 gaps between answers: a mean would turn everyone away after one stall. Lines under 32 are never cut. Serving the
+newest first would also end the collapse, but it starves the oldest planner and so ruins the p99 under ordinary load; it was not built.
