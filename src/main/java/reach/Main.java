@@ -37,7 +37,7 @@ import reach.study.StudyCommand;
 @Command(
     name = "reach",
     description = "Finds the segments that together reach the most households.",
-    version = "reach 0.1.0",
+    version = "reach 0.2.0",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     usageHelpAutoWidth = true,
