@@ -40,7 +40,7 @@ in one step. With the gate switched off, the four tests of a forgetful voter on 
 
 One trade remains. Four restarted voters of five must carry on without a dead fifth, and that looks
 exactly like two old disks beside a cut-off holder of the newest write. We carry on after 3 s, and
-the manual says to restore one disk at a time.
+the manual said to restore one disk at a time. [Witnesses](old-disks.md) have since told the two apart.
 
 ## Ratis
 

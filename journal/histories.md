@@ -34,4 +34,4 @@ None was measured; the choice was about what can be shown to be safe.
 ## Still open
 
 Backups restored on a majority keep the id. Catching that needs a new id for every leader's term, and a record on each
-node of how far it got in each.
+node of how far it got in each. That was built later; see [old-disks.md](old-disks.md).
