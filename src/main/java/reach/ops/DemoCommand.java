@@ -1,6 +1,5 @@
 package reach.ops;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -21,6 +20,7 @@ import reach.base.SafeFiles;
 import reach.cli.AnswerText;
 import reach.client.ReachClient;
 import reach.cluster.Member;
+import reach.generate.Chunks;
 import reach.generate.CsvBuffer;
 import reach.generate.Generator;
 import reach.generate.Market;
@@ -80,18 +80,12 @@ public final class DemoCommand implements Callable<Integer> {
   }
 
   private static long load(Generator data, ReachClient client) {
+    Chunks chunks = new Chunks(data, BATCH_ROWS);
     CsvBuffer batch = new CsvBuffer(data);
-    IntArrayList segments = new IntArrayList();
     long pairs = 0;
-    int household = 0;
-    while (household < data.households()) {
+    for (int chunk = 0; chunk < chunks.count(); chunk++) {
       batch.reset(true);
-      for (; household < data.households() && batch.rows() < BATCH_ROWS; household++) {
-        data.segmentsOf(household, segments);
-        for (int i = 0; i < segments.size(); i++) {
-          batch.add(segments.getInt(i), household);
-        }
-      }
+      chunks.write(chunk, batch);
       pairs += client.ingest(batch.toBytes(), PATIENCE).pairs();
     }
     return pairs;
