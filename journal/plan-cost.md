@@ -56,6 +56,10 @@ often that broad and narrow pools took 3.3 and 2.8 rounds. `c18e16b` removes it.
 | exact reach of 100,000 segments | 12.4 s | 2.3 s | An unranked count marks households as they are decoded. |
 | sizes at an old snapshot, wide | 15 s | 3 to 4 s | Each row's newest tag is kept, so only the changed rows are read. |
 
+The fault harness's auditor then fell minutes behind: a pinned count of 100 households read every row that had changed in half
+an hour. Changed rows are now narrowed to those in the question's lists, where the lists are short. A count of two small
+segments, a quarter of the way into a group of 250M wide pairs, went from 730 to 170 ms; on deep data from 40 to 5.
+
 On deep data nearly every row changes within a large run, so an old snapshot there still takes about 5 s.
 
 ## What did not help

@@ -67,13 +67,13 @@ final class GrowthCounter {
     }
     RowReader rows = new RowReader(run);
     IntArrayList changed = run.lastTags.after(after, 0, run.households());
+    // Finding a list costs about as much as reading a row.
+    if (selector.size() < changed.size()) {
+      new ListScan(run, 0, run.households()).dropUnlisted(selector.listsIn(run), changed);
+    }
+    households += sign * run.lastTags.born(after, through);
     for (int next = 0; next < changed.size(); next++) {
       rows.visitRow(changed.elements(), next, changed.size());
-      if (rows.household() >= run.span.householdsBefore()
-          && rows.minTag > after
-          && rows.minTag <= through) {
-        households += sign;
-      }
       int count = rows.read(after, through, selector.limit());
       count = selector.label(rows.segments, count);
       for (int i = 0; i < count; i++) {

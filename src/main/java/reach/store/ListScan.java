@@ -1,11 +1,16 @@
 package reach.store;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 
 /// Reads a range of ordinals from many of a run's posting lists. For one thread.
 final class ListScan {
   /// A gap takes about this much.
   private static final int POSTING_BYTES = 2;
+
+  /// A row costs at least as much as this many postings, or as opening a list.
+  private static final int POSTINGS_PER_ROW = 100;
 
   /// Moves the wanted ordinals to the front, and counts them.
   interface Filter {
@@ -47,6 +52,20 @@ final class ListScan {
       }
       return kept;
     };
+  }
+
+  /// Drops the ordinals that are in none of the lists, if those are short enough to make that
+  /// quicker than reading the ordinals' rows.
+  void dropUnlisted(Selector.Lists lists, IntArrayList ordinals) {
+    double postings = (double) lists.pairs() * (to - from) / run.households();
+    if (postings < to - from && lists.size() + postings / POSTINGS_PER_ROW < ordinals.size()) {
+      BitSet listed = new BitSet(to - from);
+      read(
+          lists,
+          only(ordinals),
+          (_, found, count) -> Arrays.stream(found, 0, count).forEach(o -> listed.set(o - from)));
+      ordinals.removeIf((int ordinal) -> !listed.get(ordinal - from));
+    }
   }
 
   /// Passes on the lists in order, a chunk at a time, and counts the postings that it decoded.

@@ -118,7 +118,9 @@ final class RunScan {
     ListScan.Filter filter;
     if (maxTag != Integer.MAX_VALUE) {
       IntArrayList unchanged = select(members).clone();
-      scanRows(run.lastTags.takeAfter(maxTag, unchanged), selector, sink);
+      IntArrayList changed = run.lastTags.takeAfter(maxTag, unchanged);
+      scan.dropUnlisted(lists, changed);
+      scanRows(changed, selector, sink);
       filter = scan.only(unchanged);
     } else if (members.share() < 1 && isWorthSelecting(lists, members)) {
       filter = scan.only(select(members));
@@ -159,12 +161,9 @@ final class RunScan {
         selected == null
             ? members * perRow + (to - from)
             : Math.min(members, selected.size()) * perRow;
-    if (maxTag != Integer.MAX_VALUE) {
-      if (!run.lastTags.loaded() && byRows < run.households() * LAST_TAG) {
-        return false;
-      }
-      // The rows that changed after the snapshot are read either way.
-      byRows *= 1 - (double) run.lastTags.after(maxTag, from, to).size() / (to - from);
+    boolean pinned = maxTag != Integer.MAX_VALUE;
+    if (pinned && !run.lastTags.loaded() && byRows < run.households() * LAST_TAG) {
+      return false;
     }
     // Lists are found once for all pieces, so it pays when rows have cost as much in all.
     if (!selector.hasLists(run) && findingCost(selector) > selector.chargeRows(run, byRows)) {
@@ -172,6 +171,11 @@ final class RunScan {
     }
     Selector.Lists lists = selector.listsIn(run);
     double inRange = (double) lists.pairs() * (to - from) / run.households();
+    if (pinned) {
+      // The listed rows that changed after the snapshot are read either way.
+      double changed = (double) run.lastTags.after(maxTag, from, to).size() / (to - from);
+      byRows *= 1 - changed * Math.min(1, inRange / (to - from));
+    }
     return inPages(lists.size()) * OPEN_LIST + inRange * POSTING < byRows;
   }
 
