@@ -26,15 +26,17 @@ final class Numbering implements Names {
   Numbering(PairSource source, Path file, int strangers) throws IOException {
     this.source = source;
     boolean known = Files.exists(file);
+    Path opened = known ? file : file.resolveSibling(file.getFileName() + ".partial");
     try (FileChannel channel =
         FileChannel.open(
-            file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            opened, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
       IntBuffer both = channel.map(FileChannel.MapMode.READ_WRITE, 0, 8L * size()).asIntBuffer();
       numbers = both.slice(0, size());
       segments = both.slice(size(), size());
     }
     if (!known) {
       assign(strangers);
+      Files.move(opened, file);
     }
   }
 

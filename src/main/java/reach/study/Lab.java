@@ -12,6 +12,7 @@ import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
+import reach.bench.check.Verdict;
 import reach.bench.exact.ExactGreedy;
 import reach.bench.exact.PairIndex;
 import reach.cluster.Sharding;
@@ -35,7 +36,7 @@ public final class Lab implements AutoCloseable {
   /// @param greedyReach of exact greedy's segments
   public record Score(PlanAnswer answer, long trueReach, long greedyReach) {
     public double quality() {
-      return greedyReach == 0 ? 1 : (double) trueReach / greedyReach;
+      return Verdict.quality(trueReach, greedyReach);
     }
 
     /// How far the reported reach is from the truth, as a signed share.

@@ -2,6 +2,7 @@ package reach.study;
 
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import reach.bench.report.Spread;
 
 /// One figure for a set of trials.
 enum Measure {
@@ -33,6 +34,6 @@ enum Measure {
   }
 
   private static double quantile(List<Finding> trials, ToDoubleFunction<Finding> value, double q) {
-    return trials.stream().mapToDouble(value).sorted().toArray()[(int) (q * (trials.size() - 1))];
+    return new Spread(trials, value).quantile(q);
   }
 }

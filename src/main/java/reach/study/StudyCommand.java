@@ -12,10 +12,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import reach.base.SafeFiles;
 import reach.generate.Count;
 import reach.generate.Generator;
 import reach.generate.Shape;
-import reach.host.SystemDisk;
 
 /// `reach study`.
 @Command(
@@ -77,7 +77,7 @@ public final class StudyCommand implements Callable<Integer> {
         found.addAll(trials.run(sweep));
       }
     } finally {
-      new SystemDisk().delete(stores);
+      SafeFiles.deleteTree(stores);
     }
     return found;
   }

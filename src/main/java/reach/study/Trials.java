@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
+import reach.bench.check.Verdict;
 import reach.bench.workload.QueryClass;
 import reach.bench.workload.Workload;
 import reach.generate.Generator;
@@ -126,8 +127,8 @@ final class Trials {
   }
 
   private Outcome largest(PlanRequest request) {
-    long greedy = lab.greedyReach(request);
-    double quality = greedy == 0 ? 1 : (double) lab.exact().largest(request).reach() / greedy;
+    double quality =
+        Verdict.quality(lab.exact().largest(request).reach(), lab.greedyReach(request));
     return new Outcome(quality, 0, 0, 0, 0);
   }
 }
