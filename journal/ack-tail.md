@@ -46,6 +46,30 @@ One run of each shape had the shard nodes at nice 10. The p99 inside the gateway
 data, and from 193-206 to 126 on deep. Those runs also had the fewest plans a second, 69 against 70-71 and 36 against
 37-39. It only helps where roles share a machine, and the target was met without it, so it was not adopted.
 
+## The stall came back
+
+On 32 cores the p99 was still about 1 s in most runs, and the plans' p99 rose with it. `scripts/watch-machine` timed
+wake-ups, a small synced file, discards and every JVM's pauses in the same 30 s. The data was 1B wide or 500M deep pairs.
+
+| longest, ms | wide | deep |
+|---|---|---|
+| acknowledgement | 1,096, 611, 1,315 | 1,332, 1,210, 699 |
+| pause of the load generator | 1,007, 539, 1,211 | 1,163, 1,025, 605 |
+| pause of a node | 59, 128, 135 | 247, 156, 110 |
+| sync | 13, 18, 38 | 15, 23, 121 |
+| late wake-up | 8, 10, 6 | 11, 8, 11 |
+
+So it was the generator again, and the senders' buffers had been the smaller cause. A young collection promoted 700 MB,
+about one copy of every batch sent since the last, and most of its time went on first touching that memory. A full
+collection freed three quarters of it. So finished exchanges of the JDK's HTTP client stayed reachable, partly from
+objects that were themselves dead but old. I did not trace the exact chain.
+
+The client now streams a body from an object that drops it when the call ends. On 8 cores the heap after a young collection
+fell from 1,290 to 56 MB, and the longest pause from 438 to 78 ms.
+
+The same runs showed discards of up to 240 ms. A replaced file's blocks are freed when it is unmapped, which happened under
+the lock that every answer takes. It now happens outside it.
+
 ## Wrong guesses
 
 I expected the disk: one device holds the blocks, the Raft logs and twelve replicas' merges, and deletes are followed by

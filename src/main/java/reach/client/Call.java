@@ -2,17 +2,20 @@ package reach.client;
 
 import java.net.URI;
 import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.time.Duration;
 
 /// One request, before a gateway is chosen for it.
 ///
 /// @param path with its query, already escaped
 /// @param timeout for all attempts together
-@SuppressWarnings("ArrayRecordComponent") // never compared, and too large to copy
-record Call(String method, String path, String contentType, byte[] body, Duration timeout) {
+record Call(String method, String path, String contentType, Upload body, Duration timeout) {
   static final String JSON = "application/json";
   static final String CSV = "text/csv";
+
+  Call(String method, String path, String contentType, byte[] body, Duration timeout) {
+    this(method, path, contentType, new Upload(body), timeout);
+  }
 
   static Call bodiless(String method, String path, Duration timeout) {
     return new Call(method, path, JSON, new byte[0], timeout);
@@ -28,11 +31,10 @@ record Call(String method, String path, String contentType, byte[] body, Duratio
     String base = gateway.toString().replaceFirst("/+$", "");
     var request =
         HttpRequest.newBuilder(URI.create(base + path)).header("Authorization", "Bearer " + token);
-    return body.length == 0
-        ? request.method(method, BodyPublishers.noBody()).build()
-        : request
-            .header("Content-Type", contentType)
-            .method(method, BodyPublishers.ofByteArray(body))
-            .build();
+    BodyPublisher content = body.publisher();
+    if (content.contentLength() > 0) {
+      request.header("Content-Type", contentType);
+    }
+    return request.method(method, content).build();
   }
 }

@@ -130,6 +130,7 @@ final class Failover {
       } finally {
         running.values().forEach(attempt -> attempt.response().cancel(true));
         running.keySet().forEach(gateways::release);
+        call.body().close();
       }
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
+import java.lang.ref.WeakReference;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,6 +62,25 @@ class ReachClientTest {
                 """
                 {"segments": ["a"], "target": {"all_of": [], "any_of": [], "none_of": []},
                  "exact": false, "snapshot": 3, "timeout_ms": 9000}"""));
+  }
+
+  @Test
+  void anAcknowledgedBatchIsNotKeptByItsIdleConnection() {
+    FakeGateway gateway = gateway(_ -> SNAPSHOT);
+    ReachClient client = client(gateway);
+    String csv = "segment,household\n" + "a,1\n".repeat(50_000);
+    WeakReference<byte[]> sent = send(client, csv);
+
+    System.gc();
+
+    assertThat(sent.get()).isNull();
+    assertThat(gateway.requests().getFirst().body()).isEqualTo(csv);
+  }
+
+  private static WeakReference<byte[]> send(ReachClient client, String csv) {
+    byte[] batch = csv.getBytes(UTF_8);
+    client.ingest(batch);
+    return new WeakReference<>(batch);
   }
 
   @Test
