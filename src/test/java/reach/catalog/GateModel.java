@@ -30,7 +30,7 @@ final class GateModel {
   interface Rule extends BiFunction<Gate, List<Report>, Gate.Verdict> {}
 
   /// @param violation the broken promise, or null
-  /// @param run the shortest run that leads to the violation, a state to a line
+  /// @param run a run that leads to the violation, a state to a line
   /// @param recoveries states in which a voter that had lost its memory has caught up again
   record Result(String violation, String run, int states, int recoveries) {}
 
@@ -243,7 +243,8 @@ final class GateModel {
     start.voters = IntStream.range(0, size).mapToObj(_ -> new Voter()).toArray(Voter[]::new);
     visit(maxForgetful == 1 ? start : founded(start));
     while (violation == null && !queue.isEmpty()) {
-      World world = queue.remove();
+      // Breadth first gives the shortest run, but with several old disks it takes over 10 GB.
+      World world = maxForgetful == 1 ? queue.removeFirst() : queue.removeLast();
       note(world);
       for (int i = 0; i < size; i++) {
         restart(world, i);
