@@ -30,6 +30,10 @@ new ones. So the gain there is on deep data, where finding lists had been a sixt
 instructions of offset arithmetic between two loads, and the processor can look only a few hundred ahead. Queueing page numbers
 and loading them in a loop of their own let the waits overlap. I had taken the time in that method for the price of memory.
 
+**Packing had made deep replies larger.** One width for all of a sketch's labels is quick, and right for a shortlist's 12 bits. A
+pool's labels are segment numbers of 26 bits. I was not watching bytes, and only a rerun at production's density
+showed that a plan's replies had grown from 4.6 to 7.9 MB, and at most to 33. Packing the gaps, with a width for each 32, gives 5.7 and 22.
+
 **Each extra file costs a plan 5 to 11 ms,** since every list is found and opened once in each. That led to
 [merging what answers have paid for](merging.md).
 

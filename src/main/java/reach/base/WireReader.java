@@ -84,23 +84,31 @@ public final class WireReader {
 
   public int[] readPacked() {
     long count = readVarint();
-    long width = readVarint();
     require(
-        width > 0 && width < 32 && count >= 0 && count <= buffer.remaining() / 4 * 32L / width,
+        count >= 0 && count <= Math.min(Integer.MAX_VALUE / 2, 8L * buffer.remaining()),
         "packed values run past the end of their message");
-    int[] values = new int[Math.toIntExact(count)];
+    int[] values = new int[(int) count];
+    for (int from = 0; from < count; from += WireWriter.PACKED_BLOCK) {
+      readBlock(values, from, Math.min(values.length, from + WireWriter.PACKED_BLOCK));
+    }
+    return values;
+  }
+
+  private void readBlock(int[] values, int from, int to) {
+    int width = need(1).get();
+    require(width > 0 && width < 32, "packed values have an impossible width");
+    ByteBuffer in = need(4 * Math.ceilDiv((to - from) * width, 32));
     long pending = 0;
     int bits = 0;
-    for (int i = 0; i < values.length; i++) {
+    for (int i = from; i < to; i++) {
       if (bits < width) {
-        pending |= Integer.toUnsignedLong(buffer.getInt()) << bits;
+        pending |= Integer.toUnsignedLong(in.getInt()) << bits;
         bits += 32;
       }
       values[i] = (int) (pending & ((1L << width) - 1));
       pending >>>= width;
-      bits -= (int) width;
+      bits -= width;
     }
-    return values;
   }
 
   public boolean hasMore() {

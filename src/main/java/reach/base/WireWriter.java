@@ -8,6 +8,8 @@ import java.util.Arrays;
 
 /// Builds a little-endian message that [WireReader] reads. Arrays and text carry their length.
 public final class WireWriter {
+  static final int PACKED_BLOCK = 32;
+
   private ByteBuffer buffer;
 
   public WireWriter() {
@@ -62,19 +64,24 @@ public final class WireWriter {
     buffer.position(buffer.position() + 8 * values.length);
   }
 
-  /// Writes the first `count` non-negative values, each in as many bits as the largest needs.
+  /// Writes non-negative values in blocks, each with as few bits a value as its largest needs.
   public void writePacked(int[] values, int count) {
+    writeVarint(count);
+    for (int from = 0; from < count; from += PACKED_BLOCK) {
+      writeBlock(values, from, Math.min(count, from + PACKED_BLOCK));
+    }
+  }
+
+  private void writeBlock(int[] values, int from, int to) {
     int any = 1;
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < to; i++) {
       any |= values[i];
     }
     int width = 32 - Integer.numberOfLeadingZeros(any);
-    writeVarint(count);
-    writeVarint(width);
-    ByteBuffer out = room((int) (((long) count * width) >>> 3) + 4);
+    ByteBuffer out = room(1 + 4 * width).put((byte) width);
     long pending = 0;
     int bits = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < to; i++) {
       pending |= (long) values[i] << bits;
       bits += width;
       if (bits >= 32) {

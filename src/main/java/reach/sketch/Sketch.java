@@ -174,7 +174,7 @@ public final class Sketch {
     return Math.min(degree(row), Math.max(1, budget / 4));
   }
 
-  /// Writes the terms, and then the rows' hashes, placements, degrees and labels.
+  /// Writes the terms, and then the rows' hashes, placements, degrees and the gaps between labels.
   public void write(WireWriter out) {
     arc().write(out);
     out.writeInt(terms.cap());
@@ -184,7 +184,14 @@ public final class Sketch {
     int[] degrees = new int[rows];
     Arrays.setAll(degrees, this::degree);
     out.writePacked(degrees, rows);
-    out.writePacked(labels, pairs());
+    int[] gaps = new int[pairs()];
+    for (int pair = 1; pair < gaps.length; pair++) {
+      gaps[pair] = labels[pair] - labels[pair - 1];
+    }
+    for (int row = 0; row < rows; row++) {
+      gaps[starts[row]] = labels[starts[row]];
+    }
+    out.writePacked(gaps, gaps.length);
   }
 
   public static Sketch read(WireReader in) {
@@ -199,8 +206,15 @@ public final class Sketch {
     int[] starts = new int[rows + 1];
     for (int row = 0; row < rows; row++) {
       require(
-          degrees[row] <= labels.length - starts[row], "a sketch has fewer pairs than its rows");
+          degrees[row] > 0 && degrees[row] <= labels.length - starts[row],
+          "a sketch's rows do not match its pairs");
       starts[row + 1] = starts[row] + degrees[row];
+      long label = 0;
+      for (int pair = starts[row], end = starts[row + 1]; pair < end; pair++) {
+        label += labels[pair];
+        labels[pair] = (int) label;
+      }
+      require(label <= Integer.MAX_VALUE, "a sketch has an impossible label");
     }
     return new Sketch(terms, rows, hashes, placements, starts, labels);
   }
