@@ -37,7 +37,7 @@ sealed interface Pages {
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
   record InMemory(byte[] content) implements Pages {}
 
-  /// @param mapped for scattered reads; of a large file they fetch only the page that they need
+  /// @param mapped for scattered reads; without [ReadAhead] they fetch only the page that they need
   /// @param streamed the same bytes, with the system's read-ahead
   record InFile(Path path, long salt, Arena arena, MemorySegment mapped, MemorySegment streamed)
       implements Pages {
@@ -47,12 +47,17 @@ sealed interface Pages {
         Arena arena = Arena.ofShared();
         MemorySegment mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
         MemorySegment streamed = mapped;
-        if (ReadAhead.isWastedOn(file.size())) {
+        if (!ReadAhead.OF_NODE.admit(mapped.byteSize())) {
           MemoryAdvice.NO_READ_AHEAD.give(mapped);
           streamed = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
         }
         return new InFile(path, salt, arena, mapped, streamed);
       }
+    }
+
+    void unmap() {
+      arena.close();
+      ReadAhead.OF_NODE.unmapped(mapped.byteSize());
     }
 
     long pages() {

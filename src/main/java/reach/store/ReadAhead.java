@@ -2,19 +2,31 @@ package reach.store;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.atomic.AtomicLong;
 
-/// The system reads up to megabytes around each mapped page that is missed. In a store that is far
-/// larger than memory, that pushes out the pages that every question needs.
+/// The system reads up to megabytes around each mapped page that is missed. Once a node's files
+/// outgrow its cache, that pushes out the pages that every question needs. Until then it is the
+/// quickest way to warm the cache.
 final class ReadAhead {
-  /// The memory of the machine, or of the container that the node runs in.
-  private static final long MEMORY_BYTES =
-      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  /// For the memory of the machine, or of the container that the node runs in.
+  static final ReadAhead OF_NODE =
+      new ReadAhead(
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
 
-  private ReadAhead() {}
+  private final long memoryBytes;
+  private final AtomicLong mappedBytes = new AtomicLong();
 
-  /// Whether a file is so large that its store cannot be cached. In a store that can, reading ahead
-  /// is the quickest way to warm the cache.
-  static boolean isWastedOn(long fileBytes) {
-    return fileBytes > MEMORY_BYTES / 8;
+  ReadAhead(long memoryBytes) {
+    this.memoryBytes = memoryBytes;
+  }
+
+  /// Counts a newly mapped file, and says whether to read ahead in it. A large file is judged
+  /// alone, because it may stay until the others have filled the cache.
+  boolean admit(long fileBytes) {
+    return mappedBytes.addAndGet(fileBytes) <= memoryBytes / 2 && fileBytes <= memoryBytes / 8;
+  }
+
+  void unmapped(long fileBytes) {
+    mappedBytes.addAndGet(-fileBytes);
   }
 }

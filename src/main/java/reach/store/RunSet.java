@@ -186,7 +186,7 @@ final class RunSet {
   private static void unmap(List<Run> unused) {
     for (Run run : unused) {
       if (run.pages instanceof Pages.InFile file) {
-        file.arena().close();
+        file.unmap();
       }
     }
   }

@@ -53,7 +53,7 @@ final class StoreFolder {
       }
       return runs;
     } catch (IOException | RuntimeException e) {
-      files.forEach(file -> file.arena().close());
+      files.forEach(file -> file.unmap());
       throw e;
     }
   }
@@ -71,7 +71,7 @@ final class StoreFolder {
     try {
       new StoreIndex(identity, files.stream().map(StoreFolder::entryOf).toList()).write(dir);
     } catch (IOException e) {
-      fileOf(added).arena().close();
+      fileOf(added).unmap();
       // The new index may be in place all the same. If not, a full disk needs the space back.
       if (!StoreIndex.read(dir, identity).runs().contains(entryOf(added))) {
         Files.deleteIfExists(fileOf(added).path());
@@ -127,7 +127,7 @@ final class StoreFolder {
         } catch (InternalError e) {
           throw file.damaged("cannot be read: " + e);
         } finally {
-          file.arena().close();
+          file.unmap();
         }
       }
     } catch (NoSuchFileException e) {

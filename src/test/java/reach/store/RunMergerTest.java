@@ -41,7 +41,7 @@ class RunMergerTest {
     } finally {
       for (Run run : runs) {
         if (run.pages instanceof Pages.InFile file) {
-          file.arena().close();
+          file.unmap();
         }
       }
     }
