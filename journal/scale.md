@@ -83,8 +83,49 @@ I have not shown that it stopped the repeats, and I did not find their source.
 My schedule slipped here too. The kills landed in the last seconds of the calm window, and the step that should have
 killed the leader never identified it.
 
+## After the deputies
+
+[Deputies](catalog-load.md) were meant to open the way to 1,000 machines, but no machines could be had: requests for 100, 20 and
+then only 4 were all refused. What follows is from one machine.
+
+**What a plan costs at 200 groups.** One shard node held all the groups, with 60M wide pairs. A plan took about 290 core-ms there,
+1.45 ms a group, and 45 on the gateway. A fifth of the shards' time went on finding the asked segments' lists in each run, which
+grows with groups and not with data.
+
+**Pings were not the cost.** A call that has waited 25 ms pings its replica, and I expected that to double a gateway's work. A caller on
+one core made rounds of 200 calls to 600 ports, with TLS, and the replicas slept for 40, 10 and 10 ms at the median.
+
+| a plan of 600 calls, three runs each | pings | core-ms | median, ms |
+|---|---|---|---|
+| ping after 25 ms | 224 to 236 | 55, 58, 50 | 240 to 249 |
+| ping after the usual call's p95 | 120 to 125 | 54, 50, 64 | 248 to 253 |
+
+I dropped the change. Four fifths of the time is on the I/O thread, much of it in system calls and TLS, and the hedger is about a
+tenth. What would help is fewer calls from each gateway: a merge tree, or one call for several waiting plans. Neither is built.
+
+**1,000 nodes do not fit on 16 cores.** They became healthy, but an idle shard node takes about 0.6% of a core, and the load then
+stalled with 600 to 1,000 threads waiting to run. The shard nodes took 11 cores while almost no pairs arrived. Nearly half of that was on the
+I/O threads, and a fifth in `ReplicaKeeper`, which lists its folder and tests every group's placement on each step. Gateways were
+retrying their rounds of growth at replicas that were behind.
+
+One thing there may matter on real machines too. A log node spent 31% of its time looking blocks up for single readers, mostly at the
+leader itself, since its deputies had failed. `Tail` drops its cache after any failed read, and every reader that is behind then
+causes a look-up of its own. I did not establish whether that kept the stall going or only followed from it.
+
+A second try, with 8 gateways and the shard nodes at a lower priority, was not healthy after 3.5 minutes, and I stopped it. Earlier I had put 300
+shard nodes in one JVM on two cores, where plans went unanswered for two minutes. Over a quarter of that JVM's time was in the VM
+thread, mostly in the handshake with all threads that closing a mapped file takes.
+
+**300 nodes did fit,** and rode out the faults that I had missed on 281 machines, the leader's kill included. The longest wait, 10.2 s,
+came when a log node, a gateway and ten shard nodes were paused together. The longest around the leader's pause and kill were 4.7 and
+3.0 s, against 5.7 s with no fault.
+
+**Still untested:** `StandingSizes` gathers growth from six groups at a time once it is 200 snapshots behind. With hundreds of groups
+and a real network, that could make the first plan after a stall slow.
+
 ## Wrong guesses
 
 - Fan-out from the log, and log disks. Log nodes stayed under 60% CPU, and the log peaked at 0.85 GB with ten machines down.
 - That more groups would be costly at the gateway. Following the sizes costs more than the calls do.
+- That a gateway's pings were a large part of its fan-out.
 - That a failing catalog test was my change. `SafeFiles` now deleted the empty folder that the test used as its fault.
