@@ -53,3 +53,18 @@ In that last case the fixed 10 ms delay has the better tail: p99 0.6 s and worst
   held. Small messages now have their own.
 - A node of another cluster was closed before our greeting had left, so it could report only "the connection closed".
   The refusing side now waits 100 ms.
+
+## A paused gateway, seen from the client
+
+A client asked another gateway only after three usual waits, so at a usual wait of 1.05 s a pause cost 4.2 s. A lower factor
+would double the load of a cluster that is slow for everyone. But a client with many calls in flight knows more than any one
+of them does: a gateway that ends none of eight in a usual wait, while another answers, has stopped.
+
+Measured with 80 threads on two stub gateways that answer in 0.7 to 1.4 s:
+
+| longest wait | before | after |
+|---|---|---|
+| One gateway paused, two runs | 4.8, 4.9 s | 3.4, 3.8 s |
+| Both paused for 2.5 s | 3.9 s, with 71 extra calls | 3.8 s, with 65 |
+
+A planner with a client of its own gains nothing.

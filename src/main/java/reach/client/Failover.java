@@ -114,7 +114,7 @@ final class Failover {
           if (closed) {
             throw new Refusal(Reason.UNAVAILABLE, "the client is closed");
           }
-          if (running.isEmpty() || (repeatable && askAnother.passed())) {
+          if (running.isEmpty() || (repeatable && (askAnother.passed() || isStalled()))) {
             startNext();
           }
           URI gateway = finished.poll(deadline.atMost(TICK).remaining().toNanos(), NANOSECONDS);
@@ -132,6 +132,11 @@ final class Failover {
         running.keySet().forEach(gateways::release);
         call.body().close();
       }
+    }
+
+    private boolean isStalled() {
+      return running.size() == 1
+          && gateways.hasStalled(running.keySet().iterator().next(), call.endpoint());
     }
 
     private void startNext() {

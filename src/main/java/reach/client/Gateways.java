@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import reach.base.Clock;
 import reach.base.Deadline;
 
 /// What a client has learned about its gateways: which are busy with its calls, whose turn it is,
@@ -28,13 +29,27 @@ final class Gateways {
 
   private static final int WAITS_AVERAGED = 8;
 
+  /// With this many calls in flight, a gateway that works ends several in each usual wait.
+  static final int CROWD = 8;
+
   /// The calls in flight on each gateway, with the one asked longest ago first.
   private final SequencedMap<URI, Integer> inFlight = new LinkedHashMap<>();
 
   private final Map<URI, Deadline> avoided = new HashMap<>();
   private final Map<String, Duration> usualWaits = new HashMap<>();
 
+  /// When each gateway last answered, and when it last came to have a crowd of calls.
+  private final Map<URI, Long> answeredAt = new HashMap<>();
+
+  private final Map<URI, Long> crowdedAt = new HashMap<>();
+  private final Clock clock;
+
   Gateways(List<URI> urls) {
+    this(urls, Clock.SYSTEM);
+  }
+
+  Gateways(List<URI> urls, Clock clock) {
+    this.clock = clock;
     require(!urls.isEmpty(), "no gateway address was given");
     for (URI url : urls) {
       require(
@@ -68,8 +83,16 @@ final class Gateways {
                 Comparator.comparingInt(attempts)
                     .thenComparing(avoided::containsKey)
                     .thenComparing(inFlight::get));
-    best.ifPresent(gateway -> inFlight.putLast(gateway, inFlight.getOrDefault(gateway, 0) + 1));
+    best.ifPresent(this::countCall);
     return best;
+  }
+
+  private void countCall(URI gateway) {
+    int calls = inFlight.getOrDefault(gateway, 0) + 1;
+    inFlight.putLast(gateway, calls);
+    if (calls == CROWD) {
+      crowdedAt.put(gateway, clock.nanos());
+    }
   }
 
   synchronized void release(URI gateway) {
@@ -82,6 +105,7 @@ final class Gateways {
 
   synchronized void answered(URI gateway, String endpoint, Duration wait) {
     avoided.remove(gateway);
+    answeredAt.put(gateway, clock.nanos());
     usualWaits.merge(
         endpoint, wait, (usual, last) -> usual.plus(last.minus(usual).dividedBy(WAITS_AVERAGED)));
   }
@@ -90,6 +114,20 @@ final class Gateways {
   synchronized Duration patience(String endpoint) {
     Duration usual = usualWaits.getOrDefault(endpoint, Duration.ZERO);
     return Collections.max(List.of(LEAST_PATIENCE, usual.multipliedBy(PATIENCE_FACTOR)));
+  }
+
+  /// Whether a gateway has left a crowd of calls without one answer for a usual wait, while another
+  /// has answered. That shows a pause sooner than any one call's [#patience] can.
+  synchronized boolean hasStalled(URI gateway, String endpoint) {
+    if (inFlight.getOrDefault(gateway, 0) < CROWD) {
+      return false;
+    }
+    Duration usual = usualWaits.getOrDefault(endpoint, Duration.ZERO);
+    long since = clock.nanos() - Math.max(LEAST_PATIENCE.toNanos(), usual.toNanos());
+    long lately = clock.nanos() - LEAST_PATIENCE.toNanos() / 4;
+    return crowdedAt.getOrDefault(gateway, since) - since <= 0
+        && answeredAt.getOrDefault(gateway, since) - since <= 0
+        && answeredAt.values().stream().anyMatch(at -> at - lately > 0);
   }
 
   synchronized boolean everAnswered() {

@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +129,34 @@ class ReachClientTest {
     gateways.answered(url, "/v1/plans", Duration.ofSeconds(4));
     assertThat(gateways.patience("/v1/plans")).isEqualTo(Duration.ofSeconds(12));
     assertThat(gateways.patience("/v1/snapshot")).isEqualTo(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void crowdedGatewayHasStalledOnlyIfItAloneIsSilentForAUsualWait() {
+    URI paused = URI.create("http://a");
+    URI working = URI.create("http://b");
+    var millis = new AtomicLong();
+    var gateways = new Gateways(List.of(paused, working), () -> millis.get() * 1_000_000);
+    LongPredicate stalledAt =
+        time -> {
+          millis.set(time);
+          gateways.answered(working, "/v1/plans", Duration.ofSeconds(2));
+          return gateways.hasStalled(paused, "/v1/plans");
+        };
+    for (int calls = 1; calls < Gateways.CROWD; calls++) {
+      gateways.take(paused::equals, _ -> 0);
+    }
+    assertThat(stalledAt.test(10_000)).as("too few calls").isFalse();
+
+    gateways.take(paused::equals, _ -> 0);
+    assertThat(stalledAt.test(11_900)).as("under a usual wait").isFalse();
+    assertThat(stalledAt.test(12_100)).isTrue();
+
+    millis.set(13_000);
+    assertThat(gateways.hasStalled(paused, "/v1/plans")).as("all are silent").isFalse();
+
+    gateways.answered(paused, "/v1/plans", Duration.ofSeconds(2));
+    assertThat(stalledAt.test(14_900)).as("it has answered").isFalse();
   }
 
   @Test
