@@ -51,7 +51,8 @@ final class Auditor {
       Reply reply = client.probe(search.batch, at).reply();
       if (reply.ok()) {
         open.add(new Search(search.batch, search.absent, at));
-      } else if (reply.unknownSegments()) {
+      } else if (reply.unknownSegments() || reply.status() == 410) {
+        // A 410 only steers the search upwards. The checker never takes it for an absence.
         (search.present == NOT_SEEN ? missing : open)
             .add(new Search(search.batch, at, search.present));
       } else if (reply.unanswered()) {

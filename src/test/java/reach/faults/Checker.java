@@ -21,7 +21,7 @@ final class Checker {
     List<Call> calls = only(Call.class, events);
     verdict.note("%d calls from %s on %s".formatted(calls.size(), start.time(), start.dataset()));
 
-    SnapshotOrder order = new SnapshotOrder(calls);
+    SnapshotOrder order = new SnapshotOrder(calls, only(Event.Upgrade.class, events));
     for (Call call : calls) {
       order.check(call, verdict);
       checkStatus(call, verdict);
@@ -39,11 +39,12 @@ final class Checker {
     Waits.check(calls, only(Event.Fault.class, events), verdict);
 
     only(Event.Stuck.class, events).forEach(s -> verdict.broke(Promise.PROGRESS, s.detail()));
-    if (only(Event.End.class, events).isEmpty() || judged.size() < answers.size()) {
-      verdict.broke(
-          Promise.PROGRESS,
-          "the audit is unfinished, and %d answers are unjudged"
-              .formatted(answers.size() - judged.size()));
+    List<Call> unjudged = answers.stream().filter(c -> !arrivals.settled(c.snapshot())).toList();
+    verdict.note("answers left unjudged: " + unjudged.size());
+    // A batch that the auditor had not placed by an upgrade cannot be sought in retired snapshots.
+    if (only(Event.End.class, events).isEmpty()
+        || !unjudged.stream().allMatch(call -> order.retired(call.snapshot(), Long.MAX_VALUE))) {
+      verdict.broke(Promise.PROGRESS, "the audit is unfinished");
     }
     return verdict;
   }

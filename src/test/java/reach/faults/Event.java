@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.Start.class),
   @JsonSubTypes.Type(Event.Call.class),
   @JsonSubTypes.Type(Event.Fault.class),
+  @JsonSubTypes.Type(Event.Upgrade.class),
   @JsonSubTypes.Type(Event.Stuck.class),
   @JsonSubTypes.Type(Event.End.class)
 })
@@ -45,12 +46,13 @@ sealed interface Event {
   record Fault(String name, long start, long end, boolean unnoticeable, List<String> urls)
       implements Event {
 
-    static final String UPGRADE = "UPGRADE";
-
     boolean overlaps(Call call) {
       return call.start() <= end && call.end() >= start;
     }
   }
+
+  /// By this time the older build had stopped on every node, and the newer one had not started.
+  record Upgrade(long time) implements Event {}
 
   /// A node stopped by itself, or the cluster made no progress although every fault was healed.
   record Stuck(String detail) implements Event {}

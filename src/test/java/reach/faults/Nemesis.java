@@ -52,11 +52,12 @@ final class Nemesis {
   /// Stops every node, and starts them on this checkout's build.
   void upgrade() throws Exception {
     play(
-        Event.Fault.UPGRADE,
+        "UPGRADE",
         false,
         () -> {
           cluster.useThisBuild();
           cluster.killAll();
+          workload.history().add(new Event.Upgrade(workload.history().now()));
         });
   }
 

@@ -6,13 +6,25 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import reach.faults.Event.Call;
+import reach.faults.Event.Upgrade;
 
 /// The largest snapshot that any client had been told of at each moment, and the check that no
 /// later answer, to any client at any gateway, is older.
 final class SnapshotOrder {
   private final NavigableMap<Long, Long> newestByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
-  SnapshotOrder(List<Call> calls) {
+  /// From each upgrade on, the oldest snapshot on which the newer build answered any question.
+  private final NavigableMap<Long, Long> oldestByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+
+  SnapshotOrder(List<Call> calls, List<Upgrade> upgrades) {
+    for (Upgrade upgrade : upgrades) {
+      calls.stream()
+          .filter(call -> call.start() > upgrade.time())
+          .filter(call -> call.question() != null && call.reply().ok())
+          .mapToLong(Call::snapshot)
+          .min()
+          .ifPresent(oldest -> oldestByTime.put(upgrade.time(), oldest));
+    }
     calls.stream()
         .filter(call -> call.reply().ok())
         .sorted(Comparator.comparingLong(Call::end))
@@ -28,10 +40,21 @@ final class SnapshotOrder {
     return newestByTime.lowerEntry(call.start()).getValue();
   }
 
+  /// Whether an upgrade before this time may have retired the snapshot's solver.
+  boolean retired(long snapshot, long time) {
+    return snapshot < oldestByTime.lowerEntry(time).getValue();
+  }
+
   void check(Call call, Verdict verdict) {
     Question question = call.question();
     Long pinned = question == null ? null : question.snapshot();
     Reply reply = call.reply();
+    if (reply.status() == 410
+        && pinned != null
+        && retired(pinned, call.end())
+        && String.valueOf(reply.body().detail()).contains("solver version")) {
+      return;
+    }
     // The workload names only snapshots that it was told of, and pins them for under an hour.
     if (reply.status() == 410 || (reply.status() == 422 && !reply.unknownSegments())) {
       verdict.broke(Promise.SNAPSHOTS, "a known, recent snapshot was denied", call);
