@@ -9,6 +9,9 @@ import java.util.SplittableRandom;
 
 /// The random choices of one mishap, and the record of what it hit.
 final class Dice {
+  static final List<String> ROLES = List.of("catalog", "log", "shard", "gateway");
+  private static final int MANY_NODES = 20;
+
   private final LocalCluster cluster;
   private final List<String> drained;
   private final SplittableRandom random;
@@ -39,10 +42,13 @@ final class Dice {
     return victim(cluster.leader());
   }
 
-  /// A node that this mishap has not hit yet.
+  /// A node that this mishap has not hit yet. Where most are shard nodes, a role is drawn first.
   String any() {
     List<String> spared = new ArrayList<>(cluster.others(drained));
     spared.removeAll(victims);
+    if (spared.size() > MANY_NODES) {
+      spared.retainAll(cluster.withRole(oneOf(ROLES)));
+    }
     return victim(oneOf(spared));
   }
 

@@ -202,7 +202,7 @@ final class DiskFaults {
   }
 
   void fullDisk(Dice dice) throws Exception {
-    String role = dice.oneOf(List.of("catalog", "log", "shard", "gateway"));
+    String role = dice.oneOf(Dice.ROLES);
     String node = dice.victim(dice.oneOf(cluster.withRole(role)));
     dice.describe(role);
     cluster.kill(node);

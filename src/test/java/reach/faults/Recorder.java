@@ -2,7 +2,9 @@ package reach.faults;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,9 @@ final class Recorder {
   private final History history;
   private final Dataset data;
   private final AtomicLong newest = new AtomicLong();
+
+  /// A flood resends these. Making them anew would take every carrier, and stall the relays.
+  private final Map<Integer, String> baseBatches = new ConcurrentHashMap<>();
 
   Recorder(Http http, List<String> urls, History history, Dataset data) {
     this.http = http;
@@ -112,7 +117,10 @@ final class Recorder {
     }
 
     private Call send(Kind kind, int batch, Duration patience) throws InterruptedException {
-      String csv = data.csv(batch);
+      String csv =
+          batch < Dataset.BASE_BATCHES
+              ? baseBatches.computeIfAbsent(batch, data::csv)
+              : data.csv(batch);
       String url = urls.get(gateway);
       return moveOn(record(kind, url, batch, null, () -> http.send(url, csv, patience)));
     }
