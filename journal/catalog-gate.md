@@ -62,6 +62,13 @@ the manual said to restore one disk at a time. [Witnesses](old-disks.md) have si
 - A voter that was still copying names told readers that there were none. It now refuses.
 - When Ratis had begun to close itself, our `close` returned at once, and the disk check ran beside
   the old server. It now waits.
+- **A follower acknowledged an entry that it never stored.** A flood of plans caused three elections in 3 s, and one voter then
+  refused every append for good while looking healthy. Ratis 3.3.0 queues a follower's appends in a chain of futures, so one
+  failure fails all later ones. Worse, it takes a request for a repeat if its first index is already queued, whatever its
+  term, and reports success. `AppendOrderTest` shows that on the old code: a new leader's entry is acknowledged, and the old
+  leader's stays. No run had lost a batch to it, but one could. I had read this code before, and guarded only against votes.
+  Turning the queue off is not enough, since two leaders' appends can then cross, and a repeat is answered before it is synced.
+  `AppendLine` takes requests one at a time, and holds each reply until the entries are on disk.
 
 ## Measurements
 

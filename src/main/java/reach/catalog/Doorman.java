@@ -28,6 +28,7 @@ final class Doorman {
   private static final Duration NOTICE_PAUSE = Duration.ofMillis(20);
 
   private final RaftGroupId group;
+  private final AppendLine line = new AppendLine();
   private volatile @Nullable Floor floor;
 
   Doorman(RaftGroupId group) {
@@ -94,13 +95,12 @@ final class Doorman {
     entered();
     // Ratis takes a heartbeat that names no entry as proof that entry 0 matches the leader's.
     boolean bare = request.getEntriesCount() == 0 && !request.hasPreviousLog();
-    var info = server.getDivision(group).getInfo();
-    return server
-        .appendEntriesAsync(bare ? request.toBuilder().setLeaderCommit(-1).build() : request)
+    RaftServer.Division division = server.getDivision(group);
+    return line.append(division, bare ? request.toBuilder().setLeaderCommit(-1).build() : request)
         .thenApply(
             reply -> {
               // Ratis appends outside its lock, so a fence or a vote may have missed the entries.
-              long term = info.getCurrentTerm();
+              long term = division.getInfo().getCurrentTerm();
               return term <= request.getLeaderTerm()
                   ? reply
                   : reply.toBuilder()

@@ -109,6 +109,9 @@ final class RaftSettings {
   }
 
   private static void log(RaftProperties p) {
+    // Ratis's own queue of appends takes a new leader's entry for an old one at the same index, and
+    // never recovers from a failure. The doorman has an AppendLine instead.
+    Log.setAppendEntriesComposeEnabled(p, false);
     // Saves a write for each commit. It guards only against empty disks, which the gate covers.
     Log.setLogMetadataEnabled(p, false);
     Log.Appender.setBufferByteLimit(p, SizeInBytes.valueOf(MAX_ENTRY_BYTES));
