@@ -51,9 +51,9 @@ A cluster of 48 nodes was ready 136 s after it was founded and 148 s after a ful
 |---|---|---|---|---|
 | 3 | 4 | 3 | 1,345,409 | no noted commit is lost |
 | 5 | 3 | 2 | 615,891 | the same |
-| 5 | 4 | 2 | 86,239,914 | the same |
+| 5 | 4 | 2 | 86,182,806 | the same |
 
-The last row took 8 minutes on three threads of a throwaway driver, depth first. Breadth first, it passed 10 GB unfinished.
+The last row took 22 minutes on one core, depth first, in a 4 GB heap. Breadth first, it passed 10 GB unfinished.
 The counts vary a little with the order of the search, because alike voters are not always told to be the same.
 
 The model has one witness, since every hearing meets every note, and it draws eras that never collide. Real draws
