@@ -81,3 +81,39 @@ its peer paused, and woke from a pause longer than the pins. A token, a revocati
    2 s and advised emptying every disk. The other nodes still repeated their last complaint, and `up` believed the first
    409. `HistoryIT` had stopped every node first. Nothing was lost. Nodes now drop the complaint and `up` allows them 8 s;
    the same steps then succeeded.
+
+## After deputies, witnesses and the second solver
+
+Each run had 8 cores of a busy 32-core machine, and 80 planners resting 500 ms. The 48 nodes had 20 planners resting 1 s.
+
+| seed | commit | run | outcome |
+|---|---|---|---|
+| 21 | `4569eb1` | 30 minutes, 52 faults of all 29 kinds | The audit did not finish (6), so 42,127 of 114,183 answers were never judged. |
+| 22 | `c8c62e8` | 7 floods, long tail | 12 of 46,000 calls met silence (7). Stopped during its slow audit. |
+| 22 | `3658610` | the same, with 7 fixed | The first flood wedged a voter (8). |
+| 23 | `3658610` | an upgrade from 0.1.0 among 9 faults | Nothing broken. |
+| 24 | `3658610` | 48 nodes, 14 minutes, 22 faults | Two long waits (9). Nothing else broken. |
+
+6. **A pinned count of one small segment cost as much as all ingest since.** Merged files held many snapshots, and taking back
+   the later ones decoded every changed row, whatever was asked. A count of 100 households took 0.2 core-seconds. The
+   auditor fell behind, which made its pins older and dearer, and it missed its 10 minutes. Thirteen of 14 stack samples were in that
+   loop. The store now reads only the rows in the segments' lists.
+7. **In the harness: a flood starved its own clients.** Sixty virtual threads made large batches anew for each resend. For 10.3 s
+   and 3.9 s no call to either gateway ended, and the gateways rightly dropped the stalled uploads. The relays stalled
+   too, so this also explains some late refusals. The batches are now kept.
+8. **A voter stopped appending for good, and could have acknowledged an entry that it never wrote.** The flood caused two
+   elections in 3 s. One follower logged a gap in its log once, and stayed behind for the 4 minutes that the harness
+   waited, while its supervisor saw nothing wrong. Ratis 3.3.0 chains a follower's appends on one future, so one failure fails
+   all later ones. Reading that code showed worse: it drops a request that starts at the index of a queued one, without
+   comparing terms, and answers with the queued one's success. No history showed a loss, but `AppendOrderTest` reproduced the
+   false acknowledgement. That queue is now off, and [`AppendLine`](catalog-gate.md) takes its place. The simulation could not have found
+   this, since its Raft is a stand-in.
+9. **Waits of 13.1 s and 6.9 s with one of 48 nodes out,** in the first two minutes. The JVMs were cold and shared 8 cores, and
+   the first call began 2 s before its fault. In the five later single failures no call took over 1.4 s.
+
+### What an upgrade may deny
+
+A new solver retires older snapshots, so the checker has to allow some 410s. A first version allowed them up to the newest
+snapshot known when the cluster was whole again, which included some that the new solver had made. Now a 410 must come after the
+old build stopped, name the solver, and be below every snapshot on which the new build answered. The auditor cannot look into a
+retired snapshot, so answers that depend on a batch it had not yet placed stay unjudged, and the checker prints their number.

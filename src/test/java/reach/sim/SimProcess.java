@@ -11,7 +11,7 @@ import reach.base.Clock;
 import reach.host.Scheduler;
 
 /// One boot of one node: threads that can be paused and killed together, and a clock with its own
-/// origin whose wall time jumps at every reading.
+/// origin.
 final class SimProcess implements Scheduler, Clock {
   private final World world;
   private final long originNanos;
