@@ -40,6 +40,24 @@ peer, but a restart of all of them would have outlasted the ten minutes first al
 the wait itself is open, and the manual states it. Asking more
 groups at once as memory allows, or keeping the table on the gateway's disk, would cure it; neither was tried.
 
+## Under a real limit of 4 GiB
+
+The rerun for version 0.2.0 held the process to 4 GiB. A group's CPU had fallen from 29 to 21 ms, but the worst of 50 plans now took 5,672
+page faults in one shard, one after another, where the first run's took 2,934. The store had 11 files, and I did not find out
+how much of the rise is theirs. By the manual's own sum that made the p99 about 3.7 s, over the 3 s allowed.
+
+Reads were already queued 64 at a time for the processor's cache, so the same queue can go to the disk as advice.
+
+| the second 50 plans | single reads, mean | most | mean wall ms |
+|---|---|---|---|
+| no advice | 1,047 | 5,672 | 129 |
+| each cursor advises after its own last batch was slow | 781 | 4,937 | 76 |
+| each file advises for 16 batches after any was slow | 260 | 731 | 92 |
+
+A cursor lives for one question, so its first batch was always read singly. The last row is kept. **The wall times show nothing:**
+the machine's load differed, and its virtual disk takes as long for a block with 16 readers as with one (153 against 149 µs). So the
+gain rests on the count of single reads, and on real SSDs reading side by side.
+
 ## Wrong guesses
 
 - That the heap would be the trouble. It is 155 MB for 5B pairs.
@@ -47,5 +65,5 @@ groups at once as memory allows, or keeping the table on the gateway's disk, wou
 
 ## Not measured
 
-A real group of 15B pairs, a page cache held to 2 GB, concurrent plans, a shard loaded segment by segment, an exact count from the
+A real group of 15B pairs, concurrent plans, a shard loaded segment by segment, an exact count from the
 disk, and small targets with production's number of distinct households.

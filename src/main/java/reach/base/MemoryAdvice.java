@@ -14,6 +14,9 @@ public enum MemoryAdvice {
   /// A miss in a mapped file reads only the page that it needs.
   NO_READ_AHEAD(1),
 
+  /// Starts to read part of a mapped file, and does not wait for it.
+  WILL_NEED(3),
+
   /// Moves the memory to huge pages now, so that scattered reads miss the TLB less. Linux has known
   /// this one since 6.1.
   HUGE_PAGES(25);

@@ -84,7 +84,7 @@ final class Cursor {
 
   private void fetch(Pages.InFile file) {
     if (queued > 0) {
-      touched += file.touch(queue, queued);
+      touched += file.prefetcher().fetch(queue, queued);
       queued = 0;
     }
   }

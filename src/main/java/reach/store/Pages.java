@@ -39,7 +39,13 @@ sealed interface Pages {
 
   /// @param mapped for scattered reads; without [ReadAhead] they fetch only the page that they need
   /// @param streamed the same bytes, with the system's read-ahead
-  record InFile(Path path, long salt, Arena arena, MemorySegment mapped, MemorySegment streamed)
+  record InFile(
+      Path path,
+      long salt,
+      Arena arena,
+      MemorySegment mapped,
+      MemorySegment streamed,
+      Prefetcher prefetcher)
       implements Pages {
     @SuppressWarnings("MustBeClosedChecker") // The run set closes it after its last reader.
     static InFile map(Path path, long salt) throws IOException {
@@ -47,11 +53,13 @@ sealed interface Pages {
         Arena arena = Arena.ofShared();
         MemorySegment mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
         MemorySegment streamed = mapped;
-        if (!ReadAhead.OF_NODE.admit(mapped.byteSize())) {
+        boolean outgrowsCache = !ReadAhead.OF_NODE.admit(mapped.byteSize());
+        if (outgrowsCache) {
           MemoryAdvice.NO_READ_AHEAD.give(mapped);
           streamed = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
         }
-        return new InFile(path, salt, arena, mapped, streamed);
+        return new InFile(
+            path, salt, arena, mapped, streamed, new Prefetcher(mapped, outgrowsCache));
       }
     }
 
@@ -75,21 +83,6 @@ sealed interface Pages {
           throw damaged("fails its checksum at page " + page);
         }
       }
-    }
-
-    /// Loads a byte from each cache line of some pages, and returns their meaningless sum. The loop
-    /// is short so that the processor can wait for many pages at once.
-    int touch(long[] pages, int count) {
-      int sum = 0;
-      for (int i = 0; i < count; i++) {
-        long at = pages[i] * PAGE_BYTES;
-        sum +=
-            mapped.get(ValueLayout.JAVA_BYTE, at)
-                + mapped.get(ValueLayout.JAVA_BYTE, at + 64)
-                + mapped.get(ValueLayout.JAVA_BYTE, at + 128)
-                + mapped.get(ValueLayout.JAVA_BYTE, at + 192);
-      }
-      return sum;
     }
 
     /// The int at an offset, unchecked, and wrong if it spans two pages.
