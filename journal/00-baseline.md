@@ -1,11 +1,11 @@
 # The baseline
 
-The tag `baseline` is commit `330a4ddc8acadf30ec1cf7e991aac9e6c256d82b`: the first on which 80 planners
+The baseline is commit `330a4ddc8acadf30ec1cf7e991aac9e6c256d82b`: the first on which 80 planners
 got checked plans from a cluster of separate processes during ingest. It gathers its pool's segment
 sizes from the shards for every query, and nothing in it is tuned.
 
 ```sh
-git worktree add ../old baseline
+git worktree add ../old 330a4dd
 ./reach bench --checkout ../old --dir /tmp/b --nodes 24 --shards 600 --shape wide --pairs 200M \
   --seed 101 --warmup 15 --seconds 30 --check-answers 60 --check-seconds 0
 ```
