@@ -90,17 +90,23 @@ Each run had 8 cores of a busy 32-core machine, and 80 planners resting 500 ms. 
 |---|---|---|---|
 | 21 | `4569eb1` | 30 minutes, 52 faults of all 29 kinds | The audit did not finish (6), so 42,127 of 114,183 answers were never judged. |
 | 22 | `c8c62e8` | 7 floods, long tail | 12 of 46,000 calls met silence (7). Stopped during its slow audit. |
-| 22 | `3658610` | the same, with 7 fixed | The first flood wedged a voter (8). |
+| 22 | `3658610` | the same, with the batches kept | The first flood wedged a voter (8). |
 | 23 | `3658610` | an upgrade from 0.1.0 among 9 faults | Nothing broken. |
 | 24 | `3658610` | 48 nodes, 14 minutes, 22 faults | Two long waits (9). Nothing else broken. |
+| 21 | `d94b21f` | the first again, with 6 and 8 fixed | The audit took 2 minutes. One long wait (10). Nothing else broken. |
+| 25 | `d94b21f` | 30 minutes, 46 faults of all kinds | Nothing broken. |
+| 22 | `04a3c09` | 6 floods, long tail | 2 of 34,000 calls met silence (7). Nothing else broken. |
 
 6. **A pinned count of one small segment cost as much as all ingest since.** Merged files held many snapshots, and taking back
    the later ones decoded every changed row, whatever was asked. A count of 100 households took 0.2 core-seconds. The
    auditor fell behind, which made its pins older and dearer, and it missed its 10 minutes. Thirteen of 14 stack samples were in that
    loop. The store now reads only the rows in the segments' lists.
-7. **In the harness: a flood starved its own clients.** Sixty virtual threads made large batches anew for each resend. For 10.3 s
-   and 3.9 s no call to either gateway ended, and the gateways rightly dropped the stalled uploads. The relays stalled
-   too, so this also explains some late refusals. The batches are now kept.
+7. **A flood stalls the harness, and gateways then drop its uploads.** All 12 silent calls were large resends, and ended after
+   spells of 10.3 s and 3.9 s in which no call to either gateway ended. We blamed sixty virtual threads that made those batches anew,
+   and now keep them. That was at most half of it: spells of up to 6.1 s remain, and two uploads were dropped in one. The clients and
+   all relays share a JVM, and its cores with thousands of gateway threads. So the harness is probably starved, and the gateways
+   apply their rule for slow clients, but that is not proved. A flood from another machine would settle it, and would show how
+   much of a refusal's 9 s is the gateway's.
 8. **A voter stopped appending for good, and could have acknowledged an entry that it never wrote.** The flood caused two
    elections in 3 s. One follower logged a gap in its log once, and stayed behind for the 4 minutes that the harness
    waited, while its supervisor saw nothing wrong. Ratis 3.3.0 chains a follower's appends on one future, so one failure fails
@@ -110,6 +116,8 @@ Each run had 8 cores of a busy 32-core machine, and 80 planners resting 500 ms. 
    this, since its Raft is a stand-in.
 9. **Waits of 13.1 s and 6.9 s with one of 48 nodes out,** in the first two minutes. The JVMs were cold and shared 8 cores, and
    the first call began 2 s before its fault. In the five later single failures no call took over 1.4 s.
+10. **A wait of 5.1 s after a paused leader woke,** against 1.5 s + 3 s allowed. It began 6 s after the pause ended. All nodes had been killed
+    80 s earlier, and waits of up to 7.2 s were common in the 15 s before the pause, so cold JVMs on saturated cores are the likely cause.
 
 ### What an upgrade may deny
 
