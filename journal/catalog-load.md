@@ -52,8 +52,10 @@ It took every commit, the median rose to 124 ms, and there was no election. Slow
 On 53 real nodes with 30M pairs, pausing the leader and then a deputy for 7 s, and killing the deputy, cost plans at most
 0.95 s in one run and 1.3 s in another, and no refusal. At that size deputies cost a little: the median plan took 113 and 126 ms
 against 109 ms before, and the median acknowledgement 114 and 146 ms against 95 ms. The second run also has the check for old
-disks, which adds a sync to each. **None of this has run on separate machines yet.** [Larger clusters of real nodes](scale.md#after-the-deputies)
-have run on one.
+disks, which adds a sync to each.
+
+On [1,000 machines](scale.md#1000-machines), with 200 gateways, the one-core leader took 74% of its core during a load of 2B pairs, and 67% to 71% during plans.
+Every node was ready 39 s after the start. Pausing and killing the leader left plans at over half their rate in every 5 s, and the longest wait was 5.6 s.
 
 ## The 43 MB/s
 

@@ -1,9 +1,8 @@
 # Going up in size
 
-The aim was 1,000 machines and 2B pairs. The largest run was 281 machines and 1B pairs. Three requests for machines were
-refused in half an hour, and about a tenth of those granted later never started. That left 35 minutes on real machines,
-with no time to rehearse a larger run. Every figure here is from one run; [the current ones](../docs/scale.md) are in the
-docs.
+The aim was 1,000 machines and 2B pairs. The first attempt got to 281 machines and 1B pairs: three requests for machines were
+refused in half an hour, and about a tenth of those granted later never started. The second, with deputies, got to 1,000. Every figure here is from one
+run; [the current ones](../docs/scale.md) are in the docs.
 
 ## On one machine
 
@@ -85,8 +84,8 @@ killed the leader never identified it.
 
 ## After the deputies
 
-[Deputies](catalog-load.md) were meant to open the way to 1,000 machines, but no machines could be had: requests for 100, 20 and
-then only 4 were all refused. What follows is from one machine.
+[Deputies](catalog-load.md) were meant to open the way to 1,000 machines, but for an hour and a half no machines could be had:
+requests for 100, 20 and twice only 4 were refused. This section is from one machine, with 16 cores at most.
 
 **What a plan costs at 200 groups.** One shard node held all the groups, with 60M wide pairs. A plan took about 290 core-ms there,
 1.45 ms a group, and 45 on the gateway. A fifth of the shards' time went on finding the asked segments' lists in each run, which
@@ -116,16 +115,54 @@ A second try, with 8 gateways and the shard nodes at a lower priority, was not h
 shard nodes in one JVM on two cores, where plans went unanswered for two minutes. Over a quarter of that JVM's time was in the VM
 thread, mostly in the handshake with all threads that closing a mapped file takes.
 
-**300 nodes did fit,** and rode out the faults that I had missed on 281 machines, the leader's kill included. The longest wait, 10.2 s,
+**300 nodes did fit.** They were healthy in 75 s, loaded 50M pairs in 96 s, and gave 331 checked answers of at least 99.2%. They rode out the faults that I had missed on 281 machines, the leader's kill included. The longest wait, 10.2 s,
 came when a log node, a gateway and ten shard nodes were paused together. The longest around the leader's pause and kill were 4.7 and
 3.0 s, against 5.7 s with no fault.
 
-**Still untested:** `StandingSizes` gathers growth from six groups at a time once it is 200 snapshots behind. With hundreds of groups
-and a real network, that could make the first plan after a stall slow.
+## 100 machines
+
+Healthy in 16 s. On 88 machines the older build had given 63 plans/s and a p99 of 2.7 s on wide data, and 20 plans/s and 19 s on deep data. This one gave 106 and 1.5 s, and
+37 and 4.1 s on more data. Shards limited the plans, at 67% CPU at the median and 90% at the busiest. The six log nodes limited the load, at 71% with another 24%
+withheld, so the large run got 47. The deep run overlapped the start of the other 900 machines.
+
+There was time for one more step, so I skipped 300 machines. That is where the stall below might have been found while it could still be fixed.
+
+## 1,000 machines
+
+**The catalog is no longer the limit.** The leader stayed under 75% CPU, and its loss cost a few seconds where it had cost 50. The load ran at 32M pairs/s
+after its first minute.
+
+**Then no plan was answered for three minutes.** All 80 planners gave up after 128 s. Gateways were waiting in `StandingSizes.leap` for the growth
+of the load's last part. I had suspected its window of six groups, and wrote a change that sized the window by bytes. The CPU records, read afterwards, show that it would
+not have helped:
+
+| seconds after the load | shard nodes over 85% CPU | median shard node |
+|---|---|---|
+| 10 to 90 | 10 to 43, changing | 24% to 31% |
+| 90 to 170 | the same three | 8% to 15% |
+| 170 on | none | 14% and falling |
+
+Those three were also saturated early on. They spent up to 480 core-s, or 2.4 s for each of 200 gateways. My guess is that their group had merged its runs, so that growth had to be read by
+rows and not from the lengths of lists; I have no profile of them. A profile of another shard node was mostly `GrowthCounter`. I dropped the change. **This is not fixed.** The
+work is gateways × groups, and it need not be: a gateway that is far behind should borrow a newer table from a peer, as a starting one does, with only a few
+counting for all. Readiness should also fail while the table is far behind.
+
+I had seen plans go unanswered for two minutes on one machine, and put it down to starvation. I do not know whether that was the same fault.
+
+**Planning got slower than on 100 machines:** 88 plans/s against 106. Each plan makes about 600 calls where it made 54, and gateways were
+saturated while shard nodes were at 38%. Under 800 planners, 200 gateways gave 145 plans/s, which is 1.2 core-s of gateway for each plan, and only about a quarter of
+that in Java. On loopback the calls had cost 55 ms. Part of the gap is the tunnel, but the remedy is the same: fewer calls from each gateway.
+
+**My schedule slipped again.** A partition took 15 to 30 s to reach 1,000 machines, so the last kills fell into the warm-up of the 800 planners, and that run had
+ten shard nodes missing. The step that killed the leader also caught its successor.
+
+**A second run never started.** I emptied and restarted the nodes under the same configuration while some old ones were still running. The catalog
+refused to found a new history because a node remembered the old one, as it should. There was no time for another try, or for deep data.
 
 ## Wrong guesses
 
 - Fan-out from the log, and log disks. Log nodes stayed under 60% CPU, and the log peaked at 0.85 GB with ten machines down.
-- That more groups would be costly at the gateway. Following the sizes costs more than the calls do.
+- That more groups would be cheap at the gateway. That held at 60 groups, and not at 200 on a real network.
+- That a wider window would end the stall after a load.
 - That a gateway's pings were a large part of its fan-out.
 - That a failing catalog test was my change. `SafeFiles` now deleted the empty folder that the test used as its fault.
