@@ -88,3 +88,9 @@ Virtual threads would start at once, but a long plan would then hold a one-core 
 refuse bursts that a gateway can serve. So 32 helpers now start threads side by side: 1,500 in three seconds. The next
 dump showed up to 81 threads queued for the lane's lock, which each of 256 waiters took ten times a second. Now only the
 first in line does. With both, and the solver turning hopeless queries away, the last reply came after 30.1 s.
+
+## What is left
+
+One of six final runs missed 250 ms, with 335. It was the only one of them in which a probe's sync took over 50 ms: up to
+182, beside discards of 330 ms. A young generation of 48 MB took most of the voters' pauses of 80 to 130 ms away, but
+did not move the p99 (174 against 180 ms on wide data, 240 against 225 on deep), so it was not adopted.

@@ -62,3 +62,16 @@ before its deadline, used the shards, and timed out. Refusals came late, and lit
 A gateway now refuses, with 429, the waiting queries that its present pace would not end in time. The pace is twice the median of
 the last 32 gaps between answers: a mean would turn everyone away after one stall. Lines under 32 are never cut. Serving the
 newest first would also end the collapse, but it starves the oldest planner and so ruins the p99 under ordinary load; it was not built.
+
+## More at once fills no idle cores
+
+With plans cheaper, five of 32 cores were idle, and I suspected the share. One run each of `8f7a712`:
+
+| share at work | wide: p99 ms | plans/s | idle cores | deep: p99 ms | plans/s | idle cores |
+|---|---|---|---|---|---|---|
+| a quarter | 1,472 | 77 | 5.4 | 2,222 | 49 | 5.1 |
+| a third | 1,544 | 80 | 4.8 | 2,251 | 46 | 4.7 |
+| a half | 1,550 | 84 | 4.1 | 2,324 | 50 | 4.5 |
+
+The p99 gained nothing, so it stays a quarter. The host took 1.5 cores from the first row and 1 from the others. Why the
+cores stay idle is not known.

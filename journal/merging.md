@@ -65,3 +65,23 @@ much and grow slowly, as production's do: they end up with one file for each bil
 
 All replicas grew at the same rate, so they also made each large merge at the same moment, on twelve cores for up to
 10 s. Each now scales its thresholds by its own random factor.
+
+## What is left on deep data
+
+Ingest alone still takes 7 to 9 cores, and three loads of 500M pairs ran at 10.3M, 10.5M and 9.7M pairs/s. On 8 cores, with
+300M pairs and 1M pairs/s, a profile of all nodes gave:
+
+| part | share of CPU, live | bulk |
+|---|---|---|
+| applying; dropping repeats is 24 of the live 29 | 29% | 10% |
+| flushing and merging | 16% | 22% |
+| the gateways' requests, mostly looking up names in bulk | 8% | 22% |
+| the optimising compiler | 11% | 8% |
+
+Half of dropping repeats is waiting for memory. A household with three or four new pairs costs about eleven pages in each
+large file: two of the table, two of the row's head and two for each pair. Three designs were dropped on paper.
+
+- A filter of pairs in each file would need a new format and about 1.2 bytes a pair, and wide data has only 0.5 to spare.
+- One filter of recent pairs in memory would skip the young runs, which are the cheap ones. At production's size the filter
+  of households already skips them.
+- Charging applies to a file's rent would about double it, and the simulation above shows how little more merging gains.
