@@ -91,6 +91,6 @@ first in line does. With both, and the solver turning hopeless queries away, the
 
 ## What is left
 
-One of six final runs missed 250 ms, with 335. It was the only one of them in which a probe's sync took over 50 ms: up to
-182, beside discards of 330 ms. A young generation of 48 MB took most of the voters' pauses of 80 to 130 ms away, but
+One of six final runs missed 250 ms, with 335. In that run a probe's sync took up to
+182 ms, beside discards of 330 ms. A young generation of 48 MB took most of the voters' pauses of 80 to 130 ms away, but
 did not move the p99 (174 against 180 ms on wide data, 240 against 225 on deep), so it was not adopted.
