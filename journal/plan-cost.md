@@ -85,6 +85,12 @@ On deep data nearly every row changes within a large run, so an old snapshot the
 
 ## What is left
 
+All of this took the cluster's plan from 272-314 to 230-246 core-ms on wide data, and from 454-574 to 310 on deep. The target, a tenth of exact
+greedy, is about 95. I had expected more on wide data: the shards take 135 ms of a plan there, nearly twice what they take in the driver. I suspect
+memory that 32 busy cores share, and the small runs of live ingest, and have not separated the two. The gateways take 42 ms, and calls, the
+catalog and the JVMs the rest. In the driver's last profile, waiting for pages, copying and checking them was 23%, decoding 6%, and nothing else over 4%.
+So tuning will not close the gap. Plans for a large, middling or small target are 22% of the mix and half of the work, and would need a smaller sample.
+
 With 200 groups in place of 4, the same plans took 280 ms in place of 85, before the last step above. A group then holds so
 few of a sample's households that reading their whole rows beats opening 300 lists, and 22M pairs are read in place of 5M.
 Each group is also sent the probe's pool, 6 MB a plan in all. That is the cost to attack for a large cluster.
