@@ -96,6 +96,7 @@ Each run had 8 cores of a busy 32-core machine, and 80 planners resting 500 ms. 
 | 21 | `d94b21f` | the first again, with 6 and 8 fixed | The audit took 2 minutes. One long wait (10). Nothing else broken. |
 | 25 | `d94b21f` | 30 minutes, 46 faults of all kinds | Nothing broken. |
 | 22 | `04a3c09` | 6 floods, long tail | 2 of 34,000 calls met silence (7). Nothing else broken. |
+| 26 | `04a3c09` | 43 single kills and pauses, planners resting 2 s | One long wait (11). Nothing else broken. |
 
 6. **A pinned count of one small segment cost as much as all ingest since.** Merged files held many snapshots, and taking back
    the later ones decoded every changed row, whatever was asked. A count of 100 households took 0.2 core-seconds. The
@@ -118,6 +119,8 @@ Each run had 8 cores of a busy 32-core machine, and 80 planners resting 500 ms. 
    the first call began 2 s before its fault. In the five later single failures no call took over 1.4 s.
 10. **A wait of 5.1 s after a paused leader woke,** against 1.5 s + 3 s allowed. It began 6 s after the pause ended. All nodes had been killed
     80 s earlier, and waits of up to 7.2 s were common in the 15 s before the pause, so cold JVMs on saturated cores are the likely cause.
+11. **A wait of 4.5 s in the first fault,** against 0.5 s + 3 s allowed. It was among the run's first plans, and began 2 s before the leader was killed,
+    just like seed 11's longest. The harness starts its faults on cold JVMs and allows them only the warm p99. We left it so.
 
 ### What an upgrade may deny
 
