@@ -66,6 +66,18 @@ An estimated gain could exceed its segment's exact size. Cutting it off would re
 errors: for 300 disjoint picks with 5% noise each, that works out at 2% off the total. The excess goes
 to the other gains instead.
 
+## The report was biased low
+
+One of 30,050 estimates in a fault run was 1.61% low. That kept the promise, but it was 5.4 standard deviations. I suspected missing
+pairs; recounting the sample from the checker's own model gave the same figure. The fault was in my reasoning. I had taken the reporting sample
+to be independent of the picks because it shares no household with the picking one. But a segment has a fixed number of households, so one
+that was lucky in a fifth of the circle is unlucky in the rest. The bias is the luck times `p / (1 - p)`, for a picking rate `p`. That is nothing
+at 0.3%, and up to 1.5% at the largest luck and rate allowed, which would break the 2% often.
+
+Counting exactly, or on a larger sample, would have cost rounds for every middling target. Instead the picking sample's count is added as it
+is, and the sketch already has it. On 210 equal segments and 31 seeds (`ReportedReachTest`), the mean error went from -0.53% to -0.04%, and
+the worst from 0.88% to 0.32%. No pick changes. The study had shown only unsigned errors, which hid this.
+
 ## Still open
 
 On deep data, plans on top of bought segments reach 96.6% at worst, under the 97% we aim for. A larger

@@ -16,10 +16,29 @@ final class Counts {
   private final long total;
   private final Arc arc;
 
+  /// The households of the sample that chose the segments, and its share of all; or none.
+  private final long[] chosen;
+
+  private final double chosenRate;
+
   Counts(long[] sampled, Arc arc) {
+    this(sampled, arc, new long[sampled.length], 0);
+  }
+
+  private Counts(long[] sampled, Arc arc, long[] chosen, double chosenRate) {
     this.sampled = sampled;
     this.arc = arc;
+    this.chosen = chosen;
+    this.chosenRate = chosenRate;
     total = Arrays.stream(sampled).sum();
+  }
+
+  /// These counts, for segments that were chosen on another sample.
+  ///
+  /// Chosen segments have more than their share of households in that sample, and so fewer outside
+  /// it. So its households count once each, and these are scaled up to the rest of the circle only.
+  Counts besides(Counts choosing) {
+    return exact() ? this : new Counts(sampled, arc, choosing.sampled, choosing.arc.rate());
   }
 
   Arc arc() {
@@ -35,10 +54,10 @@ final class Counts {
   }
 
   long reach() {
-    return scaled(total);
+    return Arrays.stream(chosen).sum() + scaled(total);
   }
 
-  /// The standard deviation of [#reach].
+  /// The standard deviation of [#reach], or a little more.
   double deviation() {
     return Math.sqrt(total * (1 - arc.rate())) / arc.rate();
   }
@@ -56,7 +75,7 @@ final class Counts {
     long[] gains = new long[sampled.length];
     long sum = 0;
     for (int label = 0; label < gains.length; label++) {
-      gains[label] = scaled(sum + sampled[label]) - scaled(sum);
+      gains[label] = chosen[label] + scaled(sum + sampled[label]) - scaled(sum);
       sum += sampled[label];
     }
     return gains;
@@ -89,6 +108,6 @@ final class Counts {
   }
 
   private long scaled(long count) {
-    return Math.round(count / arc.rate());
+    return Math.round(count * (1 - chosenRate) / arc.rate());
   }
 }

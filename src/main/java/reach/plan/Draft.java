@@ -15,12 +15,14 @@ import reach.sketch.Sketch;
 ///
 /// @param gains each pick's expected gain among all households; inflated by luck in the sample and
 ///   deflated by the cap
+/// @param sampled the households that each pick added in the sketch; fillings have none
 /// @param runnersUp the segments that greedy would take next, as many again
 /// @param sawPool whether the sketch held every candidate that greedy could take
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
 record Draft(
     int[] picks,
     double[] gains,
+    long[] sampled,
     int[] runnersUp,
     Arc arc,
     boolean capped,
@@ -88,6 +90,7 @@ record Draft(
             .limit(count)
             .mapToDouble(pick -> pick.value() / sketch.arc().rate())
             .toArray(),
+        taken.stream().limit(count).mapToLong(Greedy.Pick::gain).toArray(),
         Arrays.copyOfRange(segments, count, segments.length),
         sketch.arc(),
         sketch.capped(),
@@ -121,6 +124,7 @@ record Draft(
     return new Draft(
         filled,
         Arrays.copyOf(gains, filled.length),
+        sampled,
         runnersUp,
         arc,
         capped,

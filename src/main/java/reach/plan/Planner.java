@@ -60,7 +60,10 @@ final class Planner {
       }
       if (next == null) {
         requireSound(review);
-        Counts counts = counter.deepened(new Segments.Ranked(draft.picks()), review.reported);
+        Counts counts =
+            counter
+                .deepened(new Segments.Ranked(draft.picks()), review.reported)
+                .besides(review.picked);
         return new Plan(draft.picks(), counts, review.sizes, draft.households(), draft.pairs());
       }
       draft = next;

@@ -49,6 +49,9 @@ final class Review {
   /// The picks counted on the reporting sample, or exactly.
   final Counts reported;
 
+  /// The picks counted, uncapped, on the sample that chose them.
+  final Counts picked;
+
   /// The picks' sizes.
   final long[] sizes;
 
@@ -73,8 +76,7 @@ final class Review {
             || samples.reporting(draft.reach()).isWhole();
     Supplier<Counts> validation = round.count(audience, picks, once ? samples.whole() : validating);
     Supplier<Counts> report = once ? validation : round.count(audience, picks, reporting);
-    Supplier<Counts> recount =
-        draft.capped() && !draft.arc().isWhole() ? round.count(audience, picks, draft.arc()) : null;
+    Supplier<Counts> recount = recount(round, picks, validation);
     Supplier<long[]> pickSizes = sizes(round, problem, draft.picks());
     List<Supplier<Sketch>> sketches = askProbes(round);
     Supplier<Rematch> rematch =
@@ -87,7 +89,18 @@ final class Review {
     sizes = pickSizes.get();
     probes = sketches.stream().map(sketch -> new Probe(problem, sketch.get())).toList();
     withoutCap = rematch == null ? null : rematch.get();
-    expectedReach = recount == null ? draft.reach() : recount.get().reach();
+    picked = recount.get();
+    expectedReach = draft.capped() ? picked.reach() : draft.reach();
+  }
+
+  /// Asks the shards only if the sketch did not hold all of the picks' sampled households.
+  private Supplier<Counts> recount(Round round, Segments picks, Supplier<Counts> validation) {
+    if (draft.arc().isWhole()) {
+      return validation;
+    }
+    return draft.capped() || draft.sampled().length < draft.picks().length
+        ? round.count(problem.audience(), picks, draft.arc())
+        : () -> new Counts(draft.sampled(), draft.arc());
   }
 
   /// The segments' sizes, asking the shards only for those that the ranking did not have.
