@@ -28,7 +28,19 @@ had left. A trial with three shard nodes on 8 shared cores was too noisy to use.
 Without a limit, the serial collector kept wide nodes at 1.1 to 1.3 GB instead of 1.5 to 1.7, and deep ones at 2.1 GB instead
 of 1.4 to 2.2. It gave 87 plans a second against 90, and 59 against 61 on deep data. It was not adopted.
 
+## Asking the disk in batches
+
+`04a3c09` was built for [production's density](production-density.md#under-a-real-limit-of-4-gib). It alternated with the commit before
+it on one cluster of 2B wide pairs, old first, and each run added about 100M.
+
+| | p99 s | plans/s |
+|---|---|---|
+| `3cdc993` | 18.6, 2.8, 4.1 | 41, 62, 34 |
+| `04a3c09` | 1.8, 2.3, 2.9 | 76, 56, 50 |
+
+The first run came straight after the load, so the 18.6 s is not a fair comparison. In the other two pairs the new commit had the lower p99
+on more data, and fewer plans a second in one.
+
 ## Not tried
 
-Merges and the scrub pass whole files through the cache, and could drop their pages behind them. Asking the disk for
-scattered pages in batches (`04a3c09`) came after these runs, and has not been measured this way.
+Merges and the scrub pass whole files through the cache, and could drop their pages behind them.
