@@ -122,6 +122,15 @@ Each run had 8 cores of a busy 32-core machine, and 80 planners resting 500 ms. 
 11. **A wait of 4.5 s in the first fault,** against 0.5 s + 3 s allowed. It was among the run's first plans, and began 2 s before the leader was killed,
     just like seed 11's longest. The harness starts its faults on cold JVMs and allows them only the warm p99. We left it so.
 
+### On 20 machines
+
+The [run](../docs/guarantees.md#results) found no bug. Its 29 single failures included three kills and two pauses of the leader, which cost
+1.3 to 2.2 s. It lasted 22 minutes and not 30, for want of time on the machines.
+
+The first check reported 29 refusals under a paused leader. All were lost connections to a gateway that the next fault had killed: we had
+entered that kill 0.6 s late. The machine's own record gave the time, and the check passed with it. The checker judged no call under
+that kill, because the pause before it had not been seen to end.
+
 ### What an upgrade may deny
 
 A new solver retires older snapshots, so the checker has to allow some 410s. A first version allowed them up to the newest
