@@ -11,6 +11,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <jvm.flags>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</jvm.flags>
     <unit.test.forks>1</unit.test.forks>
+    <process.test.forks>1</process.test.forks>
   </properties>
 
   <dependencyManagement>
@@ -78,7 +79,12 @@
         <!-- Tests named *IT start real processes through the launcher, so they follow packaging. -->
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
-        <configuration><argLine>${jvm.flags}</argLine></configuration>
+        <configuration>
+          <argLine>${jvm.flags}</argLine>
+          <forkCount>${process.test.forks}</forkCount>
+          <!-- A test's ports are reserved until its JVM ends. -->
+          <reuseForks>false</reuseForks>
+        </configuration>
         <executions>
           <execution><goals><goal>integration-test</goal><goal>verify</goal></goals></execution>
         </executions>

@@ -12,7 +12,7 @@ import reach.base.Refusal;
 import reach.cluster.Member;
 
 /// Checks that ports are free before a node is started on them.
-public final class Ports {
+final class Ports {
   /// Below the range from which systems pick the local ports of outgoing connections.
   private static final int LOWEST = 20_000;
 
@@ -21,7 +21,7 @@ public final class Ports {
   private Ports() {}
 
   /// The first of enough consecutive loopback ports for a cluster, all free just now.
-  public static int findFree(int nodes) {
+  static int findFree(int nodes) {
     int count = nodes * Member.PORTS;
     return IntStream.generate(() -> ThreadLocalRandom.current().nextInt(LOWEST, HIGHEST - count))
         .limit(200)

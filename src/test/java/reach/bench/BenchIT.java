@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import reach.ops.Ports;
+import reach.faults.TestPorts;
 
 class BenchIT {
   @Test
@@ -22,7 +22,7 @@ class BenchIT {
     Path cluster = folder.resolve("cluster");
     Path log = folder.resolve("log");
     List<String> words = new ArrayList<>(List.of(command.split(" ", -1)));
-    words.addAll(List.of("--dir=" + cluster, "--port=" + Ports.findFree(3)));
+    words.addAll(List.of("--dir=" + cluster, "--port=" + TestPorts.reserve()));
     Process bench =
         new ProcessBuilder(words).redirectErrorStream(true).redirectOutput(log.toFile()).start();
     int status = bench.waitFor();

@@ -31,7 +31,7 @@ class CompletenessIT {
 
   @BeforeEach
   void load(@TempDir Path dir) throws Exception {
-    cluster = new LocalCluster(dir, 8, 3, LocalCluster.freePorts());
+    cluster = new LocalCluster(dir, 8, 3, TestPorts.reserve());
     caller = new Caller(cluster);
     Csv csv = new Csv();
     IntStream.range(0, HOUSEHOLDS).forEach(household -> csv.add("all", "h" + household));

@@ -77,7 +77,7 @@ public final class Harness {
     Files.createDirectory(dir);
     Path file = dir.resolve("history.jsonl");
     List<Mishap> mishaps = chosen == null ? Mishap.possible() : chosen;
-    int firstPort = port == null ? LocalCluster.freePorts() : port;
+    int firstPort = port == null ? TestPorts.reserve() : port;
     String launcher = older == null ? LocalCluster.LAUNCHER : older;
     try (var cluster = new LocalCluster(dir, nodes, shards, firstPort, launcher)) {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));

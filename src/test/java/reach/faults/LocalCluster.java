@@ -2,8 +2,6 @@ package reach.faults;
 
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -16,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,7 +30,6 @@ final class LocalCluster implements AutoCloseable {
   private static final Duration UP_LIMIT = Duration.ofMinutes(4);
   private static final Duration POLL = Duration.ofMillis(20);
   private static final int PORTS_PER_NODE = 3;
-  private static final int PORT_RANGE = 100;
 
   private record Listing(List<String> urls, List<Node> nodes) {}
 
@@ -71,17 +67,6 @@ final class LocalCluster implements AutoCloseable {
       killAll();
       throw e;
     }
-  }
-
-  /// The first of a range of unused ports, below the ephemeral ones.
-  static int freePorts() throws IOException {
-    for (int attempt = 0; attempt < 50; attempt++) {
-      int first = 15_000 + PORT_RANGE * ThreadLocalRandom.current().nextInt(10);
-      if (Stream.iterate(first, port -> port + 1).limit(PORT_RANGE).allMatch(LocalCluster::free)) {
-        return first;
-      }
-    }
-    throw new IOException("no free ports from 15000 to 15999");
   }
 
   /// Restarts the nodes behind the [Switchboard].
@@ -314,13 +299,5 @@ final class LocalCluster implements AutoCloseable {
     return Files.exists(file)
         ? Http.JSON.readValue(file, Listing.class)
         : new Listing(List.of(), List.of());
-  }
-
-  private static boolean free(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException taken) {
-      return false;
-    }
   }
 }

@@ -39,7 +39,7 @@ class PromisesIT {
     load.thinkMillis = 200;
     load.households = 600_000;
     Path file = dir.resolve("history.jsonl");
-    try (var cluster = new LocalCluster(dir, 6, 600, LocalCluster.freePorts())) {
+    try (var cluster = new LocalCluster(dir, 6, 600, TestPorts.reserve())) {
       cluster.relayTraffic();
       load.record(
           cluster.http(),

@@ -51,7 +51,7 @@ class ShardingIT {
       batches.get(i % parts).add(names.get(pairs.get(i).segment), "h" + pairs.get(i).household);
     }
     try (var cluster =
-        new LocalCluster(dir.resolve("parts" + parts), nodes, shards, LocalCluster.freePorts())) {
+        new LocalCluster(dir.resolve("parts" + parts), nodes, shards, TestPorts.reserve())) {
       Caller caller = new Caller(cluster);
       batches.parallelStream().forEach(caller::send);
       Questions questions = new Questions(DATA, true);

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.condition.OS;
 class SwitchboardTest {
   @Test
   void oneWayCutHoldsOnlyThatDirectionUntilHealed() throws Exception {
-    int port = LocalCluster.freePorts();
+    int port = TestPorts.reserve();
     try (var network = new Switchboard(() -> Map.of("a", ProcessHandle.current().pid()));
         var server = new ServerSocket(port, 1, Switchboard.BEHIND)) {
       network.relay("b", port, false);

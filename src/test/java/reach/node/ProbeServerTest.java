@@ -22,8 +22,8 @@ import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.cluster.Sharding;
+import reach.faults.TestPorts;
 import reach.ops.Authority;
-import reach.ops.Ports;
 
 class ProbeServerTest {
   @TempDir Path folder;
@@ -31,7 +31,7 @@ class ProbeServerTest {
   @ParameterizedTest
   @ValueSource(strings = {"http", "https"})
   void healthIsOpenAndMetricsNeedToken(String scheme) throws Exception {
-    Member self = new Member("n0", List.of(Role.LOG), "n0", "127.0.0.1", Ports.findFree(1));
+    Member self = new Member("n0", List.of(Role.LOG), "n0", "127.0.0.1", TestPorts.reserve());
     Authority.create("c").issue(self.name(), self.host(), folder);
     boolean https = scheme.equals("https");
     NodeConfig config =

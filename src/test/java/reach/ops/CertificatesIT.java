@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import reach.base.Deadline;
 import reach.cluster.Address;
 import reach.cluster.NodeConfig;
+import reach.faults.TestPorts;
 import reach.node.NodeFile;
 import reach.rpc.NettyTransport;
 import reach.rpc.Refusals;
@@ -43,7 +44,7 @@ class CertificatesIT {
   static void start() throws IOException {
     Path hosts = Files.writeString(temp.resolve("hosts"), "127.0.0.1 catalog,log,shard,gateway");
     Path dir = temp.resolve("cluster");
-    Outcome.of("configure", "--hosts", hosts, "--dir", dir, "--port", Ports.findFree(1))
+    Outcome.of("configure", "--hosts", hosts, "--dir", dir, "--port", TestPorts.reserve())
         .succeeded();
     Path folder = Files.move(dir.resolve("nodes/127.0.0.1"), temp.resolve("machine"));
     node = NodeFile.load(folder);

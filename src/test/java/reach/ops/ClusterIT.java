@@ -29,6 +29,7 @@ import reach.api.When;
 import reach.base.Json;
 import reach.base.Refusal;
 import reach.client.ReachClient;
+import reach.faults.TestPorts;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -54,7 +55,7 @@ class ClusterIT {
 
   @Test
   void killingEveryProcessLosesNoAcknowledgedBatchAndRepeatsPinnedPlan() throws Exception {
-    up("--nodes", 6, "--shards", 1, "--port", Ports.findFree(6));
+    up("--nodes", 6, "--shards", 1, "--port", TestPorts.reserve());
     AtomicInteger acknowledged = new AtomicInteger();
     long pinned;
     String plan;
@@ -88,7 +89,7 @@ class ClusterIT {
 
   @Test
   void clusterGrowsDrainsRestartsAndStopsAsDocumented() throws Exception {
-    up("--nodes", 3, "--shards", 8, "--port", Ports.findFree(4));
+    up("--nodes", 3, "--shards", 8, "--port", TestPorts.reserve());
     try (ReachClient client = client()) {
       client.ingest(batch(0));
     }
@@ -126,7 +127,7 @@ class ClusterIT {
 
   @Test
   void busyPortIsNamedAndNothingIsMade() throws IOException {
-    int first = Ports.findFree(2);
+    int first = TestPorts.reserve();
     try (var _ = new ServerSocket(first + 4, 1, InetAddress.getLoopbackAddress())) {
       Outcome outcome = run("up", "--nodes", 2, "--port", first);
 
@@ -138,7 +139,7 @@ class ClusterIT {
 
   @Test
   void upThatGivesUpQuotesTheLogOfANodeThatIsNotReady() throws Exception {
-    up("--nodes", 1, "--port", Ports.findFree(1));
+    up("--nodes", 1, "--port", TestPorts.reserve());
     run("down").succeeded();
 
     Outcome outcome = launch("up", "--wait-seconds", 0);
@@ -155,7 +156,7 @@ class ClusterIT {
             "--nodes",
             1,
             "--port",
-            Ports.findFree(1),
+            TestPorts.reserve(),
             "--java-option=-Xms4m",
             "--java-option=-Xmx4m");
 

@@ -12,13 +12,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import reach.base.Refusal;
 import reach.base.SafeFiles;
+import reach.faults.TestPorts;
 import reach.host.SystemDisk;
 
 /// A catalog that has lost commits is never mixed with the nodes that remember them.
 class HistoryIT extends WithCluster {
   @Test
   void aBlankCatalogIsRefusedUntilItsDiskIsRestored() throws Exception {
-    up("--nodes", 2, "--port", Ports.findFree(2)).succeeded();
+    up("--nodes", 2, "--port", TestPorts.reserve()).succeeded();
     ingest("old");
     awaitStored();
     List<Path> replicas = replicas(1);
@@ -46,7 +47,7 @@ class HistoryIT extends WithCluster {
 
   @Test
   void restoringTheCatalogNeedsNoRestartOfTheOtherNodes() throws Exception {
-    up("--nodes", 2, "--port", Ports.findFree(2)).succeeded();
+    up("--nodes", 2, "--port", TestPorts.reserve()).succeeded();
     ingest("old");
     awaitStored();
     NodeProcesses.stop(List.of(NodeProcesses.running().get(node(0))));
@@ -63,7 +64,7 @@ class HistoryIT extends WithCluster {
 
   @Test
   void acceptingALossStrandsOnlyTheReplicasThatAreAhead() throws Exception {
-    up("--nodes", 3, "--port", Ports.findFree(3)).succeeded();
+    up("--nodes", 3, "--port", TestPorts.reserve()).succeeded();
     ingest("kept");
     awaitStored();
     down();

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import reach.base.Refusal;
+import reach.faults.TestPorts;
 import reach.host.SystemDisk;
 
 /// Voters whose disks go back in time do not take acknowledged batches with them.
@@ -107,7 +108,7 @@ class RollbackIT extends WithCluster {
   }
 
   private void foundAndStop(int nodes) throws Exception {
-    up("--nodes", nodes, "--port", Ports.findFree(nodes)).succeeded();
+    up("--nodes", nodes, "--port", TestPorts.reserve()).succeeded();
     ingest("early");
     awaitStored();
     down();

@@ -29,7 +29,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.client.Connection;
 import reach.client.ReachClient;
-import reach.ops.Ports;
+import reach.faults.TestPorts;
 
 /// The planner's page in a real browser, on a real cluster that `./reach load` fills.
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -55,7 +55,7 @@ class PageIT {
         "--shards",
         4,
         "--port",
-        Ports.findFree(3),
+        TestPorts.reserve(),
         "--pin-seconds",
         PIN_SECONDS);
     Connection connection =
