@@ -20,8 +20,13 @@ public record Sharding(int shards, int groups) {
 
   /// Names a group's shards for a message, such as `shards 100-199`.
   public String describe(int group) {
-    long first = firstShard(group);
-    long last = firstShard(group + 1) - 1;
+    return describe(group, group + 1);
+  }
+
+  /// Names the shards of the groups from `firstGroup` up to but not including `endGroup`.
+  public String describe(int firstGroup, int endGroup) {
+    long first = firstShard(firstGroup);
+    long last = firstShard(endGroup) - 1;
     return first == last ? "shard " + first : "shards " + first + "-" + last;
   }
 

@@ -1,7 +1,6 @@
 package reach.density;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -65,12 +64,12 @@ final class Copies implements Gather.Caller {
   }
 
   @Override
-  public CompletableFuture<byte[]> call(int group, byte[] message, Deadline deadline) {
-    sentBytes += message.length;
+  public CompletableFuture<byte[]> call(int group, byte[] bytes, Deadline deadline) {
+    sentBytes += bytes.length;
     if (group == 0) {
-      firstGroupRequests.add(Arrays.copyOfRange(message, 4, message.length));
-      request = Request.read(firstGroupRequests.getLast());
-      digest = Request.digestOf(firstGroupRequests.getLast());
+      firstGroupRequests.add(bytes);
+      request = Request.read(bytes);
+      digest = Request.digestOf(bytes);
     }
     int round = firstGroupRequests.size();
     Reply reply =

@@ -37,6 +37,8 @@ import reach.names.Dictionary;
 import reach.rpc.NettyTransport;
 import reach.rpc.Transport;
 import reach.shard.ShardNode;
+import reach.solver.Hub;
+import reach.solver.Routes;
 import reach.solver.Solver;
 import reach.store.RunStore;
 
@@ -80,12 +82,16 @@ public final class Node implements AutoCloseable {
     Catalog catalog = new DeputyCatalog(host);
     ManifestClient manifest = new ManifestClient(config, catalog, transport);
     own(Deputy.start(host));
+    var routes = new Routes(config.sharding(), manifest, transport, config.self().name(), meters);
+    if (config.self().has(Role.SHARD)) {
+      Hub.serve(routes);
+    }
 
     allegiance.attend(manifest);
     BooleanSupplier voterReady =
         config.self().has(Role.CATALOG) ? startVoter(unbound, allegiance, manifest) : () -> true;
     if (config.self().has(Role.GATEWAY)) {
-      startGateway(host, catalog, manifest, voterReady, allegiance);
+      startGateway(host, catalog, manifest, routes, voterReady, allegiance);
     } else {
       DataPlane plane = own(DataPlane.start(host, manifest, RunStore::open, voterReady));
       own(ProbeServer.start(config, manifest, plane::ready, allegiance::obstacle, meters));
@@ -109,13 +115,13 @@ public final class Node implements AutoCloseable {
       Host host,
       Catalog catalog,
       ManifestClient manifest,
+      Routes routes,
       BooleanSupplier voterReady,
       Allegiance allegiance)
       throws IOException {
     Dictionary names = own(Dictionary.open(config.scratch(), catalog));
-    WarmUp warmUp = own(WarmUp.start(names, manifest, host.transport()));
-    Solver solver =
-        own(new Solver(config.sharding(), manifest, host.transport(), names, names::sync, meters));
+    WarmUp warmUp = own(WarmUp.start(names, manifest, routes, host.transport()));
+    Solver solver = own(new Solver(routes, names, names::sync, meters));
     DataPlane plane =
         own(
             DataPlane.start(

@@ -2,6 +2,7 @@ package reach.node;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
@@ -10,9 +11,10 @@ import reach.cluster.Role;
 import reach.manifest.ManifestClient;
 import reach.names.Dictionary;
 import reach.rpc.Transport;
+import reach.solver.Routes;
 
 /// What a gateway does before it reports ready: it reads every name, and connects to the log and
-/// shard nodes, so that the first requests pay for neither.
+/// shard nodes that it will call, so that the first requests pay for neither.
 final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final Duration ATTEMPT = Duration.ofSeconds(30);
@@ -22,12 +24,14 @@ final class WarmUp implements AutoCloseable {
   private final Thread thread;
   private volatile boolean done;
 
-  private WarmUp(Dictionary names, ManifestClient manifest, Transport transport) {
-    thread = Thread.ofVirtual().name("warm-up").unstarted(() -> run(names, manifest, transport));
+  private WarmUp(Dictionary names, ManifestClient manifest, Routes routes, Transport transport) {
+    thread =
+        Thread.ofVirtual().name("warm-up").unstarted(() -> run(names, manifest, routes, transport));
   }
 
-  static WarmUp start(Dictionary names, ManifestClient manifest, Transport transport) {
-    WarmUp warmUp = new WarmUp(names, manifest, transport);
+  static WarmUp start(
+      Dictionary names, ManifestClient manifest, Routes routes, Transport transport) {
+    WarmUp warmUp = new WarmUp(names, manifest, routes, transport);
     warmUp.thread.start();
     return warmUp;
   }
@@ -36,7 +40,7 @@ final class WarmUp implements AutoCloseable {
     return done;
   }
 
-  private void run(Dictionary names, ManifestClient manifest, Transport transport) {
+  private void run(Dictionary names, ManifestClient manifest, Routes routes, Transport transport) {
     try {
       while (!catchUp(names, manifest)) {
         Thread.sleep(RETRY);
@@ -47,8 +51,7 @@ final class WarmUp implements AutoCloseable {
     // A peer that is down is no reason to stay unready, so failures are ignored.
     Deadline deadline = Deadline.after(CONNECT);
     CompletableFuture<?>[] pings =
-        manifest.layout().members().stream()
-            .filter(member -> member.has(Role.LOG) || member.has(Role.SHARD))
+        Stream.concat(manifest.layout().ring(Role.LOG).stream(), routes.firstHops().stream())
             .map(member -> transport.call(member.rpc(), Transport.PING, new byte[0], deadline))
             .toArray(CompletableFuture[]::new);
     done = CompletableFuture.allOf(pings).handle((_, _) -> true).join();

@@ -6,6 +6,8 @@ import java.util.Arrays;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
+import reach.base.WireReader;
+import reach.base.WireWriter;
 import reach.question.Tally;
 
 /// Every segment's exact size, summed from the groups' tallies. Not thread-safe.
@@ -34,12 +36,28 @@ public final class SizeTable {
     population -= growth.households();
   }
 
-  public Tally toTally() {
-    Tally.Builder tally = new Tally.Builder();
-    for (int segment = 0; segment < limit; segment++) {
-      tally.add(segment, sizeOf(segment));
+  /// Writes the population, and then each page of sizes, packed.
+  public void write(WireWriter out) {
+    out.writeInt(population);
+    out.writeVarint(pages.length);
+    for (int[] page : pages) {
+      out.writePacked(page, page.length);
     }
-    return tally.build(population);
+  }
+
+  public static SizeTable read(WireReader in) {
+    SizeTable table = new SizeTable();
+    table.population = in.readInt();
+    int pages = in.readCount(1);
+    for (int page = 0; page < pages; page++) {
+      int[] sizes = in.readPacked();
+      for (int i = 0; i < sizes.length; i++) {
+        if (sizes[i] > 0) {
+          table.add(page << PAGE_BITS | i, sizes[i]);
+        }
+      }
+    }
+    return table;
   }
 
   public SizeTable copy() {

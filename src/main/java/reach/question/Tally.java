@@ -1,11 +1,17 @@
 package reach.question;
 
+import java.util.List;
 import reach.base.WireReader;
 import reach.base.WireWriter;
 
 /// Counts by ascending label, held as varint pairs of a label's gap and its count. Groups hold
 /// different households, so their tallies add up.
 public final class Tally {
+  public static final Tally EMPTY = new Builder().build();
+
+  /// A sum is taken for this many labels at a time, which stay in the processor's cache.
+  private static final int WINDOW = 1 << 14;
+
   private final byte[] entries;
   private final int limit;
   private final int households;
@@ -54,12 +60,73 @@ public final class Tally {
     }
   }
 
+  /// The tally of all the parts' households.
+  public static Tally sum(List<Tally> parts) {
+    List<Cursor> cursors = parts.stream().map(part -> new Cursor(part.entries)).toList();
+    int[] counts = new int[WINDOW];
+    long[] touched = new long[WINDOW / Long.SIZE];
+    Builder sum = new Builder();
+    for (long first; (first = lowestLabel(cursors)) != Cursor.END; ) {
+      for (Cursor cursor : cursors) {
+        for (; cursor.label - first < WINDOW; cursor.next()) {
+          int at = (int) (cursor.label - first);
+          counts[at] += cursor.count;
+          touched[at >>> 6] |= 1L << at;
+        }
+      }
+      for (int word = 0; word < touched.length; word++) {
+        for (; touched[word] != 0; touched[word] &= touched[word] - 1) {
+          int at = word * Long.SIZE + Long.numberOfTrailingZeros(touched[word]);
+          sum.add((int) first + at, counts[at]);
+          counts[at] = 0;
+        }
+      }
+    }
+    return sum.build(parts.stream().mapToInt(Tally::households).sum());
+  }
+
+  private static long lowestLabel(List<Cursor> cursors) {
+    long lowest = Cursor.END;
+    for (Cursor cursor : cursors) {
+      lowest = Math.min(lowest, cursor.label);
+    }
+    return lowest;
+  }
+
+  private static final class Cursor {
+    static final long END = Long.MAX_VALUE;
+
+    private final WireReader in;
+    long label;
+    int count;
+
+    Cursor(byte[] entries) {
+      in = new WireReader(entries);
+      next();
+    }
+
+    void next() {
+      if (in.hasMore()) {
+        label += in.readVarint();
+        count = (int) in.readVarint();
+      } else {
+        label = END;
+      }
+    }
+  }
+
+  /// The sum of the counts.
+  public long total() {
+    long total = 0;
+    for (Cursor cursor = new Cursor(entries); cursor.label != Cursor.END; cursor.next()) {
+      total += cursor.count;
+    }
+    return total;
+  }
+
   public void forEach(Visitor visitor) {
-    WireReader in = new WireReader(entries);
-    int label = 0;
-    while (in.hasMore()) {
-      label += (int) in.readVarint();
-      visitor.visit(label, (int) in.readVarint());
+    for (Cursor cursor = new Cursor(entries); cursor.label != Cursor.END; cursor.next()) {
+      visitor.visit((int) cursor.label, cursor.count);
     }
   }
 

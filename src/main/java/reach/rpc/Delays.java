@@ -8,7 +8,6 @@ final class Delays {
   private static final long MIN_SILENCE_NANOS = Duration.ofMillis(80).toNanos();
   private static final long MAX_SILENCE_NANOS = Duration.ofMillis(400).toNanos();
   private static final long MIN_SLOW_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long STUCK_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_SAVED_NANOS = Duration.ofSeconds(2).toNanos();
 
   /// Hedges of slow calls may add about a twentieth to the time that all calls take.
@@ -26,11 +25,6 @@ final class Delays {
   /// How long a call may take before it is worth a hedge from the budget.
   synchronized long slowNanos() {
     return Math.max(MIN_SLOW_NANOS, (long) (2 * p95CallNanos));
-  }
-
-  /// How long a call may take before a far less loaded replica is asked, whatever the budget.
-  long stuckNanos() {
-    return STUCK_NANOS;
   }
 
   synchronized void recordPing(long nanos) {

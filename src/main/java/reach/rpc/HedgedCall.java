@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.cluster.Address;
 
@@ -25,6 +24,7 @@ import reach.cluster.Address;
 /// Every other step runs on the timer thread, so steps never overlap.
 final class HedgedCall {
   private static final long WATCH_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long STUCK_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(20).toNanos();
   private static final long LAST_PAUSE_NANOS = Duration.ofMillis(400).toNanos();
 
@@ -39,9 +39,7 @@ final class HedgedCall {
 
   private final Hedger hedger;
   private final Supplier<List<Address>> replicas;
-  private final String method;
-  private final byte[] request;
-  private final Deadline deadline;
+  private final Hedger.Call call;
   private final CompletableFuture<byte[]> result = new CompletableFuture<>();
 
   // Guarded by this. No future is completed and no call is made while holding the lock.
@@ -52,22 +50,15 @@ final class HedgedCall {
   private long pauseNanos = FIRST_PAUSE_NANOS;
   private long pausedUntil = System.nanoTime();
 
-  HedgedCall(
-      Hedger hedger,
-      Supplier<List<Address>> replicas,
-      String method,
-      byte[] request,
-      Deadline deadline) {
+  HedgedCall(Hedger hedger, Supplier<List<Address>> replicas, Hedger.Call call) {
     this.hedger = hedger;
     this.replicas = replicas;
-    this.method = method;
-    this.request = request;
-    this.deadline = deadline;
+    this.call = call;
   }
 
   CompletableFuture<byte[]> start() {
     Peer first = hedger.choose(replicas.get(), List.of());
-    Timers.expire(result, deadline, this::describeTimeout);
+    Timers.expire(result, call.deadline(), this::describeTimeout);
     if (first != null) {
       ask(first);
     }
@@ -80,7 +71,10 @@ final class HedgedCall {
     long now = System.nanoTime();
     peer.callStarted(now);
     Attempt attempt =
-        new Attempt(peer, now, hedger.transport.call(peer.address, method, request, deadline));
+        new Attempt(
+            peer,
+            now,
+            hedger.transport.call(peer.address, call.method(), call.request(), call.deadline()));
     synchronized (this) {
       open.add(attempt);
     }
@@ -99,7 +93,7 @@ final class HedgedCall {
       Refusal refusal = Refusals.of(failure);
       if (!refusal.reason().retryable()) {
         result.completeExceptionally(refusal);
-      } else if (!deadline.passed()) {
+      } else if (!call.deadline().passed()) {
         attempt.peer().penalise();
         attempt.peer().ping();
         synchronized (this) {
@@ -116,7 +110,7 @@ final class HedgedCall {
     long now = System.nanoTime();
     long took = now - winner.startedAt();
     winner.peer().answered();
-    hedger.delays.recordCall(took);
+    hedger.delays.recordCall(took / call.weight());
     for (Attempt attempt : attempts()) {
       if (now - attempt.startedAt() > 2 * took) {
         attempt.peer().penalise();
@@ -181,13 +175,13 @@ final class HedgedCall {
     }
     // A heavy request is slow everywhere, so each further replica waits four times as long.
     waited >>= 2 * (waiting.size() - 1);
-    if (waited > hedger.delays.stuckNanos()
+    if (waited > STUCK_NANOS * call.weight()
         && next.health() != Peer.Health.SILENT
-        && latest.peer().nanosSinceAnswer() > hedger.delays.stuckNanos()
+        && latest.peer().nanosSinceAnswer() > STUCK_NANOS
         && 8 * next.load() < latest.peer().load()) {
       return Cause.STUCK;
     }
-    return waited > hedger.delays.slowNanos()
+    return waited > hedger.delays.slowNanos() * call.weight()
             && next.health() == Peer.Health.GOOD
             && 2 * next.load() < latest.peer().load()
             && hedger.delays.spendHedge(waited)
@@ -211,6 +205,6 @@ final class HedgedCall {
       causes.add(lastRefusal);
     }
     return "no replica answered %s in time: %s"
-        .formatted(method, causes.isEmpty() ? "none is known" : String.join("; ", causes));
+        .formatted(call.method(), causes.isEmpty() ? "none is known" : String.join("; ", causes));
   }
 }

@@ -22,6 +22,10 @@ import reach.rpc.HedgedCall.Cause;
 /// Gets an answer from any one of several replicas, so that a slow, paused or dead one costs a
 /// short wait and is then avoided. Requests must be safe to run twice. [HedgedCall] has the rules.
 public final class Hedger {
+  /// @param weight how many times as long as an ordinary call this one is expected to take
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  public record Call(String method, byte[] request, int weight, Deadline deadline) {}
+
   final Transport transport;
   final Delays delays = new Delays();
   private final Map<Cause, Counter> hedges = new EnumMap<>(Cause.class);
@@ -44,9 +48,8 @@ public final class Hedger {
   /// it cancels every call made for it. Its callbacks must not block.
   ///
   /// @param replicas read again before each attempt; it must not block
-  public CompletableFuture<byte[]> call(
-      Supplier<List<Address>> replicas, String method, byte[] request, Deadline deadline) {
-    return new HedgedCall(this, replicas, method, request, deadline).start();
+  public CompletableFuture<byte[]> call(Supplier<List<Address>> replicas, Call call) {
+    return new HedgedCall(this, replicas, call).start();
   }
 
   /// The healthiest replica with the least load. Equals take turns.

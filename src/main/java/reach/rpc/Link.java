@@ -40,7 +40,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean greeted;
   private boolean closed;
   private boolean flushDue;
-  private boolean sentSinceTick;
+  private boolean unanswered;
   private int silentTicks;
 
   Link(EventLoop loop, Shared shared) {
@@ -75,7 +75,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
     if (closed || !outbox.offer(first, message)) {
       return false;
     }
-    sentSinceTick = true;
+    unanswered |= first.kind() == Kind.REQUEST;
     flushSoon();
     return true;
   }
@@ -133,6 +133,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     silentTicks = 0;
+    unanswered = false;
     Frame frame = Frame.read(in);
     require(greeted != (frame.kind() == Kind.HELLO), "a link must start with one greeting");
     switch (frame.kind()) {
@@ -231,16 +232,14 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  /// An idle link is left alone. A busy one is probed, and closed if nothing comes back.
+  /// A link that expects something and has heard nothing for a whole tick is probed, and closed if
+  /// nothing comes back. Any other is left alone, because a probe costs as much as a call.
   private void tick() {
-    boolean busy = sentSinceTick || hasCalls() || !outbox.isEmpty() || !arriving.isEmpty();
-    sentSinceTick = false;
-    if (greeted && !busy && silentTicks == 0) {
-      return;
-    }
-    if (++silentTicks > SILENT_TICKS) {
+    if (greeted && !unanswered && !hasCalls() && outbox.isEmpty() && arriving.isEmpty()) {
+      silentTicks = 0;
+    } else if (++silentTicks > SILENT_TICKS) {
       close("it was silent for " + SILENT_TICKS * shared.tickMillis() + " ms");
-    } else {
+    } else if (silentTicks > 1) {
       signal(Frame.signal(Kind.PROBE, 0));
     }
   }

@@ -1,9 +1,12 @@
 package reach.rpc;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -20,11 +23,27 @@ public final class Refusals {
       return call.get();
     } catch (ExecutionException e) {
       throw of(e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      call.cancel(false);
-      throw new Refusal(Reason.UNAVAILABLE, "interrupted while waiting for a reply");
+    } catch (InterruptedException _) {
+      throw interrupted(call);
     }
+  }
+
+  /// Waits a while for a call, and says whether it has ended, well or badly.
+  public static boolean endsWithin(CompletableFuture<?> call, Duration patience) {
+    try {
+      call.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException _) {
+      // The call itself tells which.
+    } catch (InterruptedException _) {
+      throw interrupted(call);
+    }
+    return call.isDone();
+  }
+
+  private static Refusal interrupted(CompletableFuture<?> call) {
+    Thread.currentThread().interrupt();
+    call.cancel(false);
+    return new Refusal(Reason.UNAVAILABLE, "interrupted while waiting for a reply");
   }
 
   /// The refusal inside a failure. Any other failure becomes `UNAVAILABLE`.

@@ -1,84 +1,160 @@
 package reach.solver;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
-import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.WireReader;
 import reach.base.WireWriter;
 import reach.cluster.Member;
 import reach.manifest.Ledger;
 import reach.plan.SizeTable;
-import reach.question.Tally;
 import reach.rpc.Refusals;
 import reach.rpc.Transport;
 
-/// Passes a size table from one solver to another that is starting. Counting afresh would take a
-/// table of that size from every group.
+/// Passes size tables between gateways, so that the groups count a large growth for one of them and
+/// not for each.
 ///
-/// A loan is a format version, the snapshot and a [Tally].
-record SizeLoans(Ledger ledger, Transport transport) {
+/// Gateways form a tree, in the order of their names. One that is far behind asks its *elders*, the
+/// gateways above it, and an elder that is behind too catches up first. So only the root counts, or
+/// a gateway that no elder can help.
+///
+/// A request is a format version, the oldest snapshot that will do, and whether to wait for it. A
+/// loan is its snapshot and a [SizeTable]. An empty reply means "not yet".
+final class SizeLoans {
   private static final Logger LOG = LoggerFactory.getLogger(SizeLoans.class);
   private static final String METHOD = "solver.sizes";
-  private static final int VERSION = 1;
-  private static final int LENDERS_TRIED = 4;
-  private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  private static final int VERSION = 2;
+  private static final int BRANCHES = 4;
+  private static final Duration PING_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final byte[] NOT_YET = {};
 
   /// The sizes at a snapshot, for the holder to change.
   record Sizes(long snapshot, SizeTable table) {}
 
-  /// Lends copies, one at a time. The supplier refuses while it has nothing to lend.
-  void lend(Supplier<Sizes> copy) {
-    Semaphore lending = new Semaphore(1);
+  /// A gateway's own sizes.
+  interface Lender {
+    /// Whether they have reached a snapshot.
+    boolean has(long snapshot);
+
+    /// Works towards a snapshot for a while, and refuses if that cannot succeed from here.
+    void pursue(long snapshot) throws InterruptedException;
+
+    <T> T read(BiFunction<SizeTable, Ledger.Head, T> reader);
+  }
+
+  private final Ledger ledger;
+  private final Transport transport;
+  private final String self;
+
+  /// Borrowers tend to come together.
+  private WeakReference<byte[]> lastLoan = new WeakReference<>(null);
+
+  SizeLoans(Ledger ledger, Transport transport, String self) {
+    this.ledger = ledger;
+    this.transport = transport;
+    this.self = self;
+  }
+
+  void lend(Lender lender) {
     transport.serve(
         METHOD,
-        (_, _) -> {
-          if (!lending.tryAcquire()) {
-            throw new Refusal(Reason.OVERLOADED, "already lending the segment sizes");
+        (request, _) -> {
+          WireReader in = new WireReader(request);
+          in.expectVersion("a request for sizes", VERSION);
+          long snapshot = in.readLong();
+          if (in.readBoolean() && !lender.has(snapshot)) {
+            lender.pursue(snapshot);
           }
-          try {
-            Sizes sizes = copy.get();
-            WireWriter out = new WireWriter();
-            out.writeVarint(VERSION);
-            out.writeLong(sizes.snapshot);
-            sizes.table.toTally().write(out);
-            return out.toBytes();
-          } finally {
-            lending.release();
-          }
+          return lender.has(snapshot) ? loan(lender) : NOT_YET;
         });
   }
 
-  /// Sizes from any gateway that has them.
-  Optional<Sizes> borrow() {
-    List<Member> lenders = new ArrayList<>(ledger.gateways());
-    Collections.shuffle(lenders);
-    for (Member lender : lenders.subList(0, Math.min(LENDERS_TRIED, lenders.size()))) {
-      try {
-        call(lender, Transport.PING, PING_TIMEOUT);
-        WireReader in = new WireReader(call(lender, METHOD, TIMEOUT));
-        in.expectVersion("a size table", VERSION);
-        Sizes sizes = new Sizes(in.readLong(), new SizeTable());
-        sizes.table.add(Tally.read(in));
+  private synchronized byte[] loan(Lender lender) {
+    return lender.read(
+        (table, at) -> {
+          byte[] loan = lastLoan.get();
+          if (loan == null || new WireReader(loan).readLong() != at.snapshot()) {
+            WireWriter out = new WireWriter(table.limit() + 64);
+            out.writeLong(at.snapshot());
+            table.write(out);
+            loan = out.toBytes();
+            lastLoan = new WeakReference<>(loan);
+          }
+          return loan;
+        });
+  }
+
+  /// What came of asking for a loan.
+  sealed interface Outcome {
+    record Lent(Sizes sizes) implements Outcome {}
+
+    /// An elder is alive, and has nothing new enough.
+    record NotYet() implements Outcome {}
+
+    record NoLender() implements Outcome {}
+  }
+
+  /// Asks the nearest elder that answers for sizes at a snapshot or a later one.
+  ///
+  /// @param urgent whether the elder should catch up for it
+  Outcome fromElder(long snapshot, boolean urgent) {
+    List<Member> gateways = byName();
+    int place = (int) gateways.stream().filter(g -> g.name().compareTo(self) < 0).count();
+    while (place > 0) {
+      place = (place - 1) / BRANCHES;
+      Outcome outcome = ask(gateways.get(place), snapshot, urgent);
+      if (!(outcome instanceof Outcome.NoLender)) {
+        return outcome;
+      }
+    }
+    return new Outcome.NoLender();
+  }
+
+  /// Sizes at a snapshot or a later one, if one of a few other gateways has them already.
+  Optional<Sizes> fromAnyone(long snapshot) {
+    List<Member> others = new ArrayList<>(ledger.gateways());
+    others.removeIf(gateway -> gateway.name().equals(self));
+    Collections.shuffle(others);
+    for (Member other : others.subList(0, Math.min(BRANCHES, others.size()))) {
+      if (ask(other, snapshot, false) instanceof Outcome.Lent(Sizes sizes)) {
         return Optional.of(sizes);
-      } catch (Refusal refusal) {
-        LOG.debug("{} lends no segment sizes: {}", lender.name(), refusal.detail());
       }
     }
     return Optional.empty();
   }
 
-  private byte[] call(Member lender, String method, Duration timeout) {
-    return Refusals.await(
-        transport.call(lender.rpc(), method, new byte[0], Deadline.after(timeout)));
+  private List<Member> byName() {
+    return ledger.gateways().stream().sorted(Comparator.comparing(Member::name)).toList();
+  }
+
+  private Outcome ask(Member lender, long snapshot, boolean urgent) {
+    WireWriter request = new WireWriter();
+    request.writeVarint(VERSION);
+    request.writeLong(snapshot);
+    request.writeBoolean(urgent);
+    try {
+      call(lender, Transport.PING, new byte[0], PING_TIMEOUT);
+      WireReader in = new WireReader(call(lender, METHOD, request.toBytes(), TIMEOUT));
+      return in.hasMore()
+          ? new Outcome.Lent(new Sizes(in.readLong(), SizeTable.read(in)))
+          : new Outcome.NotYet();
+    } catch (Refusal refusal) {
+      LOG.debug("{} lends no segment sizes: {}", lender.name(), refusal.detail());
+      return new Outcome.NoLender();
+    }
+  }
+
+  private byte[] call(Member lender, String method, byte[] request, Duration timeout) {
+    return Refusals.await(transport.call(lender.rpc(), method, request, Deadline.after(timeout)));
   }
 }

@@ -17,8 +17,6 @@ import reach.api.When;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.cluster.Member;
-import reach.cluster.Sharding;
 import reach.manifest.Ledger;
 import reach.names.Names;
 import reach.plan.PlanQuery;
@@ -28,13 +26,10 @@ import reach.plan.SearchQuery;
 import reach.plan.Shards;
 import reach.plan.SizeTable;
 import reach.question.Segments;
-import reach.rpc.Hedger;
-import reach.rpc.Transport;
 import reach.sketch.SketchSpec;
 
 /// Answers queries from the shards, a few at a time, as [Slots] admits them.
 public final class Solver implements Queries, AutoCloseable {
-
   /// Counting afresh costs a look-up for each segment, which is cheap for this many.
   private static final int FEW_SEGMENTS = 200_000;
 
@@ -49,37 +44,19 @@ public final class Solver implements Queries, AutoCloseable {
   /// A query with the sizes read, and the snapshot that they were of.
   private record Surveyed<A>(Query.Job<A> job, long snapshot, Ledger.ActiveSpec active) {}
 
-  private final Sharding sharding;
+  private final Routes routes;
   private final Ledger ledger;
-  private final Gather.Caller caller;
   private final Names names;
   private final StandingSizes sizes;
   private final DistributionSummary rounds;
   private final Slots slots = new Slots();
 
   /// @param syncNames brings `names` up to date with every name committed so far
-  public Solver(
-      Sharding sharding,
-      Ledger ledger,
-      Transport transport,
-      Names names,
-      Consumer<Deadline> syncNames,
-      MeterRegistry meters) {
-    this.sharding = sharding;
-    this.ledger = ledger;
+  public Solver(Routes routes, Names names, Consumer<Deadline> syncNames, MeterRegistry meters) {
+    this.routes = routes;
     this.names = names;
-
-    Hedger hedger = new Hedger(transport, meters);
-    caller =
-        (group, message, deadline) ->
-            hedger.call(
-                () -> ledger.replicas(group).stream().map(Member::rpc).toList(),
-                "shard.query",
-                message,
-                deadline);
-    sizes =
-        new StandingSizes(
-            ledger, new SizeLoans(ledger, transport), this::gatherAt, names, syncNames);
+    ledger = routes.ledger;
+    sizes = new StandingSizes(routes, names, syncNames, meters);
     rounds =
         DistributionSummary.builder("reach.query.rounds")
             .description("Rounds to the shards for one query")
@@ -168,7 +145,8 @@ public final class Solver implements Queries, AutoCloseable {
                     : new Start(table.copy(), at.snapshot()));
     // Only now does it hold every segment that the copy has, some of them from after the snapshot.
     RoaringBitmap segments = query.segments();
-    gatherAt(Math.max(snapshot, start.snapshot), deadline)
+    routes
+        .gather(Math.max(snapshot, start.snapshot), deadline)
         .addGrowth(
             Math.min(snapshot, start.snapshot),
             new Segments.Pool(segments),
@@ -178,13 +156,8 @@ public final class Solver implements Queries, AutoCloseable {
 
   private <A> A run(Surveyed<A> surveyed, Slots.Slot slot, Deadline deadline) {
     SketchSpec spec = surveyed.active.spec();
-    if (spec.solver() != SketchSpec.SOLVER_VERSION) {
-      throw new Refusal(
-          Reason.SNAPSHOT_EXPIRED,
-          "snapshot %d needs solver version %d; this build has version %d"
-              .formatted(surveyed.snapshot, spec.solver(), SketchSpec.SOLVER_VERSION));
-    }
-    Shards shards = new HeavyLane(gatherAt(surveyed.snapshot, deadline), slot);
+    checkSolver(surveyed.snapshot, spec);
+    Shards shards = new HeavyLane(routes.gather(surveyed.snapshot, deadline), slot);
     A answer =
         surveyed.job.run(
             new Query.Setting(
@@ -196,8 +169,13 @@ public final class Solver implements Queries, AutoCloseable {
     return answer;
   }
 
-  private Gather gatherAt(long snapshot, Deadline deadline) {
-    return new Gather(sharding, caller, snapshot, deadline);
+  private static void checkSolver(long snapshot, SketchSpec spec) {
+    if (spec.solver() != SketchSpec.SOLVER_VERSION) {
+      throw new Refusal(
+          Reason.SNAPSHOT_EXPIRED,
+          "snapshot %d needs solver version %d; this build has version %d"
+              .formatted(snapshot, spec.solver(), SketchSpec.SOLVER_VERSION));
+    }
   }
 
   private static void check(When when, Ledger.Head head) {
@@ -212,6 +190,9 @@ public final class Solver implements Queries, AutoCloseable {
       throw new Refusal(
           Reason.SNAPSHOT_EXPIRED,
           "snapshot %d is no longer kept; the oldest is %d".formatted(pinned, head.horizon()));
+    }
+    if (pinned != null) {
+      checkSolver(pinned, head.specAt(pinned).spec());
     }
   }
 

@@ -1,10 +1,10 @@
 package reach.solver;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -20,7 +20,6 @@ import reach.base.Refusal;
 import reach.manifest.Ledger;
 import reach.names.Names;
 import reach.plan.SizeTable;
-import reach.question.Question;
 import reach.question.Segments;
 import reach.question.Tally;
 
@@ -29,7 +28,7 @@ import reach.question.Tally;
 /// One thread advances it by the groups' growth, so a single round serves all waiting queries. It
 /// moves to a snapshot only once every group has reported through it, and once the dictionary has
 /// every segment in it.
-final class StandingSizes implements AutoCloseable {
+final class StandingSizes implements SizeLoans.Lender, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StandingSizes.class);
 
   /// Without queries it rests this long, or longer if following is costly, as in a bulk load.
@@ -43,12 +42,21 @@ final class StandingSizes implements AutoCloseable {
   /// hour.
   private static final Duration LEAP_TIMEOUT = Duration.ofHours(6);
 
-  /// The growth over more snapshots than this may be too large to hold from all groups at once.
+  /// The growth over more snapshots than this may be large, so one group is asked first.
   private static final int MAX_STEP = 200;
 
+  /// More growth than this may be too much to hold from all groups at once.
+  private static final long MAX_STEP_PAIRS = 20_000_000;
+
+  /// With this much growth for each segment, borrowing a whole table is cheaper than counting.
+  private static final int LOAN_PAIRS_PER_SEGMENT = 4;
+
+  private static final Duration PURSUIT = Duration.ofSeconds(5);
+
+  private final Routes routes;
   private final Ledger ledger;
   private final SizeLoans loans;
-  private final BiFunction<Long, Deadline, Gather> gatherAt;
+  private final MeterRegistry meters;
   private final Names names;
   private final Consumer<Deadline> syncNames;
   private final Thread follower;
@@ -60,25 +68,21 @@ final class StandingSizes implements AutoCloseable {
   private final ReentrantLock waiting = new ReentrantLock();
   private final Condition wantedChanged = waiting.newCondition();
   private final Condition advanced = waiting.newCondition();
-  private Ledger.@Nullable Head wanted;
+  private volatile Ledger.@Nullable Head wanted;
   private volatile @Nullable Gather underWay;
   private volatile @Nullable Refusal lastRefusal;
   private volatile boolean closed;
 
-  StandingSizes(
-      Ledger ledger,
-      SizeLoans loans,
-      BiFunction<Long, Deadline, Gather> gatherAt,
-      Names names,
-      Consumer<Deadline> syncNames) {
-    this.ledger = ledger;
-    this.loans = loans;
-    this.gatherAt = gatherAt;
+  StandingSizes(Routes routes, Names names, Consumer<Deadline> syncNames, MeterRegistry meters) {
+    this.routes = routes;
+    this.meters = meters;
+    ledger = routes.ledger;
+    loans = new SizeLoans(ledger, routes.transport, routes.self);
     this.names = names;
     this.syncNames = syncNames;
     follower = Thread.ofPlatform().name("standing-sizes").daemon().unstarted(this::follow);
     follower.start();
-    loans.lend(this::copy);
+    loans.lend(this);
   }
 
   /// Asks for the sizes to reach a snapshot, without waiting.
@@ -96,15 +100,36 @@ final class StandingSizes implements AutoCloseable {
 
   /// Waits until the sizes have reached a snapshot that was wanted.
   void await(long snapshot, Deadline deadline) throws InterruptedException {
+    if (!reaches(snapshot, deadline)) {
+      throw whyBehind();
+    }
+  }
+
+  private boolean reaches(long snapshot, Deadline deadline) throws InterruptedException {
     waiting.lock();
     try {
-      while (reachedSnapshot() < snapshot) {
-        if (!advanced.await(deadline.remaining().toNanos(), TimeUnit.NANOSECONDS)) {
-          throw whyBehind();
-        }
+      for (long left = deadline.remaining().toNanos(); left > 0 && !has(snapshot); ) {
+        left = advanced.awaitNanos(left);
       }
+      return has(snapshot);
     } finally {
       waiting.unlock();
+    }
+  }
+
+  @Override
+  public boolean has(long snapshot) {
+    return reachedSnapshot() >= snapshot;
+  }
+
+  @Override
+  public void pursue(long snapshot) throws InterruptedException {
+    want(ledger.head(Deadline.after(PURSUIT)));
+    if (!reaches(snapshot, Deadline.after(PURSUIT))) {
+      if (lastRefusal != null) {
+        throw whyBehind();
+      }
+      routes.gather(snapshot, Deadline.after(PURSUIT)).callTheRoll();
     }
   }
 
@@ -113,15 +138,15 @@ final class StandingSizes implements AutoCloseable {
     if (last != null) {
       return new Refusal(last.reason().passedOn(), last.detail());
     }
-    Gather gather = underWay;
+    Optional<String> shards = Optional.ofNullable(underWay).flatMap(Gather::awaited);
     return new Refusal(
-        Reason.UNAVAILABLE,
-        "timed out waiting for " + (gather == null ? "segment names and sizes" : gather.awaited()));
+        Reason.UNAVAILABLE, "timed out waiting for " + shards.orElse("segment names and sizes"));
   }
 
   /// Reads the sizes, which stand still meanwhile, with the state of the log that they are of. Call
   /// [#await] first.
-  <T> T read(BiFunction<SizeTable, Ledger.Head, T> reader) {
+  @Override
+  public <T> T read(BiFunction<SizeTable, Ledger.Head, T> reader) {
     tableLock.readLock().lock();
     try {
       return reader.apply(table, Objects.requireNonNull(reached));
@@ -132,13 +157,6 @@ final class StandingSizes implements AutoCloseable {
 
   boolean standing() {
     return reached != null;
-  }
-
-  private SizeLoans.Sizes copy() {
-    if (!standing()) {
-      throw new Refusal(Reason.UNAVAILABLE, "the segment sizes are not counted yet");
-    }
-    return read((sizes, at) -> new SizeLoans.Sizes(at.snapshot(), sizes.copy()));
   }
 
   private long reachedSnapshot() {
@@ -176,70 +194,120 @@ final class StandingSizes implements AutoCloseable {
       waiting.lock();
       try {
         long left = rest;
-        while (left > 0 && (wanted == null || wanted.snapshot() <= reachedSnapshot())) {
+        while (left > 0 && !isAwaited()) {
           left = wantedChanged.awaitNanos(left);
         }
-        if (wanted != null && wanted.snapshot() > reachedSnapshot()) {
-          return wanted;
+        if (isAwaited()) {
+          return Objects.requireNonNull(wanted);
         }
       } finally {
         waiting.unlock();
       }
       try {
-        want(ledger.head(Deadline.after(IDLE)));
+        Ledger.Head head = ledger.head(Deadline.after(IDLE));
+        if (!has(head.snapshot())) {
+          return head;
+        }
       } catch (Refusal refusal) {
         LOG.debug("no newer snapshot is known: {}", refusal.detail());
       }
     }
   }
 
+  private boolean isAwaited() {
+    Ledger.Head head = wanted;
+    return head != null && !has(head.snapshot());
+  }
+
   private void advanceTo(Ledger.Head head) {
     long since = reachedSnapshot();
-    if (since >= head.horizon() && head.snapshot() - since <= MAX_STEP) {
-      step(since, head);
-    } else if (since >= head.horizon()) {
-      leap(copy(), head);
-    } else {
+    if (since < head.horizon()) {
       // It has no sizes yet, or the shards no longer know what was new since then.
-      Optional<SizeLoans.Sizes> loan = head.snapshot() == 0 ? Optional.empty() : loans.borrow();
-      Ledger.Head now = loan.isPresent() ? ledger.head(Deadline.after(STEP_TIMEOUT)) : head;
-      leap(
-          loan.filter(sizes -> sizes.snapshot() >= now.horizon())
-              .orElseGet(() -> new SizeLoans.Sizes(0, new SizeTable())),
-          now);
+      if (head.snapshot() == 0 || !borrow(head)) {
+        startOver(head);
+      }
+      return;
+    }
+    long pairs = head.snapshot() - since <= MAX_STEP ? 0 : estimateGrowth(since, head);
+    if (pairs <= MAX_STEP_PAIRS) {
+      Deadline deadline = Deadline.after(STEP_TIMEOUT);
+      publish(
+          table, watch(routes.gather(head.snapshot(), deadline)).recentGrowth(since), head, "step");
+    } else if (pairs <= (long) LOAN_PAIRS_PER_SEGMENT * table.limit()
+        || !(isAwaited() ? borrow(head) : borrowAnyNewer(since))) {
+      leap(new SizeLoans.Sizes(since, table.copy()), head);
     }
   }
 
-  /// Gathers all the growth, and then adds it to the table in place.
-  private void step(long since, Ledger.Head head) {
-    Deadline deadline = Deadline.after(STEP_TIMEOUT);
-    List<Tally> growth =
-        startGathering(head, deadline)
-            .ask(List.of(new Question.Growth(since, new Segments.All())))
-            .stream()
-            .map(reply -> reply.tallies().getFirst())
-            .toList();
-    publish(table, growth, head, deadline);
+  private long estimateGrowth(long since, Ledger.Head head) {
+    Gather sample = watch(routes.sample(head.snapshot(), Deadline.after(LEAP_TIMEOUT)));
+    return sample.recentGrowth(since).getFirst().total() * sample.groups();
+  }
+
+  /// Waits for an elder to reach a snapshot and takes its table, or says that none can help.
+  private boolean borrow(Ledger.Head head) {
+    while (true) {
+      // If a group is missing, nobody can get there, and waiting queries should learn which.
+      watch(routes.gather(head.snapshot(), Deadline.after(STEP_TIMEOUT))).callTheRoll();
+      underWay = null;
+      SizeLoans.Outcome outcome = loans.fromElder(head.snapshot(), true);
+      if (!(outcome instanceof SizeLoans.Outcome.NotYet)) {
+        return outcome instanceof SizeLoans.Outcome.Lent(var sizes) && adopt(sizes);
+      }
+    }
+  }
+
+  /// With no query waiting, it takes what an elder has and hurries nobody.
+  private boolean borrowAnyNewer(long since) {
+    underWay = null;
+    return switch (loans.fromElder(since + 1, false)) {
+      case SizeLoans.Outcome.Lent(var sizes) -> adopt(sizes);
+      case SizeLoans.Outcome.NotYet() -> true;
+      case SizeLoans.Outcome.NoLender() -> false;
+    };
+  }
+
+  /// Takes over a table, unless its snapshot has expired meanwhile.
+  private boolean adopt(SizeLoans.Sizes loan) {
+    Ledger.Head now = ledger.head(Deadline.after(STEP_TIMEOUT));
+    boolean kept = loan.snapshot() >= now.horizon();
+    if (kept) {
+      publish(
+          loan.table(),
+          List.of(),
+          new Ledger.Head(loan.snapshot(), now.horizon(), now.specs()),
+          "loan");
+    }
+    return kept;
+  }
+
+  /// Counts from any other gateway's table, or else from nothing.
+  private void startOver(Ledger.Head head) {
+    Optional<SizeLoans.Sizes> loan =
+        head.snapshot() == 0 ? Optional.empty() : loans.fromAnyone(head.horizon());
+    Ledger.Head now = ledger.head(Deadline.after(STEP_TIMEOUT));
+    leap(
+        loan.filter(sizes -> sizes.snapshot() >= now.horizon())
+            .orElseGet(() -> new SizeLoans.Sizes(0, new SizeTable())),
+        now);
   }
 
   /// Adds the growth as it comes to a table of its own, which then replaces the standing one.
   private void leap(SizeLoans.Sizes from, Ledger.Head head) {
-    Deadline deadline = Deadline.after(LEAP_TIMEOUT);
-    startGathering(head, deadline)
+    watch(routes.gather(head.snapshot(), Deadline.after(LEAP_TIMEOUT)))
         .addGrowth(from.snapshot(), new Segments.All(), from.table()::add);
-    publish(from.table(), List.of(), head, deadline);
+    publish(from.table(), List.of(), head, "leap");
   }
 
-  private Gather startGathering(Ledger.Head head, Deadline deadline) {
-    Gather gather = gatherAt.apply(head.snapshot(), deadline);
+  private Gather watch(Gather gather) {
     underWay = gather;
     return gather;
   }
 
-  private void publish(SizeTable next, List<Tally> growth, Ledger.Head head, Deadline deadline) {
+  private void publish(SizeTable next, List<Tally> growth, Ledger.Head head, String how) {
     underWay = null;
     if (growth.stream().mapToInt(Tally::limit).reduce(next.limit(), Math::max) > names.size()) {
-      syncNames.accept(deadline);
+      syncNames.accept(Deadline.after(LEAP_TIMEOUT));
     }
     tableLock.writeLock().lock();
     try {
@@ -249,6 +317,7 @@ final class StandingSizes implements AutoCloseable {
     } finally {
       tableLock.writeLock().unlock();
     }
+    meters.counter("reach.sizes.advances", "by", how).increment();
     waiting.lock();
     try {
       advanced.signalAll();

@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -93,9 +92,7 @@ public final class OneProcess implements AutoCloseable {
   private Gather shardsAt(long at) {
     return new Gather(
         sharding,
-        (group, message, _) ->
-            CompletableFuture.completedFuture(
-                stores.get(group).answer(Arrays.copyOfRange(message, 4, message.length))),
+        (group, request, _) -> CompletableFuture.completedFuture(stores.get(group).answer(request)),
         at,
         Deadline.after(Duration.ofDays(1)));
   }

@@ -131,7 +131,8 @@ class HedgerTest {
         });
     Deadline deadline = Deadline.after(Duration.ofSeconds(2));
 
-    Refusal refusal = refusalOf(hedger.call(() -> REPLICAS, "ask", new byte[0], deadline));
+    Refusal refusal =
+        refusalOf(hedger.call(() -> REPLICAS, new Hedger.Call("ask", new byte[0], 1, deadline)));
 
     assertThat(deadline.passed()).isTrue();
     assertThat(refusal.reason()).isEqualTo(Reason.UNAVAILABLE);
@@ -143,7 +144,8 @@ class HedgerTest {
   void replicaThatAppearsDuringTheCallIsFound() {
     serve((_, _) -> {});
     AtomicReference<List<Address>> known = new AtomicReference<>(List.of());
-    CompletableFuture<byte[]> call = hedger.call(known::get, "ask", new byte[0], patiently());
+    CompletableFuture<byte[]> call =
+        hedger.call(known::get, new Hedger.Call("ask", new byte[0], 1, patiently()));
 
     known.set(List.of(REPLICAS.getLast()));
 
@@ -165,7 +167,7 @@ class HedgerTest {
   }
 
   private CompletableFuture<byte[]> call() {
-    return hedger.call(() -> REPLICAS, "ask", new byte[0], patiently());
+    return hedger.call(() -> REPLICAS, new Hedger.Call("ask", new byte[0], 1, patiently()));
   }
 
   private static int answerer(CompletableFuture<byte[]> call) {

@@ -79,7 +79,8 @@ public final class HedgingStudy {
     Hedger hedger = new Hedger(transport, new SimpleMeterRegistry());
     Policy policy =
         delayMs == 0
-            ? (request, deadline) -> hedger.call(() -> REPLICAS, "ask", request, deadline)
+            ? (request, deadline) ->
+                hedger.call(() -> REPLICAS, new Hedger.Call("ask", request, 1, deadline))
             : fixedDelay(transport, Duration.ofMillis(delayMs));
     Histogram waits = new ConcurrentHistogram(3);
     LongAdder workAsked = new LongAdder();

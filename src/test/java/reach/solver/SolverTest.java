@@ -46,16 +46,16 @@ import reach.store.PairBatch;
 import reach.store.RunStore;
 import reach.store.Store;
 
-/// A solver over three shards, which two nodes both serve. Snapshot `n` adds segment `s/n`, with
+/// A solver over a few shards, which two nodes both serve. Snapshot `n` adds segment `s/n`, with
 /// 300 new households, and gives `all` the same ones.
 class SolverTest {
-  private static final Sharding SHARDING = new Sharding(3, 3);
   private static final List<Member> NODES = List.of(node(10), node(20));
   private static final When BRIEFLY = new When(null, null, 1_500);
   private static final int ALL = 0;
   private static final Names NAMES =
       NameTable.of(IntStream.range(0, 100).mapToObj(i -> i == ALL ? "all" : "s/" + i).toList());
 
+  private final Sharding sharding = new Sharding(groups(), groups());
   private final LocalNetwork network = new LocalNetwork();
   private final List<Store> stores = new ArrayList<>();
   private volatile BiFunction<Integer, byte[], byte[]> shardOne = this::honestly;
@@ -69,10 +69,9 @@ class SolverTest {
 
   @BeforeEach
   void start(@TempDir Path dir) throws IOException {
-    for (int group = 0; group < SHARDING.groups(); group++) {
+    for (int group = 0; group < sharding.groups(); group++) {
       stores.add(RunStore.open(dir.resolve("group-" + group), "test/" + group));
     }
-    NODES.forEach(node -> network.join(node.rpc()).serve("shard.query", this::serve));
     ledger =
         new Ledger() {
           @Override
@@ -90,8 +89,25 @@ class SolverTest {
             return NODES;
           }
         };
-    var transport = network.join(new Address("gateway", 1));
-    solver = new Solver(SHARDING, ledger, transport, NAMES, _ -> {}, new SimpleMeterRegistry());
+    for (Member node : NODES) {
+      Routes routes = routesOf(node.name(), node.rpc());
+      routes.transport.serve("shard.query", this::serve);
+      Hub.serve(routes);
+    }
+    solver = solverOn("gateway", NAMES);
+  }
+
+  int groups() {
+    return 3;
+  }
+
+  private Solver solverOn(String host, Names names) {
+    Routes routes = routesOf(host, new Address(host, 1));
+    return new Solver(routes, names, _ -> {}, new SimpleMeterRegistry());
+  }
+
+  private Routes routesOf(String name, Address address) {
+    return new Routes(sharding, ledger, network.join(address), name, new SimpleMeterRegistry());
   }
 
   @AfterEach
@@ -130,15 +146,13 @@ class SolverTest {
   void pinnedPlanOnAHugePoolIgnoresASegmentThatIsNamedMeanwhile() {
     IntStream.range(0, 3).forEach(_ -> commit());
     GrowingNames names = new GrowingNames(250_000);
-    var transport = network.join(new Address("other", 1));
-    try (var other =
-        new Solver(SHARDING, ledger, transport, names, _ -> {}, new SimpleMeterRegistry())) {
+    try (var other = solverOn("other", names)) {
       other.search("", 1);
       names.growOnceCounted(
           newcomer -> {
             PairBatch batch = new PairBatch();
             IntStream.range(0, 5_000).forEach(i -> batch.add(Household.of("new/" + i), newcomer));
-            commit(batch.slices(SHARDING));
+            commit(batch.slices(sharding));
             assertThat(other.search("", 1).segments().getFirst().size()).isEqualTo(5_000);
           });
 
@@ -238,8 +252,9 @@ class SolverTest {
   @Test
   void shardThatIsReplayingIsWaitedForAndNeverLeftOut() {
     byte[][] slices = nextSlices();
-    stores.get(0).apply(List.of(slices[0]));
-    stores.get(2).apply(List.of(slices[2]));
+    IntStream.range(0, groups())
+        .filter(group -> group != 1)
+        .forEach(group -> stores.get(group).apply(List.of(slices[group])));
     snapshot = 1;
     refusal(plan(1).when(BRIEFLY), Reason.UNAVAILABLE).hasMessageContaining("shard 1");
     var waiting = CompletableFuture.supplyAsync(() -> solver.plan(plan(1).request()));
@@ -301,13 +316,11 @@ class SolverTest {
     gateways = List.of(lender);
     shardOne =
         (group, asked) -> {
-          Question first = Request.read(asked).questions().getFirst();
-          assertThat(first instanceof Question.Growth growth && growth.since() == 0).isFalse();
+          assertThat(Request.read(asked).questions())
+              .noneMatch(q -> q instanceof Question.Growth growth && growth.since() == 0);
           return honestly(group, asked);
         };
-    var transport = network.join(new Address("starting", 1));
-    try (var starting =
-        new Solver(SHARDING, ledger, transport, NAMES, _ -> {}, new SimpleMeterRegistry())) {
+    try (var starting = solverOn("starting", NAMES)) {
       assertThat(starting.search("", 1).segments())
           .containsExactly(new SegmentList.Entry("all", 600));
       assertThat(starting.ready()).isTrue();
@@ -354,7 +367,7 @@ class SolverTest {
       batch.add(household, ALL);
       batch.add(household, (int) snapshot + 1);
     }
-    return batch.slices(SHARDING);
+    return batch.slices(sharding);
   }
 
   private static When at(long snapshot) {

@@ -1,0 +1,56 @@
+package reach.solver;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
+import reach.base.WireReader;
+import reach.question.Request;
+import reach.rpc.Refusals;
+
+/// One call to a [Hub] for each section.
+///
+/// @param hubGroup the group whose replicas are the hubs of a section
+/// @param hubs calls a group's replicas as hubs
+/// @param groups calls them for their own group
+record HubRoute(
+    List<Section> sections,
+    ToIntFunction<Section> hubGroup,
+    Gather.Caller hubs,
+    Gather.Caller groups)
+    implements Route {
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  @Override
+  public void deliver(Errand errand, Receiver receiver) {
+    errand.visit(
+        sections,
+        section ->
+            hubs.call(hubGroup.applyAsInt(section), Hub.request(section, errand), errand.deadline),
+        (section, call) -> {
+          Duration half = errand.deadline.remaining().dividedBy(2);
+          if (!Refusals.endsWithin(call, half.compareTo(PATIENCE) < 0 ? half : PATIENCE)) {
+            callTheRoll(section, call, errand);
+          }
+          WireReader replies = new WireReader(errand.await(section, call));
+          for (int group = section.first(); group < section.end(); group++) {
+            receiver.accept(group, replies.readBytes());
+          }
+        });
+  }
+
+  /// While a hub is late, sends each of its groups a request with no question. That costs them
+  /// nothing, and shows which of them a refusal should name.
+  private void callTheRoll(Section section, CompletableFuture<byte[]> viaHub, Errand errand) {
+    byte[] empty = new Request(errand.snapshot, List.of()).toBytes();
+    errand.visit(
+        section.groups(),
+        group -> groups.call(group.first(), empty, errand.deadline),
+        (group, call) -> {
+          Refusals.endsWithin(CompletableFuture.anyOf(viaHub, call), errand.deadline.remaining());
+          if (errand.deadline.passed()) {
+            errand.await(group, call);
+          }
+        });
+  }
+}

@@ -1,0 +1,38 @@
+package reach.question;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class TallyTest {
+  @Property(tries = 200, seed = "1")
+  void sumAddsEveryLabelAndTheHouseholds(@ForAll long seed) {
+    Random random = new Random(seed);
+    int labels = List.of(5, 20_000, 1_000_000, Integer.MAX_VALUE).get(random.nextInt(4));
+    Map<Integer, Integer> expected = new TreeMap<>();
+    List<Tally> parts = new ArrayList<>();
+    for (int left = random.nextInt(6); left > 0; left--) {
+      Tally.Builder part = new Tally.Builder();
+      for (int label : random.ints(random.nextInt(500), 0, labels).sorted().distinct().toArray()) {
+        int count = 1 + random.nextInt(1_000);
+        part.add(label, count);
+        expected.merge(label, count, Integer::sum);
+      }
+      parts.add(part.build(7));
+    }
+
+    Tally sum = Tally.sum(parts);
+
+    List<Map.Entry<Integer, Integer>> entries = new ArrayList<>();
+    sum.forEach((label, count) -> entries.add(Map.entry(label, count)));
+    assertThat(entries).containsExactlyElementsOf(expected.entrySet());
+    assertThat(sum.total()).isEqualTo(expected.values().stream().mapToLong(n -> n).sum());
+    assertThat(sum.households()).isEqualTo(7 * parts.size());
+  }
+}

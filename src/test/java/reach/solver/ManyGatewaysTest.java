@@ -1,0 +1,125 @@
+package reach.solver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static reach.solver.GrowingCluster.GROUPS;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import reach.cluster.Member;
+
+/// Hubs and loans, with 24 gateways that follow the sizes of 36 groups.
+class ManyGatewaysTest {
+  private static final int GATEWAYS = 24;
+  private static final int LAST = GATEWAYS - 1;
+  private static final Duration PATIENTLY = Duration.ofSeconds(60);
+
+  private final GrowingCluster cluster = new GrowingCluster(GATEWAYS);
+
+  @BeforeEach
+  void settle() throws InterruptedException {
+    cluster.snapshot = 1;
+    expectTrueSizesFrom(0);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void gatewaysKeepToFewNodesAndShareThemEvenly() {
+    List<List<Member>> hops =
+        cluster.gateways().stream().map(gateway -> cluster.routesOf(gateway).firstHops()).toList();
+    assertThat(hops).allSatisfy(nodes -> assertThat(nodes).hasSize(6 * 3));
+    var callers =
+        hops.stream()
+            .flatMap(List::stream)
+            .collect(Collectors.groupingBy(Member::name, Collectors.counting()));
+    assertThat(callers.values()).hasSize(3 * GROUPS).containsOnly(4L);
+  }
+
+  @Test
+  void bulkLoadIsCountedOnceAndNotOnceForEachGateway() throws InterruptedException {
+    cluster.snapshot = 5_000;
+    expectTrueSizesFrom(0);
+    // One count and each gateway's sample. The rest is room for hedges.
+    assertThat(cluster.longCounts.get()).isBetween(GROUPS, GATEWAYS * GROUPS / 3);
+  }
+
+  @Test
+  void deadAndPausedEldersArePassedOver() throws InterruptedException {
+    cluster.network.kill(cluster.gateways().get(0).rpc());
+    cluster.network.pause(cluster.gateways().get(1).rpc());
+    cluster.snapshot = 5_000;
+    expectTrueSizesFrom(2);
+  }
+
+  @Test
+  void elderThatCannotReachTheShardsIsPassedOver() throws InterruptedException {
+    for (int group = 0; group < GROUPS; group++) {
+      cluster
+          .replicas(group)
+          .forEach(node -> cluster.network.cut(cluster.gateways().getFirst().rpc(), node.rpc()));
+    }
+    cluster.snapshot = 5_000;
+    assertThat(cluster.newestAt(1, PATIENTLY)).isEqualTo(cluster.trueSizes());
+  }
+
+  @Test
+  void oneReplicaOfEachGroupIsEnough() throws InterruptedException {
+    for (int group = 0; group < GROUPS; group++) {
+      cluster.network.kill(cluster.replicas(group).get(group % 3).rpc());
+      cluster.network.pause(cluster.replicas(group).get((group + 1) % 3).rpc());
+    }
+    cluster.snapshot = 2;
+    expectTrueSizesFrom(0);
+  }
+
+  @Test
+  void hubThatHearsOnlyGatewaysIsPassedOver() throws InterruptedException {
+    List<Member> hubs = cluster.replicas(0);
+    for (int group = 1; group < GROUPS; group++) {
+      for (Member node : cluster.replicas(group)) {
+        hubs.subList(0, 2).forEach(hub -> cluster.network.cut(hub.rpc(), node.rpc()));
+      }
+    }
+    for (int step = 2; step < 5; step++) {
+      cluster.snapshot = step;
+      assertThat(cluster.newestAt(0, PATIENTLY)).isEqualTo(cluster.trueSizes());
+    }
+  }
+
+  @Test
+  void lostGroupIsNamedWhetherOrNotItHoldsTheHubs() throws InterruptedException {
+    cluster.replicas(11).forEach(node -> cluster.network.pause(node.rpc()));
+    cluster.snapshot = 2;
+    // Group 11 holds hubs for the last gateway, and none for the first.
+    expectRefusalToName(0, "shard 11");
+    expectRefusalToName(LAST, "shard 11");
+    cluster.network.heal();
+    expectTrueSizesFrom(0);
+  }
+
+  @Test
+  void lostGroupIsNamedByAGatewayThatIsFarBehind() {
+    cluster.replicas(11).forEach(node -> cluster.network.kill(node.rpc()));
+    cluster.snapshot = 5_000;
+    expectRefusalToName(LAST, "shard 11");
+  }
+
+  private void expectRefusalToName(int gateway, String shard) {
+    assertThatThrownBy(() -> cluster.newestAt(gateway, Duration.ofSeconds(4)))
+        .hasMessageEndingWith(shard);
+  }
+
+  private void expectTrueSizesFrom(int firstGateway) throws InterruptedException {
+    for (int gateway = LAST; gateway >= firstGateway; gateway--) {
+      assertThat(cluster.newestAt(gateway, PATIENTLY)).isEqualTo(cluster.trueSizes());
+    }
+  }
+}
