@@ -11,8 +11,7 @@ final class Batcher {
   static final int MOST_PAIRS = 200_000;
   static final int MOST_BYTES = 8 * 1024 * 1024;
 
-  private static final int LONGEST_ID_BYTES = IdLimits.BYTES;
-  private static final int LONGEST_LINE_BYTES = 2 * (2 * LONGEST_ID_BYTES + 3);
+  private static final int LONGEST_LINE_BYTES = 2 * (2 * IdLimits.BYTES + 3);
   private static final byte[] HEADER = "segment,household\n".getBytes(UTF_8);
 
   /// What a decoder leaves in place of bytes that are not text.
@@ -75,10 +74,10 @@ final class Batcher {
     if (bytes.length == 0) {
       throw new BadInput("the %s is empty".formatted(role));
     }
-    if (bytes.length > LONGEST_ID_BYTES) {
+    if (bytes.length > IdLimits.BYTES) {
       throw new BadInput(
           "the %s %s is %,d bytes long, and the limit is %d"
-              .formatted(role, BadInput.quote(id), bytes.length, LONGEST_ID_BYTES));
+              .formatted(role, BadInput.quote(id), bytes.length, IdLimits.BYTES));
     }
     boolean plain = true;
     for (byte b : bytes) {

@@ -17,8 +17,6 @@ public record Layout(
     @Nullable Character delimiter,
     @Nullable Character listSeparator,
     @Nullable Boolean trim) {
-  public static final Layout FROM_HEADER = new Layout(null, null, null, null, null, null);
-
   public Layout {
     require(
         delimiter == null || "\"\r\n".indexOf(delimiter) < 0,

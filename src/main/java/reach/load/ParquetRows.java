@@ -33,7 +33,7 @@ final class ParquetRows {
     try (HardwoodContext decoders = HardwoodContext.create(DECODING_THREADS);
         ParquetFileReader file = ParquetFileReader.open(input, decoders)) {
       List<SchemaNode> fields = file.getFileSchema().getRootNode().children();
-      Columns columns = columns(fields.stream().map(SchemaNode::name).toList(), layout);
+      IdColumns columns = columns(fields.stream().map(SchemaNode::name).toList(), layout);
       var lists = new SegmentLists(layout);
       long rows = file.getFileMetaData().rowGroups().stream().mapToLong(RowGroup::numRows).sum();
       double bytesPerRow = (double) input.length() / Math.max(1, rows);
@@ -64,12 +64,12 @@ final class ParquetRows {
     }
   }
 
-  private static Columns columns(List<String> names, Layout layout) {
-    return Columns.find(names, layout)
+  private static IdColumns columns(List<String> names, Layout layout) {
+    return IdColumns.find(names, layout)
         .orElseThrow(
             () ->
                 new BadInput(
                     "it has the columns %s and needs %s"
-                        .formatted(Columns.show(names), Columns.wanted(layout))));
+                        .formatted(IdColumns.show(names), IdColumns.wanted(layout))));
   }
 }

@@ -16,7 +16,7 @@ import java.util.Optional;
 /// @param line where the header is, or 0 if the user supplied it
 /// @param sample the first rows below it
 record TextHeader(
-    char delimiter, int line, List<String> names, Columns columns, List<CsvRecord> sample) {
+    char delimiter, int line, List<String> names, IdColumns columns, List<CsvRecord> sample) {
   static final int SAMPLE_BYTES = 64 * 1024;
   private static final int MOST_TITLE_LINES = 30;
   private static final List<Character> DELIMITERS = List.of(',', '\t', ';', '|');
@@ -66,7 +66,7 @@ record TextHeader(
       sink.atLine(line);
       List<String> names = rows.get(i).getFields();
       List<String> unquoted = names.stream().map(name -> name.replace("\"", "")).toList();
-      Optional<Columns> columns = Columns.find(unquoted, layout);
+      Optional<IdColumns> columns = IdColumns.find(unquoted, layout);
       if (columns.isPresent()) {
         List<CsvRecord> sample = rows.subList(i + 1, rows.size());
         return Optional.of(new TextHeader(delimiter, line, names, columns.get(), sample));
@@ -77,9 +77,9 @@ record TextHeader(
 
   private static TextHeader supplied(
       byte[] start, List<String> names, List<Character> delimiters, Layout layout) {
-    Columns columns =
-        Columns.find(names, layout)
-            .orElseThrow(() -> new BadInput("--columns must name " + Columns.wanted(layout)));
+    IdColumns columns =
+        IdColumns.find(names, layout)
+            .orElseThrow(() -> new BadInput("--columns must name " + IdColumns.wanted(layout)));
     List<Character> fitting =
         delimiters.stream()
             .filter(
@@ -103,14 +103,14 @@ record TextHeader(
     if (rows.isEmpty()) {
       sink.atLine(0);
       return new BadInput(
-          start.length == 0 ? "it is empty" : "it has no header with " + Columns.wanted(layout));
+          start.length == 0 ? "it is empty" : "it has no header with " + IdColumns.wanted(layout));
     }
     sink.atLine(rows.getFirst().getStartingLineNumber());
     return new BadInput(
         "found %s where a header should have %s; if it has no header, add --columns %s"
             .formatted(
                 BadInput.quote(String.join(",", rows.getFirst().getFields())),
-                Columns.wanted(layout),
+                IdColumns.wanted(layout),
                 "segment,household"));
   }
 

@@ -24,8 +24,13 @@ final class TextRows {
 
   private static final Pattern LINE_IN_MESSAGE = Pattern.compile("line (\\d+)");
 
+  /// What spreadsheets and data frames make of IDs: `1.23457E+11`, `1234.0`, `1,234` and `#N/A`.
+  private static final Pattern REWRITTEN_ID =
+      Pattern.compile(
+          "\\d([.,]\\d+)?[Ee]\\+\\d+|\\d+[.,]0+|\\d{1,3}([,\\h]\\d{3})+|#(N/A|[A-Z/0]+[!?])");
+
   private final TextHeader header;
-  private final Columns columns;
+  private final IdColumns columns;
   private final RowSink sink;
   private final SegmentLists lists;
   private final boolean trim;
@@ -55,6 +60,7 @@ final class TextRows {
     if (header.line() > 1) {
       sink.note("took line %d as the header and skipped what is above it".formatted(header.line()));
     }
+    noteRewrittenId();
     if (columns.listed()) {
       learnListSeparator();
     }
@@ -75,6 +81,22 @@ final class TextRows {
       }
     } catch (CsvParseException e) {
       throw explain(e, longest);
+    }
+  }
+
+  /// Such text is a valid ID, but it splits one household in two or merges many, for good.
+  private void noteRewrittenId() {
+    for (CsvRecord row : header.sample()) {
+      // In a list, a comma may part two numbers.
+      String segment = columns.listed() ? "" : cell(row, columns.segment());
+      for (String id : List.of(cell(row, columns.household()), segment)) {
+        if (REWRITTEN_ID.matcher(id.strip()).matches()) {
+          sink.note(
+              "took %s on line %d as an ID, exactly as written; if a spreadsheet changed it, export the column as text"
+                  .formatted(BadInput.quote(id), row.getStartingLineNumber()));
+          return;
+        }
+      }
     }
   }
 
@@ -160,7 +182,10 @@ final class TextRows {
     return new BadInput(
         "the header has %d columns and this row has %d: %s%s"
             .formatted(
-                header.names().size(), row.getFieldCount(), Columns.show(row.getFields()), advice));
+                header.names().size(),
+                row.getFieldCount(),
+                IdColumns.show(row.getFields()),
+                advice));
   }
 
   /// The parser gives the line only in its message.

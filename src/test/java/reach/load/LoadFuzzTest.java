@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class LoadFuzzTest {
   private static final List<Layout> LAYOUTS =
       List.of(
-          Layout.FROM_HEADER,
+          Loaded.FROM_HEADER,
           new Layout(List.of("household", "segments"), null, null, null, null, true),
           new Layout(null, null, null, ';', ' ', false));
 

@@ -14,8 +14,10 @@ import java.util.List;
 ///
 /// @param pairs what was sent, each as `segment>household`
 record Loaded(List<String> pairs, LoadReport report) {
+  static final Layout FROM_HEADER = new Layout(null, null, null, null, null, null);
+
   static Loaded text(String text) {
-    return text(text, Layout.FROM_HEADER);
+    return text(text, FROM_HEADER);
   }
 
   static Loaded text(String text, Layout layout) {
@@ -27,7 +29,7 @@ record Loaded(List<String> pairs, LoadReport report) {
   }
 
   static Loaded files(Path... paths) {
-    return of(new Loader(List.of(paths), InputStream.nullInputStream(), Layout.FROM_HEADER));
+    return of(new Loader(List.of(paths), InputStream.nullInputStream(), FROM_HEADER));
   }
 
   static Loaded of(Loader loader) {

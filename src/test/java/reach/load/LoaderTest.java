@@ -58,7 +58,7 @@ class LoaderTest {
     String text = HEADER + "a,1\n".repeat(20);
     for (byte[] whole : List.of(gzip(text), Zstd.compress(text.getBytes(UTF_8)))) {
       for (int length = 1; length < whole.length; length++) {
-        assertThat(Loaded.bytes(Arrays.copyOf(whole, length), Layout.FROM_HEADER).refusal())
+        assertThat(Loaded.bytes(Arrays.copyOf(whole, length), Loaded.FROM_HEADER).refusal())
             .contains("standard input");
       }
     }
@@ -105,7 +105,7 @@ class LoaderTest {
         new ByteArrayInputStream((HEADER + "a,1\n".repeat(5 * Batcher.MOST_PAIRS)).getBytes(UTF_8));
 
     LoadReport report =
-        new Loader(List.of(Path.of("-")), pipe, Layout.FROM_HEADER)
+        new Loader(List.of(Path.of("-")), pipe, Loaded.FROM_HEADER)
             .load(
                 _ -> {
                   if (batches.incrementAndGet() == 2) {
@@ -128,7 +128,7 @@ class LoaderTest {
   @Test
   void wrongTokenLeavesNoDoubtThatNothingWasSaved() {
     InputStream pipe = new ByteArrayInputStream((HEADER + "a,1\n").getBytes(UTF_8));
-    var loader = new Loader(List.of(Path.of("-")), pipe, Layout.FROM_HEADER);
+    var loader = new Loader(List.of(Path.of("-")), pipe, Loaded.FROM_HEADER);
     LoadReport report =
         loader.load(
             _ -> {
@@ -142,7 +142,7 @@ class LoaderTest {
   @Test
   void longPipeIsSentInBoundedBatchesBeforeItEnds() {
     var pipe = new ByteArrayInputStream((HEADER + LONG_ROW.repeat(MANY + 1000)).getBytes(UTF_8));
-    var loader = new Loader(List.of(Path.of("-")), pipe, Layout.FROM_HEADER);
+    var loader = new Loader(List.of(Path.of("-")), pipe, Loaded.FROM_HEADER);
     var largest = new AtomicInteger();
     var unreadAtFirstBatch = new AtomicInteger();
 

@@ -68,7 +68,7 @@ class ParquetTest {
             "");
     assertThat(Loaded.files(lists).saved()).containsExactly("a>1", "b|c>1", "d>4");
     Path text = write("SELECT 1 AS household, 'a|b' AS segments", "");
-    assertThat(Loaded.bytes(Files.readAllBytes(text), Layout.FROM_HEADER).saved())
+    assertThat(Loaded.bytes(Files.readAllBytes(text), Loaded.FROM_HEADER).saved())
         .containsExactly("a>1", "b>1");
   }
 
@@ -124,7 +124,7 @@ class ParquetTest {
     for (int i = 0; i < whole.length; i++) {
       byte[] damaged = whole.clone();
       damaged[i] ^= 0x10;
-      errors.addAll(Loaded.bytes(damaged, Layout.FROM_HEADER).report().errors());
+      errors.addAll(Loaded.bytes(damaged, Loaded.FROM_HEADER).report().errors());
     }
     assertThat(errors)
         .allMatch(error -> error.endsWith("Nothing was saved."))

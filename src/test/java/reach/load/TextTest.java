@@ -55,7 +55,7 @@ class TextTest {
 
   @Test
   void spreadsheetsUnicodeTextIsRead() {
-    assertThat(Loaded.bytes(PLAIN.getBytes(UTF_16), Layout.FROM_HEADER).saved()).isEqualTo(PAIRS);
+    assertThat(Loaded.bytes(PLAIN.getBytes(UTF_16), Loaded.FROM_HEADER).saved()).isEqualTo(PAIRS);
   }
 
   static Stream<Arguments> badFiles() {
@@ -90,10 +90,10 @@ class TextTest {
 
   @Test
   void otherEncodingIsRefusedOnlyWhereItTouchesAnId() {
-    assertThat(Loaded.bytes(PLAIN.getBytes(ISO_8859_1), Layout.FROM_HEADER).refusal())
+    assertThat(Loaded.bytes(PLAIN.getBytes(ISO_8859_1), Loaded.FROM_HEADER).refusal())
         .contains("line 3: the segment", "not valid UTF-8");
     byte[] inNote = "segment,household,note\na,1,é\n".getBytes(ISO_8859_1);
-    assertThat(Loaded.bytes(inNote, Layout.FROM_HEADER).saved()).containsExactly("a>1");
+    assertThat(Loaded.bytes(inNote, Loaded.FROM_HEADER).saved()).containsExactly("a>1");
   }
 
   @Test
@@ -103,6 +103,22 @@ class TextTest {
     assertThat(kept.report().notes()).singleElement().asString().contains("--trim");
     var trim = new Layout(null, null, null, null, null, true);
     assertThat(Loaded.text("segment,household\na, 1\n", trim).saved()).containsExactly("a>1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"1.23457E+11", "1,2e+15", "1234.0", "1,234", "1\u00a0234", "#N/A", "#REF!"})
+  void idThatASpreadsheetMayHaveChangedIsKeptWithOneNote(String id) {
+    Loaded loaded = Loaded.text("segment;household\na;7\nb;@\n@;8\n".replace("@", id));
+    assertThat(loaded.saved()).containsExactly("a>7", "b>" + id, id + ">8");
+    assertThat(loaded.report().notes()).singleElement().asString().contains(id + "\" on line 3");
+  }
+
+  @Test
+  void ordinaryIdsDrawNoNote() {
+    assertThat(Loaded.text("segment;household\n3e5;10.0.0.0\n#sale;007\n").report().notes())
+        .isEmpty();
+    assertThat(Loaded.text("segments;household\n101,102;7\n").report().notes()).isEmpty();
   }
 
   @Test

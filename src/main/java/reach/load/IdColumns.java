@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /// Which columns of a header hold the IDs.
 ///
 /// @param listed whether the segment column holds a list of segments
-record Columns(int segment, int household, boolean listed) {
+record IdColumns(int segment, int household, boolean listed) {
   private static final Set<String> ONE_SEGMENT = Set.of("segment", "segmentid");
   private static final Set<String> MANY_SEGMENTS = Set.of("segments", "segmentids", "segmentlist");
   private static final Set<String> HOUSEHOLD = Set.of("household", "householdid");
@@ -21,7 +21,7 @@ record Columns(int segment, int household, boolean listed) {
   private static final int NAMES_SHOWN = 8;
 
   /// Empty unless the names have both columns. Refuses names that have either one twice.
-  static Optional<Columns> find(List<String> names, Layout layout) {
+  static Optional<IdColumns> find(List<String> names, Layout layout) {
     List<Integer> segments =
         matching(names, layout.segmentColumn(), List.of(ONE_SEGMENT, MANY_SEGMENTS));
     List<Integer> households = matching(names, layout.householdColumn(), List.of(HOUSEHOLD));
@@ -35,7 +35,7 @@ record Columns(int segment, int household, boolean listed) {
     }
     boolean listed =
         layout.listSeparator() != null || MANY_SEGMENTS.contains(plain(names.get(segment)));
-    return Optional.of(new Columns(segment, household, listed));
+    return Optional.of(new IdColumns(segment, household, listed));
   }
 
   /// Says which columns were looked for, and how to name others.
