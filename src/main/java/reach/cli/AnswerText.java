@@ -69,7 +69,9 @@ public final class AnswerText {
   private static List<String> summary(PlanAnswer plan, int k) {
     List<String> lines = new ArrayList<>();
     int picked = plan.segments().size();
-    if (picked == 0) {
+    if (plan.snapshot() == 0) {
+      lines.add("Snapshot 0 holds no pairs. Add some with `reach load`.");
+    } else if (picked == 0) {
       lines.add(
           "No candidate reaches a household in the target. Check the prefixes and the target.");
     } else if (picked < k) {

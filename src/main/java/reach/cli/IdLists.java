@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import reach.api.IdLimits;
+import reach.base.Words;
 import reach.client.FileErrors;
 
 /// Lists of segment IDs, from the command line and from files with one ID a line.
@@ -23,14 +24,15 @@ final class IdLists {
 
   /// Refuses an empty file: taken as no constraint, it would answer another question.
   private static List<String> read(Path file) {
+    String tooLong =
+        "%s lists more than %s segments, the limit"
+            .formatted(file, Words.grouped(IdLimits.PER_LIST));
     List<String> ids = new ArrayList<>();
     try (BufferedReader lines = Files.newBufferedReader(file)) {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         String id = line.startsWith("\uFEFF") ? line.substring(1) : line;
         if (!id.isBlank()) {
-          require(
-              ids.size() < IdLimits.PER_LIST,
-              file + " lists more than 100,000 segments, the limit");
+          require(ids.size() < IdLimits.PER_LIST, tooLong);
           ids.add(id);
         }
       }

@@ -33,7 +33,7 @@ public final class Connection {
       split = ",",
       description = "A gateway's address, in place of --dir. Give several to fail over.",
       showDefaultValue = NEVER)
-  private List<URI> urls = new ArrayList<>();
+  private List<String> urls = new ArrayList<>();
 
   @Option(
       names = "--token-file",
@@ -61,7 +61,7 @@ public final class Connection {
 
   public List<URI> urls() {
     if (!urls.isEmpty()) {
-      return List.copyOf(urls);
+      return urls.stream().map(Gateways::address).toList();
     }
     Path file = inDir("cluster.json", "say which cluster: --dir D, or --url and --token-file");
     require(Files.exists(file), "%s holds no cluster; start one with `up --dir`".formatted(dir));

@@ -3,6 +3,7 @@ package reach.client;
 import static reach.base.Checks.require;
 
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,10 +18,14 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import reach.base.Clock;
 import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
 
 /// What a client has learned about its gateways: which are busy with its calls, whose turn it is,
 /// which to avoid, and how long an answer usually takes.
 final class Gateways {
+  private static final String ADDRESS_RULE =
+      "a gateway address looks like http://127.0.0.1:7400, not ";
   private static final Duration AVOID_FOR = Duration.ofSeconds(10);
   private static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
 
@@ -57,12 +62,20 @@ final class Gateways {
               && url.getHost() != null
               && url.getQuery() == null
               && url.getFragment() == null,
-          "a gateway address looks like http://127.0.0.1:7400, not " + url);
+          ADDRESS_RULE + url);
     }
     // Clients that start together must not all begin at the same gateway.
     List<URI> shuffled = new ArrayList<>(urls);
     Collections.shuffle(shuffled);
     shuffled.forEach(url -> inFlight.put(url, 0));
+  }
+
+  static URI address(String text) {
+    try {
+      return new URI(text);
+    } catch (URISyntaxException _) {
+      throw new Refusal(Reason.MALFORMED, ADDRESS_RULE + text);
+    }
   }
 
   synchronized int count() {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +64,20 @@ class CommandsTest {
             Reach: 1,500 households (1,490 to 1,510, with 99.9% confidence) on snapshot 8
             That is 50.0% of the target's 3,000. Buying the 3 largest would reach 1,300.
             """);
+  }
+
+  @Test
+  void planOnANewClusterPointsToLoad() throws IOException {
+    String empty = PLAN.replace("\"snapshot\":8", "\"snapshot\":0").replaceFirst("\\[.*]", "[]");
+    assertThat(run(new PlanCommand(), 200, empty).out()).contains("no pairs", "reach load");
+  }
+
+  @Test
+  void addressWithoutASchemeIsShownTheRightForm() throws IOException {
+    for (String url : List.of("127.0.0.1:7400", "localhost:7400")) {
+      assertThat(run(new PlanCommand(), 200, PLAN, "--url", url).err())
+          .endsWith("looks like http://127.0.0.1:7400, not " + url + "\n");
+    }
   }
 
   @Test
