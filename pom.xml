@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>reach</groupId>
   <artifactId>reach</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <name>Reach</name>
 
   <properties>
@@ -64,7 +64,13 @@
     <plugins>
       <plugin><artifactId>maven-resources-plugin</artifactId><version>3.5.0</version></plugin>
       <plugin><artifactId>maven-compiler-plugin</artifactId><version>3.16.0</version></plugin>
-      <plugin><artifactId>maven-jar-plugin</artifactId><version>3.5.1</version></plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <version>3.5.1</version>
+        <configuration>
+          <archive><manifest><addDefaultImplementationEntries>true</addDefaultImplementationEntries></manifest></archive>
+        </configuration>
+      </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>

@@ -37,7 +37,7 @@ import reach.study.StudyCommand;
 @Command(
     name = "reach",
     description = "Finds the segments that together reach the most households.",
-    version = "reach 0.2.0",
+    versionProvider = Main.Version.class,
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     usageHelpAutoWidth = true,
@@ -64,6 +64,15 @@ import reach.study.StudyCommand;
     })
 public final class Main {
   private Main() {}
+
+  /// The build's version, from the jar's manifest.
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Main.class.getPackage().getImplementationVersion();
+      return new String[] {"reach " + requireNonNullElse(version, "unpackaged")};
+    }
+  }
 
   public static void main(String[] args) {
     System.exit(commandLine().execute(args));

@@ -44,7 +44,7 @@ class LauncherIT {
     assertThat(maven.toFile().setExecutable(true)).isTrue();
     Object[] offline = {"sh", "-c", "PATH=$PWD/bin:$PATH ./reach --version"};
 
-    assertThat(Outcome.ofProcess(temp, offline).succeeded()).startsWith("reach ");
+    assertThat(Outcome.ofProcess(temp, offline).succeeded()).matches("reach \\d+\\.\\d+\\.\\d+\n");
 
     Files.writeString(temp.resolve("pom.xml"), "\n", StandardOpenOption.APPEND);
     Outcome stale = Outcome.ofProcess(temp, offline);
