@@ -18,11 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import reach.api.ReachRequest;
 import reach.api.Target;
 import reach.api.When;
@@ -35,27 +32,12 @@ import tools.jackson.databind.node.ObjectNode;
 
 /// The operator's commands on real processes.
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class ClusterIT {
+class ClusterIT extends WithCluster {
   private static final int ROWS = 2_000;
-
-  @TempDir Path temp;
-  private Path dir;
-
-  @BeforeEach
-  void chooseFolder() {
-    dir = temp.resolve("a cluster");
-  }
-
-  @AfterEach
-  void stopCluster() {
-    if (ClusterFolder.holdsCluster(dir)) {
-      run("down").succeeded();
-    }
-  }
 
   @Test
   void killingEveryProcessLosesNoAcknowledgedBatchAndRepeatsPinnedPlan() throws Exception {
-    up("--nodes", 6, "--shards", 1, "--port", TestPorts.reserve());
+    up("--nodes", 6, "--shards", 1, "--port", TestPorts.reserve()).succeeded();
     AtomicInteger acknowledged = new AtomicInteger();
     long pinned;
     String plan;
@@ -78,7 +60,7 @@ class ClusterIT {
 
       assertThatThrownBy(producer::join).hasCauseInstanceOf(Refusal.class);
     }
-    up();
+    up().succeeded();
 
     try (ReachClient client = client()) {
       assertThat(households(client, acknowledged.get()))
@@ -89,7 +71,7 @@ class ClusterIT {
 
   @Test
   void clusterGrowsDrainsRestartsAndStopsAsDocumented() throws Exception {
-    up("--nodes", 3, "--shards", 8, "--port", TestPorts.reserve());
+    up("--nodes", 3, "--shards", 8, "--port", TestPorts.reserve()).succeeded();
     try (ReachClient client = client()) {
       client.ingest(batch(0));
     }
@@ -101,7 +83,7 @@ class ClusterIT {
     List<Long> before = pids();
     ProcessHandle.of(before.get(1)).orElseThrow().destroyForcibly();
     await().until(() -> !NodeProcesses.running().containsKey(node(1)));
-    up("--nodes", 4);
+    up("--nodes", 4).succeeded();
     assertThat(pids()).hasSize(4).contains(before.get(0), before.get(2));
     assertThat(pids()).doesNotContain(before.get(1));
 
@@ -118,7 +100,7 @@ class ClusterIT {
     assertThat(NodeProcesses.running()).doesNotContainKeys(node(0), node(1), node(2), node(3));
     assertThat(listing().get("stopped").booleanValue()).isTrue();
     aReusedPidIsLeftAlone();
-    String token = Files.readString(dir.resolve("token")).strip();
+    String token = Files.readString(dir().resolve("token")).strip();
     for (int node = 0; node < 4; node++) {
       assertThat(node(node).resolve("node.log")).content().isNotEmpty().doesNotContain(token);
     }
@@ -133,16 +115,16 @@ class ClusterIT {
 
       assertThat(outcome.exit()).isEqualTo(1);
       assertThat(outcome.err()).contains("n1 needs port " + (first + 4), "--port");
-      assertThat(ClusterFolder.holdsCluster(dir)).isFalse();
+      assertThat(ClusterFolder.holdsCluster(dir())).isFalse();
     }
   }
 
   @Test
   void upThatGivesUpQuotesTheLogOfANodeThatIsNotReady() throws Exception {
-    up("--nodes", 1, "--port", TestPorts.reserve());
+    up("--nodes", 1, "--port", TestPorts.reserve()).succeeded();
     run("down").succeeded();
 
-    Outcome outcome = launch("up", "--wait-seconds", 0);
+    Outcome outcome = up("--wait-seconds", 0);
 
     assertThat(outcome.exit()).isEqualTo(1);
     assertThat(outcome.err()).contains("not ready: n0").containsPattern("n0 last logged: \\S+");
@@ -151,8 +133,7 @@ class ClusterIT {
   @Test
   void nodeThatRunsOutOfMemoryStopsAndUpSaysWhy() throws Exception {
     Outcome outcome =
-        launch(
-            "up",
+        up(
             "--nodes",
             1,
             "--port",
@@ -169,7 +150,7 @@ class ClusterIT {
     try {
       JsonNode listing = listing();
       listing.get("nodes").forEach(node -> ((ObjectNode) node).put("pid", stranger.pid()));
-      Files.writeString(dir.resolve("cluster.json"), listing.toString());
+      Files.writeString(dir().resolve("cluster.json"), listing.toString());
       assertThat(run("down").succeeded()).contains("Nodes stopped: 0");
       assertThat(stranger.isAlive()).isTrue();
     } finally {
@@ -200,13 +181,13 @@ class ClusterIT {
 
   private void plannersTokenWorksUntilRevoked() throws IOException {
     String secret =
-        Outcome.of("token", "create", "ann", "--role", "planner", "--dir", dir).succeeded();
+        Outcome.of("token", "create", "ann", "--role", "planner", "--dir", dir()).succeeded();
     Path file = Files.writeString(temp.resolve("ann"), secret);
-    assertThat(Outcome.of("token", "list", "--dir", dir).succeeded()).contains("ann   planner");
+    assertThat(Outcome.of("token", "list", "--dir", dir()).succeeded()).contains("ann   planner");
     run("rollout", "--token-file", file).succeeded();
     assertThat(run("rollout", "--seed", 8, "--token-file", file).err()).contains("may not");
 
-    Outcome.of("token", "revoke", "ann", "--dir", dir).succeeded();
+    Outcome.of("token", "revoke", "ann", "--dir", dir()).succeeded();
 
     await().until(() -> run("rollout", "--token-file", file).err().contains("revoked"));
   }
@@ -233,32 +214,8 @@ class ClusterIT {
     return answer.get("reach") + " " + answer.get("segments");
   }
 
-  private void up(Object... options) throws Exception {
-    launch("up", options).succeeded();
-  }
-
-  /// Through the launcher, from another folder, with a relative `--dir`.
-  private Outcome launch(String command, Object... options) throws Exception {
-    Stream<Object> start = Stream.of(Outcome.LAUNCHER, command, "--dir", dir.getFileName());
-    return Outcome.ofProcess(temp, Stream.concat(start, Stream.of(options)).toArray());
-  }
-
-  private Outcome run(String command, Object... options) {
-    return Outcome.of(
-        Stream.concat(Stream.<Object>of(command, "--dir", dir), Stream.of(options)).toArray());
-  }
-
-  private ReachClient client() throws IOException {
-    ClusterFolder folder = ClusterFolder.existing(dir);
-    return new ReachClient(folder.blueprint().urls(), folder.token());
-  }
-
-  private Path node(int number) throws IOException {
-    return dir.toRealPath().resolve("nodes/n" + number);
-  }
-
   private JsonNode listing() {
-    return Json.MAPPER.readTree(dir.resolve("cluster.json"));
+    return Json.MAPPER.readTree(dir().resolve("cluster.json"));
   }
 
   private List<Long> pids() {

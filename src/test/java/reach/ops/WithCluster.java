@@ -33,7 +33,9 @@ abstract class WithCluster {
 
   @AfterEach
   void stopCluster() {
-    down();
+    if (ClusterFolder.holdsCluster(dir())) {
+      down();
+    }
   }
 
   void start(int... nodes) throws Exception {
@@ -128,12 +130,28 @@ abstract class WithCluster {
   }
 
   Outcome up(Object... options) throws Exception {
-    Stream<Object> start = Stream.of(Outcome.LAUNCHER, "up", "--dir", "cluster");
-    return Outcome.ofProcess(temp, Stream.concat(start, Stream.of(options)).toArray());
+    return launch("up", options);
   }
 
   void down() {
-    Outcome.of("down", "--dir", temp.resolve("cluster")).succeeded();
+    run("down").succeeded();
+  }
+
+  /// Through the launcher, from another folder, with a relative `--dir`.
+  Outcome launch(String command, Object... options) throws Exception {
+    Stream<Object> start = Stream.of(Outcome.LAUNCHER, command, "--dir", dir().getFileName());
+    return Outcome.ofProcess(temp, Stream.concat(start, Stream.of(options)).toArray());
+  }
+
+  /// In this process.
+  Outcome run(String command, Object... options) {
+    return Outcome.of(
+        Stream.concat(Stream.<Object>of(command, "--dir", dir()), Stream.of(options)).toArray());
+  }
+
+  /// Its name has a space, which every script and option file must survive.
+  Path dir() {
+    return temp.resolve("a cluster");
   }
 
   ReachClient client() throws IOException {
@@ -141,7 +159,7 @@ abstract class WithCluster {
   }
 
   ClusterFolder folder() throws IOException {
-    return ClusterFolder.existing(temp.resolve("cluster"));
+    return ClusterFolder.existing(dir());
   }
 
   Path node(int number) throws IOException {
