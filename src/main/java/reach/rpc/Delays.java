@@ -5,6 +5,8 @@ import java.time.Duration;
 /// How long a [Hedger] waits before it asks another replica, learned from recent pings and calls,
 /// and how often it may do so for a replica that is merely slow.
 final class Delays {
+  private static final long MIN_PING_AFTER_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long MAX_PING_AFTER_NANOS = Duration.ofMillis(200).toNanos();
   private static final long MIN_SILENCE_NANOS = Duration.ofMillis(80).toNanos();
   private static final long MAX_SILENCE_NANOS = Duration.ofMillis(400).toNanos();
   private static final long MIN_SLOW_NANOS = Duration.ofMillis(100).toNanos();
@@ -16,6 +18,12 @@ final class Delays {
   private double meanPingNanos;
   private double p95CallNanos = MIN_SLOW_NANOS / 2.0;
   private long savedNanos = MAX_SAVED_NANOS;
+
+  /// How long a call may take before its replica is pinged, and the time between such pings. A ping
+  /// costs as much as a call, so the usual call should need none.
+  synchronized long pingAfterNanos(int weight) {
+    return Math.clamp((long) (weight * p95CallNanos), MIN_PING_AFTER_NANOS, MAX_PING_AFTER_NANOS);
+  }
 
   /// How long a ping may go unanswered. It grows on a busy or distant cluster.
   synchronized long silenceNanos() {

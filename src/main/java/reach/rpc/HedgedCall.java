@@ -62,7 +62,8 @@ final class HedgedCall {
     if (first != null) {
       ask(first);
     }
-    watchIn(WATCH_NANOS);
+    boolean expected = first != null && first.health() == Peer.Health.GOOD;
+    watchIn(expected ? hedger.delays.pingAfterNanos(call.weight()) : WATCH_NANOS);
     Timers.whenDone(result, (_, _) -> cancelTheRest());
     return result;
   }

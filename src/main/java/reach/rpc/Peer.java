@@ -27,7 +27,7 @@ final class Peer {
   private int outstanding;
   private long sumOfStarts; // It may overflow, which cancels out in load().
   private boolean pinging;
-  private long pingedAt = System.nanoTime() - PING_GAP_NANOS;
+  private long pingedAt = System.nanoTime() - PING_TIMEOUT.toNanos();
   private long heardAt = pingedAt;
   private boolean failedLastPing;
   private long penaltyNanos;
@@ -86,9 +86,10 @@ final class Peer {
 
   /// Asks for a sign of life, unless one was asked for just now. All calls share the answer.
   void ping() {
+    long gap = Math.max(PING_GAP_NANOS, delays.pingAfterNanos(1));
     synchronized (this) {
       long now = System.nanoTime();
-      if (pinging || now - pingedAt < PING_GAP_NANOS) {
+      if (pinging || now - pingedAt < gap) {
         return;
       }
       pinging = true;
