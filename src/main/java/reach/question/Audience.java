@@ -65,12 +65,12 @@ public final class Audience {
   }
 
   void write(WireWriter out) {
-    out.writeInts(allOf);
-    out.writeInts(anyOf);
-    out.writeInts(noneOf);
+    for (int[] list : lists()) {
+      NumberFormat.write(list, out);
+    }
   }
 
   static Audience read(WireReader in) {
-    return new Audience(in.readInts(), in.readInts(), in.readInts());
+    return new Audience(NumberFormat.read(in), NumberFormat.read(in), NumberFormat.read(in));
   }
 }

@@ -1,7 +1,5 @@
 package reach.question;
 
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import org.roaringbitmap.RoaringBitmap;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -25,13 +23,11 @@ public sealed interface Segments {
     switch (this) {
       case Ranked(int[] numbers) -> {
         out.writeVarint(0);
-        out.writeInts(numbers);
+        NumberFormat.write(numbers, out);
       }
       case Pool(RoaringBitmap numbers) -> {
         out.writeVarint(1);
-        ByteBuffer bytes = ByteBuffer.allocate(numbers.serializedSizeInBytes());
-        numbers.serialize(bytes);
-        out.writeBytes(bytes.array());
+        PoolFormat.write(numbers, out);
       }
       case All() -> out.writeVarint(2);
     }
@@ -39,20 +35,10 @@ public sealed interface Segments {
 
   static Segments read(WireReader in) {
     return switch ((int) in.readVarint()) {
-      case 0 -> new Ranked(in.readInts());
-      case 1 -> new Pool(bitmap(in.readBytes()));
+      case 0 -> new Ranked(NumberFormat.read(in));
+      case 1 -> new Pool(PoolFormat.read(in));
       case 2 -> new All();
       default -> throw new Refusal(Reason.MALFORMED, "unknown kind of segment set");
     };
-  }
-
-  private static RoaringBitmap bitmap(byte[] bytes) {
-    RoaringBitmap numbers = new RoaringBitmap();
-    try {
-      numbers.deserialize(ByteBuffer.wrap(bytes));
-    } catch (IOException | RuntimeException e) {
-      throw new Refusal(Reason.MALFORMED, "bad segment set: " + e.getMessage());
-    }
-    return numbers;
   }
 }

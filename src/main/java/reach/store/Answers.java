@@ -26,7 +26,8 @@ final class Answers {
     questions = request.questions();
   }
 
-  static Reply to(Request request, long digest, RunSet.View view, String identity) {
+  static Reply to(
+      Request request, long digest, RunSet.View view, RecentGrowth recent, String identity) {
     Answers answers = new Answers(view, request);
     List<Sketch> sketches = new ArrayList<>();
     List<Tally> tallies = new ArrayList<>();
@@ -35,7 +36,7 @@ final class Answers {
         case Question.Sample sample -> sketches.add(answers.sample(sample));
         case Question.Count count -> tallies.add(answers.count(count));
         case Question.Growth growth ->
-            tallies.add(GrowthCounter.count(view, growth, request.snapshot()));
+            tallies.add(GrowthCounter.count(view.runs, recent, growth, request.snapshot()));
       }
     }
     return new Reply(identity, request.snapshot(), digest, answers.scannedPairs, sketches, tallies);

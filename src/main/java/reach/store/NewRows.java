@@ -1,6 +1,8 @@
 package reach.store;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /// Rows on their way into a store, in household order, which lose the pairs that it already has.
 ///
@@ -80,6 +82,33 @@ final class NewRows {
         subtractRow(known, found[i]);
       }
     }
+  }
+
+  /// What the rows add under each tag, once every run has been subtracted.
+  List<RecentGrowth.Step> steps(int tags) {
+    int[] left = new int[tags];
+    int[] born = new int[tags];
+    for (int row = 0; row < size; row++) {
+      int first = tags;
+      for (int i = starts[row]; i < ends[row]; i++) {
+        left[(int) pairs[i]]++;
+        first = Math.min(first, (int) pairs[i]);
+      }
+      if (households[row] < 0 && first < tags) {
+        born[first]++;
+      }
+    }
+    int[][] segments = new int[tags][];
+    Arrays.setAll(segments, tag -> new int[left[tag]]);
+    for (int row = 0; row < size; row++) {
+      for (int i = starts[row]; i < ends[row]; i++) {
+        int tag = (int) pairs[i];
+        segments[tag][--left[tag]] = (int) (pairs[i] >>> 32);
+      }
+    }
+    return IntStream.range(0, tags)
+        .mapToObj(tag -> new RecentGrowth.Step(segments[tag], born[tag]))
+        .toList();
   }
 
   /// Binary searches, in step, for the last block that starts before each position.

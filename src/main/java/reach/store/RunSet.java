@@ -1,8 +1,6 @@
 package reach.store;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,13 +17,9 @@ final class RunSet {
   private static final int FAN_IN = 4;
 
   private static final int MAX_FAN_IN = 16;
-  private static final long RECENT_PAIRS = 2_000_000;
-  private static final int RECENT_RUNS = 512;
 
   private final Rent rent;
   private List<Run> runs;
-  private final Deque<Run> recent = new ArrayDeque<>();
-  private long recentPairs;
   private final Set<Run> merging = new HashSet<>();
   private final Map<Run, Integer> holders = new HashMap<>();
 
@@ -41,10 +35,6 @@ final class RunSet {
   final class View implements AutoCloseable {
     final List<Run> runs = RunSet.this.runs;
     final int households = Run.householdsOf(runs);
-
-    /// The newest runs as they were first made, before any merge, so that recent growth is cheap to
-    /// read. They reach as far as [#runs].
-    final List<Run> recent = List.copyOf(RunSet.this.recent);
 
     @Override
     public void close() {
@@ -73,11 +63,6 @@ final class RunSet {
 
   synchronized void add(Run run) {
     replace(List.of(), run);
-    recent.add(run);
-    recentPairs += run.pairs;
-    while (recentPairs > RECENT_PAIRS || recent.size() > RECENT_RUNS) {
-      recentPairs -= recent.remove().pairs;
-    }
   }
 
   /// Claims the runs in memory for a flush, once none of them is being merged.

@@ -36,6 +36,7 @@ public final class RunStore implements Store {
   private final String identity;
   private final StoreFolder folder;
   private final RunSet runs;
+  private final RecentGrowth recent = new RecentGrowth();
   private final ReentrantLock flushing = new ReentrantLock();
   private final ReentrantLock committing = new ReentrantLock();
   private volatile boolean closed;
@@ -69,7 +70,10 @@ public final class RunStore implements Store {
       return;
     }
     try (RunSet.View view = runs.view()) {
-      runs.add(new SliceIndexer(slices, view.runs).index(through(view.runs)));
+      long from = through(view.runs);
+      SliceIndexer.Indexed added = new SliceIndexer(slices, view.runs).index(from);
+      recent.add(from, added.steps());
+      runs.add(added.run());
       mergeInMemory();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -177,7 +181,7 @@ public final class RunStore implements Store {
         throw new Refusal(
             Reason.UNAVAILABLE, "snapshot " + request.snapshot() + " is not here yet");
       }
-      return Answers.to(request, Request.digestOf(bytes), view, identity).toBytes();
+      return Answers.to(request, Request.digestOf(bytes), view, recent, identity).toBytes();
     } catch (InternalError e) {
       throw unreadable(e);
     }

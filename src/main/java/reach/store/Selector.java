@@ -1,6 +1,5 @@
 package reach.store;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,7 @@ final class Selector {
     switch (segments) {
       case Segments.Ranked(int[] numbers) -> {
         size = numbers.length;
-        limit = Arrays.stream(numbers).max().orElse(-1) + 1;
+        limit = limitOf(numbers);
       }
       case Segments.Pool(RoaringBitmap numbers) -> {
         size = numbers.getLongCardinality();
@@ -49,6 +48,14 @@ final class Selector {
     }
   }
 
+  private static int limitOf(int[] numbers) {
+    int highest = -1;
+    for (int number : numbers) {
+      highest = Math.max(highest, number);
+    }
+    return highest + 1;
+  }
+
   /// How many segments are selected; [Long#MAX_VALUE] for all.
   long size() {
     return size;
@@ -58,6 +65,11 @@ final class Selector {
   /// shortlist often needs only the front of a row.
   int limit() {
     return limit;
+  }
+
+  /// No label is this high.
+  int labelLimit() {
+    return segments instanceof Segments.Ranked ? (int) size : limit;
   }
 
   /// Adds to what reading a run's rows has cost for these segments, and returns the sum.

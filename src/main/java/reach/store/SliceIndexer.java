@@ -10,6 +10,8 @@ import reach.sketch.HouseholdOrder;
 
 /// Turns consecutive slices into a run in memory that holds only the pairs that are new.
 final class SliceIndexer {
+  record Indexed(Run run, List<RecentGrowth.Step> steps) {}
+
   private final List<Run> earlier;
   private final int snapshots;
 
@@ -43,10 +45,11 @@ final class SliceIndexer {
     }
   }
 
-  /// Builds the run of the snapshots after `from`.
-  Run index(long from) throws IOException {
+  /// Indexes the snapshots after `from`.
+  Indexed index(long from) throws IOException {
     NewRows rows = rows();
     earlier.stream().filter(run -> run.pairs > 0).forEach(rows::subtract);
+    List<RecentGrowth.Step> steps = rows.steps(snapshots);
     int householdsBefore = Run.householdsOf(earlier);
     int households = householdsBefore;
     RunWriter writer = new RunWriter(PageWriter.inMemory(pairs), pairs, positions.size());
@@ -66,8 +69,8 @@ final class SliceIndexer {
       }
     }
     writer.addPostings(Radix.sortByHighHalf(postings, posted), posted);
-    return writer.finish(
-        new Run.Span(from, from + 1, from + snapshots, householdsBefore, households));
+    Run.Span span = new Run.Span(from, from + 1, from + snapshots, householdsBefore, households);
+    return new Indexed(writer.finish(span), steps);
   }
 
   /// Joins the parts of each household.

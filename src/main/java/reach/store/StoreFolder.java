@@ -53,7 +53,7 @@ final class StoreFolder {
       }
       return runs;
     } catch (IOException | RuntimeException e) {
-      files.forEach(file -> file.unmap());
+      files.forEach(Pages.InFile::unmap);
       throw e;
     }
   }

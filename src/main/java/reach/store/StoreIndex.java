@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import reach.base.Checksum;
 import reach.base.Reason;
@@ -30,11 +29,7 @@ record StoreIndex(String identity, List<Entry> runs) {
 
   static StoreIndex read(Path dir, String identity) throws IOException {
     byte[] bytes = Files.readAllBytes(dir.resolve(FILE));
-    int end = bytes.length - 4;
-    if (end < 0 || (int) Pages.INTS.get(bytes, end) != Checksum.of(bytes, 0, end)) {
-      throw new Refusal(Reason.DAMAGED, "the index of " + identity + " fails its checksum");
-    }
-    WireReader in = new WireReader(Arrays.copyOf(bytes, end));
+    WireReader in = new WireReader(Checksum.unseal(bytes, "the index of " + identity));
     in.expectVersion("the index of " + identity, VERSION);
     String found = in.readText();
     if (!found.equals(identity)) {
@@ -56,10 +51,8 @@ record StoreIndex(String identity, List<Entry> runs) {
       out.writeLong(run.salt);
       out.writeLong(run.bytes);
     }
-    out.writeInt(Checksum.of(out.toBytes()));
-
     // The runs' names must be durable before an index that needs them.
     SafeFiles.sync(dir);
-    SafeFiles.replace(dir.resolve(FILE), out.toBytes());
+    SafeFiles.replace(dir.resolve(FILE), Checksum.seal(out.toBytes()));
   }
 }

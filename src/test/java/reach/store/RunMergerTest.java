@@ -31,7 +31,8 @@ class RunMergerTest {
     List<Run> runs = new ArrayList<>();
     try {
       for (int i = 0; i < count; i++) {
-        Run run = new SliceIndexer(List.of(slice(random, i == 1 ? 0 : 40_000)), runs).index(i);
+        Run run =
+            new SliceIndexer(List.of(slice(random, i == 1 ? 0 : 40_000)), runs).index(i).run();
         runs.add(i % 3 == 2 ? run : toFile(List.of(run), "input" + i));
       }
       runs.add(toFile(runs, "merged"));
