@@ -14,5 +14,20 @@ public interface Shards {
   /// What the rounds so far have taken.
   Usage usage();
 
+  /// Stands between a query and other shards.
+  interface Filter extends Shards {
+    Shards shards();
+
+    @Override
+    default int groups() {
+      return shards().groups();
+    }
+
+    @Override
+    default Usage usage() {
+      return shards().usage();
+    }
+  }
+
   record Usage(int rounds, long scannedPairs, long replyBytes) {}
 }

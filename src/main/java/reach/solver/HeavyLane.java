@@ -6,18 +6,8 @@ import reach.question.Question;
 import reach.question.Reply;
 
 /// Moves a query to the heavy lane before it asks for a sketch that takes much memory.
-record HeavyLane(Shards shards, Slots.Slot slot) implements Shards {
+record HeavyLane(Shards shards, Slots.Slot slot) implements Shards.Filter {
   private static final int HEAVY_PAIRS = 2_500_000;
-
-  @Override
-  public int groups() {
-    return shards.groups();
-  }
-
-  @Override
-  public Usage usage() {
-    return shards.usage();
-  }
 
   @Override
   public List<Reply> ask(List<Question> questions) {

@@ -13,7 +13,7 @@ import reach.sketch.Sketch;
 /// bytes than their unfiltered sketches. Such sketches are uncapped, so the result is the same.
 ///
 /// @param segments how many segments there are in all
-public record PoolFilter(Shards shards, int segments) implements Shards {
+public record PoolFilter(Shards shards, int segments) implements Shards.Filter {
   /// A pair is shipped, decoded and tested, so it costs more than its three bytes.
   private static final double PAIR_BYTES = 6;
 
@@ -21,16 +21,6 @@ public record PoolFilter(Shards shards, int segments) implements Shards {
   private static final double MAX_FAIR_SHARES = 4;
 
   private static final int SLACK_PAIRS = 5_000;
-
-  @Override
-  public int groups() {
-    return shards.groups();
-  }
-
-  @Override
-  public Usage usage() {
-    return shards.usage();
-  }
 
   @Override
   public List<Reply> ask(List<Question> questions) {

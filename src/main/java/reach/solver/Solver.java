@@ -48,6 +48,7 @@ public final class Solver implements Queries, AutoCloseable {
   private final Ledger ledger;
   private final Names names;
   private final StandingSizes sizes;
+  private final MeterRegistry meters;
   private final DistributionSummary rounds;
   private final Slots slots = new Slots();
 
@@ -55,6 +56,7 @@ public final class Solver implements Queries, AutoCloseable {
   public Solver(Routes routes, Names names, Consumer<Deadline> syncNames, MeterRegistry meters) {
     this.routes = routes;
     this.names = names;
+    this.meters = meters;
     ledger = routes.ledger;
     sizes = new StandingSizes(routes, names, syncNames, meters);
     rounds =
@@ -91,7 +93,9 @@ public final class Solver implements Queries, AutoCloseable {
 
   private <A> A answer(When when, Duration headStart, Supplier<Query<A>> parse) {
     Deadline deadline = Deadline.after(Duration.ofMillis(when.timeoutMs()));
+    Stages stages = new Stages(meters);
     Ledger.Head head = ledger.head(deadline);
+    stages.ended("snapshot");
     check(when, head);
     Long pinned = when.snapshot();
     try {
@@ -108,7 +112,9 @@ public final class Solver implements Queries, AutoCloseable {
       Thread.currentThread().interrupt();
       throw new Refusal(Reason.UNAVAILABLE, "the gateway is stopping");
     }
+    stages.ended("sizes");
     try (Slots.Slot slot = slots.take(headStart, deadline)) {
+      stages.ended("queue");
       Query<A> query = parse.get();
       Surveyed<A> surveyed =
           pinned == null
@@ -117,7 +123,7 @@ public final class Solver implements Queries, AutoCloseable {
                       new Surveyed<>(query.survey(table), at.snapshot(), at.specAt(at.snapshot())))
               : new Surveyed<>(
                   surveyAt(pinned, query, slot, deadline), pinned, head.specAt(pinned));
-      return run(surveyed, slot, deadline);
+      return run(surveyed, slot, stages, deadline);
     }
   }
 
@@ -154,10 +160,10 @@ public final class Solver implements Queries, AutoCloseable {
     return query.survey(start.table);
   }
 
-  private <A> A run(Surveyed<A> surveyed, Slots.Slot slot, Deadline deadline) {
+  private <A> A run(Surveyed<A> surveyed, Slots.Slot slot, Stages stages, Deadline deadline) {
     SketchSpec spec = surveyed.active.spec();
     checkSolver(surveyed.snapshot, spec);
-    Shards shards = new HeavyLane(routes.gather(surveyed.snapshot, deadline), slot);
+    Shards shards = new HeavyLane(stages.timing(routes.gather(surveyed.snapshot, deadline)), slot);
     A answer =
         surveyed.job.run(
             new Query.Setting(
@@ -165,6 +171,7 @@ public final class Solver implements Queries, AutoCloseable {
                 surveyed.active.number(),
                 spec,
                 new PoolFilter(shards, names.size())));
+    stages.ended("solving");
     rounds.record(shards.usage().rounds());
     return answer;
   }

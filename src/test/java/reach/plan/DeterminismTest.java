@@ -97,15 +97,10 @@ class DeterminismTest {
   }
 
   private Shards watched(Shards shards) {
-    return new Shards() {
+    return new Shards.Filter() {
       @Override
-      public int groups() {
-        return shards.groups();
-      }
-
-      @Override
-      public Usage usage() {
-        return shards.usage();
+      public Shards shards() {
+        return shards;
       }
 
       @Override

@@ -31,17 +31,7 @@ class HopelessPlanTest {
   private static final Names NAMES =
       NameTable.of(IntStream.range(0, SEGMENTS).mapToObj(i -> "s/" + i).toList());
 
-  private record Hiding(Shards shards) implements Shards {
-    @Override
-    public int groups() {
-      return shards.groups();
-    }
-
-    @Override
-    public Usage usage() {
-      return shards.usage();
-    }
-
+  private record Hiding(Shards shards) implements Shards.Filter {
     @Override
     public List<Reply> ask(List<Question> questions) {
       return shards.ask(questions.stream().map(Hiding::hide).toList());
