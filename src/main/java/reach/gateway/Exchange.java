@@ -1,21 +1,17 @@
 package reach.gateway;
 
 import io.javalin.http.Context;
-import io.javalin.http.Header;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
-import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
-import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.AbstractEndPoint;
 import org.jspecify.annotations.Nullable;
-import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Words;
@@ -24,12 +20,9 @@ import reach.base.Words;
 /// that the lane knows who is slow.
 final class Exchange implements AutoCloseable {
   private static final int CHUNK_BYTES = 64 << 10;
-  private static final Duration DISCARD_TIME = Duration.ofSeconds(10);
-  private static final Duration DISCARD_SILENCE = Duration.ofMillis(500);
-  private static final String BODY_OPENED = Exchange.class.getName() + ".bodyOpened";
 
   private final Context context;
-  private final EndPoint endPoint;
+  private final Upload upload;
   private final Lane.Ticket ticket;
   private final Patience patience;
   private final @Nullable InputStream readEarly;
@@ -43,12 +36,8 @@ final class Exchange implements AutoCloseable {
   Exchange(Context context, Lane lane, Patience patience) {
     this.patience = patience;
     this.context = context;
-    endPoint =
-        ServletContextRequest.getServletContextRequest(context.req())
-            .getConnectionMetaData()
-            .getConnection()
-            .getEndPoint();
-    ticket = lane.enter(context.req().getContentLengthLong(), endPoint::close, patience::check);
+    upload = Upload.of(context);
+    ticket = lane.enter(context.req().getContentLengthLong(), this::evict, patience::check);
     readEarly = patience.admit();
   }
 
@@ -88,30 +77,6 @@ final class Exchange implements AutoCloseable {
     };
   }
 
-  /// Whether the client is still sending a body that nobody will read.
-  static boolean hasUnreadBody(Context context) throws IOException {
-    boolean sent =
-        context.req().getContentLengthLong() > 0
-            || context.header(Header.TRANSFER_ENCODING) != null;
-    boolean heldBack =
-        context.header(Header.EXPECT) != null && context.attribute(BODY_OPENED) == null;
-    return sent && !heldBack && !context.req().getInputStream().isFinished();
-  }
-
-  /// Reads off the rest of a refused body, for a while. Many clients look at the answer only after
-  /// sending everything, and would otherwise see a broken connection in its place.
-  void discardBody() throws IOException {
-    long idleTimeout = endPoint.getIdleTimeout();
-    endPoint.setIdleTimeout(DISCARD_SILENCE.toMillis());
-    try (InputStream body = new FromClient()) {
-      byte[] sink = new byte[CHUNK_BYTES];
-      Deadline deadline = Deadline.after(DISCARD_TIME);
-      while (body.read(sink) >= 0 && !deadline.passed()) {}
-    } finally {
-      endPoint.setIdleTimeout(idleTimeout);
-    }
-  }
-
   void send(Reply reply) throws IOException {
     reply.writeHead(context);
     OutputStream out = context.res().getOutputStream();
@@ -127,6 +92,16 @@ final class Exchange implements AutoCloseable {
   @Override
   public void close() {
     ticket.close();
+  }
+
+  /// A slow sender gets a refusal. One that does not take its answer can only be disconnected.
+  private void evict() {
+    upload.abandon();
+    if (upload.getConnectionMetaData().getConnection().getEndPoint()
+            instanceof AbstractEndPoint endPoint
+        && endPoint.getWriteFlusher().isPending()) {
+      endPoint.close();
+    }
   }
 
   private static <T> T inflate(InputStream wire, long maxBytes, BodyReader<T> reader)
@@ -145,14 +120,15 @@ final class Exchange implements AutoCloseable {
   private final class FromClient extends BulkInput {
     @Override
     public int read(byte[] into, int offset, int length) {
-      context.attribute(BODY_OPENED, true);
       int count = 0;
       ticket.startTransfer();
       try {
         count = context.req().getInputStream().read(into, offset, length);
         return count;
       } catch (IOException e) {
-        throw new Refusal(Reason.MALFORMED, "the upload stalled or was cut off before its end");
+        throw upload.isAbandoned()
+            ? new Refusal(Reason.OVERLOADED, "the upload was too slow while others waited for room")
+            : new Refusal(Reason.MALFORMED, "the upload stalled or was cut off before its end");
       } finally {
         ticket.endTransfer(Math.max(0, count));
       }

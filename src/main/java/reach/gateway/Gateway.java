@@ -54,8 +54,7 @@ public final class Gateway implements AutoCloseable {
             javalin -> {
               JettySettings.configure(javalin, config, tls, lanes.maxThreads());
               addRoutes(
-                  new Router(javalin.routes, access, lanes, backend.obstacle(), meters),
-                  description);
+                  new Router(javalin.routes, access, backend.obstacle(), meters), description);
             });
     try {
       server.start();

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
@@ -64,6 +65,7 @@ final class JettySettings {
     javalin.jetty.modifyServer(
         server -> {
           server.setErrorHandler(JettySettings::sendProblem);
+          server.setHandler(new Uploads());
           var limit = new NetworkConnectionLimit(MAX_CONNECTIONS, server);
           limit.setEndPointIdleTimeout(CROWDED_IDLE_TIMEOUT.toMillis());
           server.addBean(limit);
@@ -92,6 +94,16 @@ final class JettySettings {
     connector.setAcceptQueueSize(ACCEPT_QUEUE);
     connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
     return connector;
+  }
+
+  /// Makes every request an [Upload]. Javalin puts its own handler inside this one.
+  private static final class Uploads extends Handler.Wrapper {
+    @Override
+    public boolean handle(Request request, Response response, Callback done) throws Exception {
+      var upload = new Upload(request);
+      return super.handle(
+          upload, response, Callback.from(() -> upload.discardRest(done), done::failed));
+    }
   }
 
   /// Answers what Jetty refuses before it reaches a route, such as a garbled request line.

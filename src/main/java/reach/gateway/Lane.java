@@ -18,7 +18,7 @@ import reach.base.Refusal;
 ///   that have begun and need more go first.
 /// - The oldest request may overdraw the budget. So one always finishes, however large it is, and
 ///   the lane holds at most its budget plus one request.
-/// - While anyone waits, clients that keep their own requests waiting are disconnected.
+/// - While anyone waits, clients that keep their own requests waiting are evicted.
 final class Lane {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final Duration RECHECK = Duration.ofMillis(100);
@@ -51,10 +51,10 @@ final class Lane {
     this.budgetBytes = budgetBytes;
   }
 
-  /// @param disconnect closes the client's connection, without blocking
+  /// @param evict ends a wait for the client, without blocking
   /// @param whileWaiting may refuse, to end a wait early
-  Ticket enter(long contentLength, Runnable disconnect, Runnable whileWaiting) {
-    var ticket = new Ticket(disconnect, whileWaiting);
+  Ticket enter(long contentLength, Runnable evict, Runnable whileWaiting) {
+    var ticket = new Ticket(evict, whileWaiting);
     lock.lock();
     try {
       take(ticket, expectedBytes.applyAsLong(contentLength));
@@ -104,7 +104,7 @@ final class Lane {
       while (!(newcomer ? mayEnter(ticket, bytes) : mayGrow(ticket, bytes))) {
         boolean next = !newcomer || waiting.getFirst().equals(ticket);
         if (next) {
-          admitted.forEach(Ticket::disconnectIfSlow);
+          admitted.forEach(Ticket::evictIfSlow);
         }
         if (deadline.passed() || (newcomer && waiting.size() > maxWaiting)) {
           throw new Refusal(Reason.OVERLOADED, "this gateway has no room for more " + name);
@@ -164,16 +164,16 @@ final class Lane {
   /// One request's place in the lane. Used by that request's thread.
   final class Ticket implements AutoCloseable {
     private final Semaphore turn = new Semaphore(0);
-    private final Runnable disconnect;
+    private final Runnable evict;
     private final Runnable whileWaiting;
     private long bytes;
     private volatile boolean onClient;
     private volatile long onClientSince;
     private volatile long lagNanos;
 
-    private Ticket(Runnable disconnect, Runnable whileWaiting) {
+    private Ticket(Runnable evict, Runnable whileWaiting) {
       this.whileWaiting = whileWaiting;
-      this.disconnect = disconnect;
+      this.evict = evict;
     }
 
     boolean holds(long total) {
@@ -216,9 +216,9 @@ final class Lane {
       lagNanos = Math.max(0, lagNanos + System.nanoTime() - onClientSince - paid);
     }
 
-    private void disconnectIfSlow() {
+    private void evictIfSlow() {
       if (onClient && lagNanos + System.nanoTime() - onClientSince > TOLERATED_LAG_NANOS) {
-        disconnect.run();
+        evict.run();
       }
     }
 

@@ -9,8 +9,7 @@ import java.util.List;
 ///
 /// @param longQueries for those with long lists, so that short ones never queue behind them
 /// @param control for small requests that only the catalog answers
-/// @param refused for reading off the bodies of refused requests, which takes no memory
-record Lanes(Lane queries, Lane longQueries, Lane batches, Lane control, Lane refused) {
+record Lanes(Lane queries, Lane longQueries, Lane batches, Lane control) {
   private static final int SHORT_BODY_BYTES = 64 << 10;
 
   /// Shares out under half of the heap. The rest is for the solver and the node's other roles.
@@ -19,8 +18,7 @@ record Lanes(Lane queries, Lane longQueries, Lane batches, Lane control, Lane re
         new Lane("queries", 1024, 256, heapBytes / 16, QueryRoutes::expectedBytes),
         new Lane("long queries", 512, 128, heapBytes / 8, QueryRoutes::expectedBytes),
         new Lane("batches", 256, 256, heapBytes / 4, Ingest::expectedBytes),
-        new Lane("control requests", 256, 256, 0, _ -> 0),
-        new Lane("refused uploads", 256, 0, 0, _ -> 0));
+        new Lane("control requests", 256, 256, 0, _ -> 0));
   }
 
   Lane forQuery(Context context) {
@@ -53,6 +51,6 @@ record Lanes(Lane queries, Lane longQueries, Lane batches, Lane control, Lane re
   }
 
   private List<Lane> all() {
-    return List.of(queries, longQueries, batches, control, refused);
+    return List.of(queries, longQueries, batches, control);
   }
 }

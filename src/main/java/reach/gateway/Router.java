@@ -30,7 +30,6 @@ final class Router {
 
   private final RoutesConfig routes;
   private final Access access;
-  private final Lanes lanes;
   private final Supplier<Optional<String>> obstacle;
   private final MeterRegistry meters;
 
@@ -42,13 +41,11 @@ final class Router {
   Router(
       RoutesConfig routes,
       Access access,
-      Lanes lanes,
       Supplier<Optional<String>> obstacle,
       MeterRegistry meters) {
     this.obstacle = obstacle;
     this.routes = routes;
     this.access = access;
-    this.lanes = lanes;
     this.meters = meters;
     routes.exception(HttpResponseException.class, this::refuse);
     routes.exception(Exception.class, this::refuse);
@@ -124,15 +121,6 @@ final class Router {
       return;
     }
     Reply reply = counted(failure);
-    try {
-      if (Exchange.hasUnreadBody(context)) {
-        try (var exchange = new Exchange(context, lanes.refused(), new Patience(context))) {
-          exchange.discardBody();
-        }
-      }
-    } catch (IOException | Refusal e) {
-      LOG.debug("a refused body was left unread, so its connection will close", e);
-    }
     if (failure instanceof MethodNotAllowedResponse wrongMethod) {
       context.header("Allow", String.join(", ", wrongMethod.getDetails().values()));
     }

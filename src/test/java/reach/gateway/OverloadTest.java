@@ -1,5 +1,6 @@
 package reach.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static reach.gateway.TestGateway.json;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 class OverloadTest extends WithGateway {
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final int LARGE_BYTES = 100_000_000;
   private static final String SMALL_BATCH = "segment,household\na,1\n";
 
   private final CompletableFuture<Void> released = new CompletableFuture<>();
@@ -86,6 +89,47 @@ class OverloadTest extends WithGateway {
         socket.close();
       }
     }
+  }
+
+  @Test
+  void aSlowUploadThatLosesItsPlaceIsToldSo() throws IOException {
+    try (Socket slow = server.unfinished("/v1/batches", LARGE_BYTES, SMALL_BATCH)) {
+      await().until(() -> server.lanes.batches().requests() == 1);
+      json(server.upload("segment,household\nb,2\n"), 200);
+
+      assertThat(finish(slow, LARGE_BYTES)).isEqualTo("HTTP/1.1 429");
+      assertThat(server.saved()).containsExactly(TestGateway.Pair.of("b", "2"));
+    }
+  }
+
+  @Test
+  void refusalsComeAtOnceAndOutlastAPauseInTheUploads() throws IOException {
+    server.obstacle = Optional.of("closed");
+    List<Socket> paused = new ArrayList<>();
+    try {
+      for (int i = 0; i < 300; i++) {
+        paused.add(server.unfinished("/v1/batches", LARGE_BYTES / 100, SMALL_BATCH));
+      }
+      for (Socket socket : paused) {
+        await().pollDelay(Duration.ZERO).until(() -> socket.getInputStream().available() > 0);
+      }
+      for (Socket socket : paused) {
+        assertThat(finish(socket, LARGE_BYTES / 100)).isEqualTo("HTTP/1.1 503");
+      }
+    } finally {
+      for (Socket socket : paused) {
+        socket.close();
+      }
+    }
+  }
+
+  /// Like most clients, sends all of the body before it looks for an answer.
+  private static String finish(Socket upload, int announced) throws IOException {
+    byte[] row = "a,1\n".repeat(1000).getBytes(UTF_8);
+    for (int left = announced - SMALL_BATCH.length(); left > 0; left -= row.length) {
+      upload.getOutputStream().write(row, 0, Math.min(left, row.length));
+    }
+    return new String(upload.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8);
   }
 
   @Test

@@ -17,8 +17,7 @@ class PatienceTest extends WithGateway {
   TestGateway open() throws IOException {
     Lanes usual = Lanes.forHeap(TestGateway.HEAP_BYTES);
     Lane narrow = new Lane("queries", 1, 8, 1 << 20, QueryRoutes::expectedBytes);
-    var lanes =
-        new Lanes(narrow, usual.longQueries(), usual.batches(), usual.control(), usual.refused());
+    var lanes = new Lanes(narrow, usual.longQueries(), usual.batches(), usual.control());
     return new TestGateway(dir, lanes, false);
   }
 
