@@ -114,7 +114,7 @@ final class Doorman {
       throws IOException {
     entered();
     LockSupport.parkNanos(NOTICE_PAUSE.toNanos());
-    return server.installSnapshot(request);
+    return line.install(server, request);
   }
 
   /// Ratis restarts its election timer for each pre-vote that it grants, so a voter that can send

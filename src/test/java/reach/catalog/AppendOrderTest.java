@@ -4,10 +4,16 @@ import static org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendRe
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
@@ -23,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 /// Plays leaders to a voter that is cut off from the real ones, faster than it can sync.
 final class AppendOrderTest {
   private static final int BACKLOG = 200;
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final ByteString DATA = ByteString.copyFrom(new byte[20_000]);
 
   private Voters voters;
@@ -71,6 +78,59 @@ final class AppendOrderTest {
     assertThat(synced.join()).isEqualTo(before.index() + 1);
   }
 
+  @Test
+  void writesDroppedForACheckpointHoldUpNoLaterReply() throws IOException {
+    long term = follower.getInfo().getCurrentTerm() + 10;
+    var disk = new CompletableFuture<Void>();
+    Position last = stallWriter(term, disk);
+    var dropped = append(term, last);
+
+    doorman.installSnapshot(installing(), InstallSnapshotRequestProto.getDefaultInstance());
+    disk.complete(null);
+
+    // The leader's stream takes its replies in order, so each of them must end, well or badly.
+    assertThat(dropped.handle((_, _) -> true)).succeedsWithin(PATIENCE);
+    assertThat(append(term, new Position(term, last.index() + 5))).succeedsWithin(PATIENCE);
+  }
+
+  /// Holds the log's writing thread, as a slow disk would, and returns the end of the log.
+  private Position stallWriter(long term, CompletableFuture<Void> until) throws IOException {
+    append(term, Doorman.lastEntry(follower)).join();
+    Thread test = Thread.currentThread();
+    while (true) {
+      var stalled = new CompletableFuture<Boolean>();
+      var written =
+          follower.getRaftLog().appendEntry(entryAfter(term, Doorman.lastEntry(follower)));
+      var _ =
+          written.thenRun(
+              () -> {
+                // If the write has already ended, this runs on the test's own thread.
+                stalled.complete(!Thread.currentThread().equals(test));
+                if (stalled.join()) {
+                  until.join();
+                }
+              });
+      if (stalled.join()) {
+        return Doorman.lastEntry(follower);
+      }
+    }
+  }
+
+  /// Does to the log what Ratis does once a checkpoint has been fetched.
+  private RaftServer installing() {
+    long applied = follower.getInfo().getLastAppliedIndex();
+    InvocationHandler install =
+        (_, _, _) -> {
+          var _ = follower.getRaftLog().onSnapshotInstalled(applied);
+          return InstallSnapshotReplyProto.newBuilder()
+              .setResult(InstallSnapshotResult.SNAPSHOT_INSTALLED)
+              .build();
+        };
+    return (RaftServer)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {RaftServer.class}, install);
+  }
+
   private Position queueBacklog(long term) throws IOException {
     Position last = Doorman.lastEntry(follower);
     for (int i = 0; i < BACKLOG; i++) {
@@ -94,14 +154,18 @@ final class AppendOrderTest {
             .setLeaderTerm(term)
             .setPreviousLog(
                 TermIndexProto.newBuilder().setTerm(previous.term()).setIndex(previous.index()))
-            .addEntries(
-                LogEntryProto.newBuilder()
-                    .setTerm(term)
-                    .setIndex(previous.index() + 1)
-                    .setStateMachineLogEntry(
-                        StateMachineLogEntryProto.newBuilder()
-                            .setClientId(ByteString.copyFrom(new byte[16]))
-                            .setLogData(DATA)))
+            .addEntries(entryAfter(term, previous))
             .build());
+  }
+
+  private static LogEntryProto entryAfter(long term, Position previous) {
+    return LogEntryProto.newBuilder()
+        .setTerm(term)
+        .setIndex(previous.index() + 1)
+        .setStateMachineLogEntry(
+            StateMachineLogEntryProto.newBuilder()
+                .setClientId(ByteString.copyFrom(new byte[16]))
+                .setLogData(DATA))
+        .build();
   }
 }
