@@ -56,7 +56,8 @@ final class Relay {
         slices.add(host.scheduler().get(slice, deadline, "a block's holders"));
       }
     } catch (Refusal refusal) {
-      tail.forget();
+      long failedAfter = request.after() + slices.size();
+      fetchers.execute(() -> tail.recheck(failedAfter));
       if (slices.isEmpty()) {
         throw refusal;
       }

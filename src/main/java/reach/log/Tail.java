@@ -18,6 +18,7 @@ import reach.manifest.Page;
 final class Tail {
   private static final int MAX_CACHED = 4 * Page.MAX_BLOCKS;
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration RECHECK_SPACING = Duration.ofMillis(500);
 
   /// Each log node rests this long per log node between calls, so the catalog gets 2,500 a second
   /// at most.
@@ -30,11 +31,13 @@ final class Tail {
   private long start;
   private long newest;
   private Deadline nextRefresh;
+  private Deadline nextRecheck;
 
   Tail(Scheduler scheduler, ManifestClient manifest) {
     this.scheduler = scheduler;
     this.manifest = manifest;
     nextRefresh = scheduler.after(Duration.ZERO);
+    nextRecheck = nextRefresh;
     refresh = new SharedRead<>(scheduler, "the log's tail", this::extend);
   }
 
@@ -56,10 +59,30 @@ final class Tail {
     return page;
   }
 
-  /// Drops the cache, whose lists of holders may be out of date.
-  synchronized void forget() {
-    start = end();
-    blocks.clear();
+  /// Looks up afresh the blocks after a snapshot, whose cached lists of holders may be out of date.
+  /// Reads fail for many readers at once, so most calls return without asking.
+  void recheck(long after) {
+    if (takeRecheck()) {
+      try {
+        replace(fetch(after));
+      } catch (Refusal _) {
+        // A read that keeps failing will ask again.
+      }
+    }
+  }
+
+  private synchronized boolean takeRecheck() {
+    boolean due = nextRecheck.passed();
+    if (due) {
+      nextRecheck = scheduler.after(RECHECK_SPACING);
+    }
+    return due;
+  }
+
+  private synchronized void replace(Page page) {
+    for (long at = Math.max(start, page.after()); at < Math.min(end(), page.last()); at++) {
+      blocks.set((int) (at - start), page.blocks().get((int) (at - page.after())));
+    }
   }
 
   private synchronized long end() {
