@@ -3,6 +3,8 @@ package reach.shard;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -18,6 +20,7 @@ import reach.store.Store;
 /// It fetches when a query needs a newer snapshot, and otherwise when a heartbeat tells of one. So
 /// a replica that nobody asks applies a few large batches, and an idle cluster makes no calls.
 final class Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration CONGESTED = Duration.ofMillis(20);
   private static final Duration FLUSH_AFTER = Duration.ofSeconds(5);
@@ -29,6 +32,7 @@ final class Replica {
   private static final int SCRUB_REST = 50;
 
   private static final Duration MIN_SCRUB_PERIOD = Duration.ofSeconds(20);
+  private static final Duration MERGE_RETRY = Duration.ofSeconds(3);
   private static final Duration SCRUB_RETRY = Duration.ofSeconds(1);
 
   private final ShardContext node;
@@ -46,6 +50,7 @@ final class Replica {
   private volatile boolean verified;
   private volatile Deadline levelUntil;
   private volatile Deadline nextScrub;
+  private volatile Deadline nextMerge;
   private Deadline nextFlush;
 
   private Replica(ShardContext node, int group, Store opened) {
@@ -60,6 +65,7 @@ final class Replica {
     flusher = new Loop(scheduler, "flush-" + group);
     levelUntil = scheduler.after(Duration.ZERO);
     nextScrub = levelUntil;
+    nextMerge = levelUntil;
     nextFlush = scheduler.after(FLUSH_AFTER);
   }
 
@@ -150,9 +156,19 @@ final class Replica {
     return POLL;
   }
 
-  /// Does one merge if one is due, and says whether it did.
-  boolean compact() throws IOException {
-    return store.use(open -> open.compact(node.manifest().progress().horizon()));
+  /// Does one merge if one is due, and says whether it did. One that fails is put off, so that the
+  /// node's other groups get their turns.
+  boolean compact() {
+    if (!nextMerge.passed()) {
+      return false;
+    }
+    try {
+      return store.use(open -> open.compact(node.manifest().progress().horizon()));
+    } catch (IOException | RuntimeException failure) {
+      nextMerge = scheduler.after(MERGE_RETRY);
+      LOG.warn("a merge of {} failed and will be tried again: {}", shards, failure.toString());
+      return false;
+    }
   }
 
   /// Has the next [#scrubIfDue] read the store back.

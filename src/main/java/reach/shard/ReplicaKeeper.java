@@ -9,6 +9,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Reason;
@@ -44,6 +47,8 @@ final class ReplicaKeeper {
   /// rebuilding then take turns.
   private final Set<Integer> mayOpenLater = new HashSet<>();
 
+  private Set<Integer> placed = Set.of();
+  private long placedVersion = -1;
   private int rebuilds;
   private volatile List<Integer> spare = List.of();
   private volatile List<Integer> onDisk = List.of();
@@ -86,18 +91,16 @@ final class ReplicaKeeper {
     }
     for (var folder : present.entrySet()) {
       int group = folder.getKey();
-      if (isPlacedHere(group) && !condemned.contains(group) && !replicas.groups().contains(group)) {
+      if (isPlacedHere(group) && !condemned.contains(group) && !isHeld(group)) {
         open(group, folder.getValue());
       } else if (!isPlacedHere(group) && spare.contains(group)) {
         discard(group);
       }
     }
     var lacking = new ArrayList<Integer>();
-    for (int group = 0; group < host.config().sharding().groups(); group++) {
-      if (isPlacedHere(group) && !replicas.groups().contains(group)) {
-        if (condemned.contains(group) || !present.containsKey(group)) {
-          lacking.add(group);
-        }
+    for (int group : placedHere()) {
+      if (!isHeld(group) && (condemned.contains(group) || !present.containsKey(group))) {
+        lacking.add(group);
       }
     }
     if (lacking.isEmpty()) {
@@ -113,9 +116,26 @@ final class ReplicaKeeper {
     return Duration.ZERO;
   }
 
+  private boolean isHeld(int group) {
+    return replicas.findEvenRetired(group).isPresent();
+  }
+
   private boolean isPlacedHere(int group) {
-    return group < host.config().sharding().groups()
-        && manifest.layout().placement(group).keepers().contains(host.name());
+    return placedHere().contains(group);
+  }
+
+  /// Worked out once for each layout, so that an idle step does not grow with the cluster.
+  private Set<Integer> placedHere() {
+    Layout layout = manifest.layout();
+    if (layout.view().version() != placedVersion) {
+      placedVersion = layout.view().version();
+      placed =
+          IntStream.range(0, host.config().sharding().groups())
+              .filter(group -> layout.placement(group).keepers().contains(host.name()))
+              .boxed()
+              .collect(Collectors.toCollection(TreeSet::new));
+    }
+    return placed;
   }
 
   private void open(int group, Path folder) throws IOException {

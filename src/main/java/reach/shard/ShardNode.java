@@ -123,7 +123,7 @@ public final class ShardNode implements AutoCloseable {
     return lanes.run(() -> replica.store().use(store -> store.answer(request)), deadline);
   }
 
-  private Duration compact() throws IOException {
+  private Duration compact() {
     boolean merged = false;
     for (Replica replica : replicas.working()) {
       merged |= replica.compact();

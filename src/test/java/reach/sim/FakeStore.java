@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import reach.base.Checksum;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -28,6 +29,7 @@ class FakeStore implements Store {
   private final String identity;
   private final List<byte[]> slices = new ArrayList<>();
   private final List<Path> files = new ArrayList<>();
+  BooleanSupplier mergesFail = () -> false;
   private long flushed;
   private long horizon;
   private int pins;
@@ -142,6 +144,9 @@ class FakeStore implements Store {
   public boolean compact(long oldest) throws IOException {
     if (compacting || files.size() <= MAX_FILES) {
       return false;
+    }
+    if (mergesFail.getAsBoolean()) {
+      throw new IOException("no room for the merged file");
     }
     compacting = true;
     try {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import reach.base.Reason;
 import reach.base.Refusal;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
@@ -68,6 +69,49 @@ class ScenarioTest {
                     PlantedBug.TRUNCATION_IGNORES_BOOTS,
                     ScenarioTest::delayedTruncation))
         .hasMessageContaining("TruncationLeavesThreeCopies");
+  }
+
+  @Test
+  void aGroupWhoseMergesFailHoldsUpNoOther() {
+    play(
+        new Shape(6, 3, 3, 3, 1, 2, 3),
+        cluster -> {
+          SimNode node = cluster.holders(0).getFirst();
+          Path failing = SimNode.SHARDS.resolve("0-1");
+          node.unmergeable.add(failing);
+          cluster.await("a pile of files", () -> files(node, failing).size() > 15);
+          assertThat(files(node, SimNode.SHARDS.resolve("1-1"))).hasSizeBetween(1, 6);
+          node.unmergeable.clear();
+          cluster.await("a merge", () -> files(node, failing).size() <= 6);
+        });
+  }
+
+  @Test
+  void readersThatKeepFailingShareTheirLookUps() {
+    int logs = 9;
+    int seconds = 3;
+    play(
+        new Shape(9, 3, logs, 5, 2, 27, 9),
+        cluster -> {
+          var honest = cluster.network.forgery;
+          cluster.network.forgery =
+              (method, request) -> {
+                if (method.equals("log.read")) {
+                  throw new Refusal(Reason.UNAVAILABLE, "too busy");
+                }
+                return honest.apply(method, request);
+              };
+          cluster.passSeconds(3);
+          cluster.clients.busy = false;
+          cluster.passSeconds(2);
+          int reads = cluster.network.calls("log.follow");
+          int lookUps = cluster.network.calls(Page.METHOD);
+          cluster.passSeconds(seconds);
+          assertThat(cluster.network.calls("log.follow") - reads).isGreaterThan(500);
+          assertThat(cluster.network.calls(Page.METHOD) - lookUps).isLessThan(4 * logs * seconds);
+          cluster.network.forgery = honest;
+          cluster.clients.busy = true;
+        });
   }
 
   @Test

@@ -34,6 +34,9 @@ final class SimNode {
   /// The files that a fault, and not the node, has removed or changed.
   final Set<Path> harmedFiles = new HashSet<>();
 
+  /// The replicas' folders in which every merge fails.
+  final Set<Path> unmergeable = new HashSet<>();
+
   SimProcess process;
   Host host;
   ManifestClient manifest;
@@ -79,7 +82,11 @@ final class SimNode {
     DataPlane.start(
         host,
         manifest,
-        (folder, identity) -> cluster.bug.store(disk, folder, identity),
+        (folder, identity) -> {
+          FakeStore store = cluster.bug.store(disk, folder, identity);
+          store.mergesFail = () -> unmergeable.contains(folder);
+          return store;
+        },
         () -> true);
     if (member.has(Role.CATALOG)) {
       machine = new ManifestMachine(config);
