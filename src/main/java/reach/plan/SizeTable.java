@@ -91,6 +91,11 @@ public final class SizeTable {
     return population;
   }
 
+  /// About how much memory it takes.
+  public int bytes() {
+    return Integer.BYTES * (pages.length << PAGE_BITS);
+  }
+
   /// No segment from this number on has a household.
   public int limit() {
     return limit;

@@ -38,9 +38,6 @@ final class SizeLoans {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final byte[] NOT_YET = {};
 
-  /// The sizes at a snapshot, for the holder to change.
-  record Sizes(long snapshot, SizeTable table) {}
-
   /// A gateway's own sizes.
   interface Lender {
     /// Whether they have reached a snapshot.

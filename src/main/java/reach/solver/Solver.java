@@ -3,10 +3,8 @@ package reach.solver;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.ReachAnswer;
@@ -24,15 +22,10 @@ import reach.plan.Query;
 import reach.plan.ReachQuery;
 import reach.plan.SearchQuery;
 import reach.plan.Shards;
-import reach.plan.SizeTable;
-import reach.question.Segments;
 import reach.sketch.SketchSpec;
 
 /// Answers queries from the shards, a few at a time, as [Slots] admits them.
 public final class Solver implements Queries, AutoCloseable {
-  /// Counting afresh costs a look-up for each segment, which is cheap for this many.
-  private static final int FEW_SEGMENTS = 200_000;
-
   /// Under load a plan for a target works about this much longer, so it queues that much less.
   private static final Duration TARGET_HEAD_START = Duration.ofMillis(250);
 
@@ -48,6 +41,7 @@ public final class Solver implements Queries, AutoCloseable {
   private final Ledger ledger;
   private final Names names;
   private final StandingSizes sizes;
+  private final PastSizes past;
   private final MeterRegistry meters;
   private final DistributionSummary rounds;
   private final Slots slots = new Slots();
@@ -59,6 +53,7 @@ public final class Solver implements Queries, AutoCloseable {
     this.meters = meters;
     ledger = routes.ledger;
     sizes = new StandingSizes(routes, names, syncNames, meters);
+    past = new PastSizes(sizes, routes);
     rounds =
         DistributionSummary.builder("reach.query.rounds")
             .description("Rounds to the shards for one query")
@@ -122,42 +117,9 @@ public final class Solver implements Queries, AutoCloseable {
                   (table, at) ->
                       new Surveyed<>(query.survey(table), at.snapshot(), at.specAt(at.snapshot())))
               : new Surveyed<>(
-                  surveyAt(pinned, query, slot, deadline), pinned, head.specAt(pinned));
+                  past.survey(pinned, query, slot, deadline), pinned, head.specAt(pinned));
       return run(surveyed, slot, stages, deadline);
     }
-  }
-
-  /// Surveys an older snapshot: by taking back the growth since, or by counting afresh if that is
-  /// less work.
-  private <A> Query.Job<A> surveyAt(
-      long snapshot, Query<A> query, Slots.Slot slot, Deadline deadline) {
-    Optional<Query.Job<A>> current =
-        sizes.read(
-            (table, at) ->
-                at.snapshot() == snapshot ? Optional.of(query.survey(table)) : Optional.empty());
-    if (current.isPresent()) {
-      return current.get();
-    }
-    boolean few = query.segments().getLongCardinality() <= FEW_SEGMENTS;
-    if (!few) {
-      slot.becomeHeavy();
-    }
-    record Start(SizeTable table, long snapshot) {}
-    Start start =
-        sizes.read(
-            (table, at) ->
-                few || at.snapshot() > 2 * snapshot
-                    ? new Start(new SizeTable(), 0)
-                    : new Start(table.copy(), at.snapshot()));
-    // Only now does it hold every segment that the copy has, some of them from after the snapshot.
-    RoaringBitmap segments = query.segments();
-    routes
-        .gather(Math.max(snapshot, start.snapshot), deadline)
-        .addGrowth(
-            Math.min(snapshot, start.snapshot),
-            new Segments.Pool(segments),
-            start.snapshot > snapshot ? start.table::subtract : start.table::add);
-    return query.survey(start.table);
   }
 
   private <A> A run(Surveyed<A> surveyed, Slots.Slot slot, Stages stages, Deadline deadline) {

@@ -159,6 +159,10 @@ final class StandingSizes implements SizeLoans.Lender, AutoCloseable {
     return reached != null;
   }
 
+  Sizes copy() {
+    return read((sizes, at) -> new Sizes(at.snapshot(), sizes.copy()));
+  }
+
   private long reachedSnapshot() {
     Ledger.Head head = reached;
     return head == null ? -1 : head.snapshot();
@@ -235,7 +239,7 @@ final class StandingSizes implements SizeLoans.Lender, AutoCloseable {
           table, watch(routes.gather(head.snapshot(), deadline)).recentGrowth(since), head, "step");
     } else if (pairs <= (long) LOAN_PAIRS_PER_SEGMENT * table.limit()
         || !(isAwaited() ? borrow(head) : borrowAnyNewer(since))) {
-      leap(new SizeLoans.Sizes(since, table.copy()), head);
+      leap(copy(), head);
     }
   }
 
@@ -268,7 +272,7 @@ final class StandingSizes implements SizeLoans.Lender, AutoCloseable {
   }
 
   /// Takes over a table, unless its snapshot has expired meanwhile.
-  private boolean adopt(SizeLoans.Sizes loan) {
+  private boolean adopt(Sizes loan) {
     Ledger.Head now = ledger.head(Deadline.after(STEP_TIMEOUT));
     boolean kept = loan.snapshot() >= now.horizon();
     if (kept) {
@@ -283,17 +287,17 @@ final class StandingSizes implements SizeLoans.Lender, AutoCloseable {
 
   /// Counts from any other gateway's table, or else from nothing.
   private void startOver(Ledger.Head head) {
-    Optional<SizeLoans.Sizes> loan =
+    Optional<Sizes> loan =
         head.snapshot() == 0 ? Optional.empty() : loans.fromAnyone(head.horizon());
     Ledger.Head now = ledger.head(Deadline.after(STEP_TIMEOUT));
     leap(
         loan.filter(sizes -> sizes.snapshot() >= now.horizon())
-            .orElseGet(() -> new SizeLoans.Sizes(0, new SizeTable())),
+            .orElseGet(() -> new Sizes(0, new SizeTable())),
         now);
   }
 
   /// Adds the growth as it comes to a table of its own, which then replaces the standing one.
-  private void leap(SizeLoans.Sizes from, Ledger.Head head) {
+  private void leap(Sizes from, Ledger.Head head) {
     watch(routes.gather(head.snapshot(), Deadline.after(LEAP_TIMEOUT)))
         .addGrowth(from.snapshot(), new Segments.All(), from.table()::add);
     publish(from.table(), List.of(), head, "leap");

@@ -38,6 +38,7 @@ import reach.names.Names;
 import reach.plan.Ask;
 import reach.question.Question;
 import reach.question.Request;
+import reach.question.Segments;
 import reach.rpc.LocalNetwork;
 import reach.sketch.Arc;
 import reach.sketch.Household;
@@ -160,6 +161,19 @@ class SolverTest {
 
       assertThat(snapshot).isEqualTo(4);
       assertThat(pinned.comparison()).isEqualTo(new PlanAnswer.Comparison(600, 600));
+    }
+  }
+
+  @Test
+  void oldSnapshotOfAHugePoolIsCountedOnceForManyPlans() {
+    commit();
+    try (var other = solverOn("other", new GrowingNames(250_000))) {
+      PlanAnswer first = other.plan(plan(2).request());
+      IntStream.range(0, 3).forEach(_ -> commit());
+      assertThat(other.search("", 1).snapshot()).isEqualTo(4);
+      assertThat(other.plan(plan(2).when(at(1)).request()).segments()).isEqualTo(first.segments());
+      shardOne = this::withoutCountingAllAfresh;
+      assertThat(other.plan(plan(2).when(at(1)).request()).segments()).isEqualTo(first.segments());
     }
   }
 
@@ -314,12 +328,7 @@ class SolverTest {
     commit();
     Member lender = new Member("lender", List.of(Role.GATEWAY), "d", "gateway", 0);
     gateways = List.of(lender);
-    shardOne =
-        (group, asked) -> {
-          assertThat(Request.read(asked).questions())
-              .noneMatch(q -> q instanceof Question.Growth growth && growth.since() == 0);
-          return honestly(group, asked);
-        };
+    shardOne = this::withoutCountingAllAfresh;
     try (var starting = solverOn("starting", NAMES)) {
       assertThat(starting.search("", 1).segments())
           .containsExactly(new SegmentList.Entry("all", 600));
@@ -347,6 +356,12 @@ class SolverTest {
 
   private byte[] honestly(int group, byte[] request) {
     return stores.get(group).answer(request);
+  }
+
+  private byte[] withoutCountingAllAfresh(int group, byte[] request) {
+    assertThat(Request.read(request).questions())
+        .doesNotContain(new Question.Growth(0, new Segments.All()));
+    return honestly(group, request);
   }
 
   private void commit() {
