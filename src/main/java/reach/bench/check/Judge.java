@@ -88,15 +88,15 @@ public final class Judge {
       Exchange exchange, Truth one, Truth other, double largest, boolean enclosed) {
     Answer answer = requireNonNull(exchange.answer());
     long low = Math.min(one.reach(), other.reach());
-    long reach = Math.clamp(answer.reach(), low, Math.max(one.reach(), other.reach()));
+    long high = Math.max(one.reach(), other.reach());
+    long reach = Math.clamp(answer.reach(), low, high);
     double error = Verdict.error(answer.reach(), reach);
     double quality =
         Math.max(
             Verdict.quality(one.reach(), one.greedy()),
             Verdict.quality(other.reach(), other.greedy()));
-    double unfilled =
-        Math.min(
-            Verdict.error(one.filled(), one.reach()), Verdict.error(other.filled(), other.reach()));
+    // Picks that fill the snapshot can leave room both with fewer batches and with more.
+    double unfilled = (double) (Math.min(one.filled(), other.filled()) - high) / Math.max(1, high);
     List<String> broken = new ArrayList<>();
     if (error > MOST_ERROR || (answer.exact() && enclosed && error > 0)) {
       String claim = answer.exact() ? "exact reach" : "reach";

@@ -1,0 +1,67 @@
+package reach.bench.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import reach.api.PlanAnswer;
+import reach.api.PlanAnswer.Pick;
+import reach.bench.PlainModel;
+import reach.bench.history.Batch;
+import reach.bench.history.Exchange;
+import reach.bench.history.History;
+import reach.bench.history.Run;
+import reach.bench.workload.Question;
+import reach.bench.workload.Workload;
+import reach.generate.Chunks;
+import reach.generate.Generator;
+import reach.generate.LiveFeed;
+import reach.generate.PairSink;
+import reach.generate.Recipe;
+import reach.generate.Shape;
+
+/// Eight batches are in doubt, and the snapshot holds the first four.
+class JudgeTest {
+  private static final Recipe RECIPE = new Recipe(Shape.WIDE, 1, 10_000);
+  private static final int BATCH_ROWS = 400;
+  private static final long SNAPSHOT = 5;
+
+  private final Generator data = RECIPE.generator();
+  private final PlainModel model = new PlainModel();
+  private final Judge judge;
+
+  JudgeTest() {
+    PairSink sink = (s, household) -> model.add(data.name(s), Generator.householdId(household));
+    Chunks chunks = new Chunks(data, BATCH_ROWS);
+    IntStream.range(0, chunks.count()).forEach(chunk -> chunks.write(chunk, sink));
+    IntStream.range(0, 4).forEach(batch -> new LiveFeed(data, BATCH_ROWS).batch(batch, sink));
+    List<Batch> batches = IntStream.range(0, 8).mapToObj(n -> new Batch(n, 1, 9, 0, 0)).toList();
+    var run = new Run(RECIPE, BATCH_ROWS, true, 0, 9, 0, batches, List.of(), List.of());
+    judge = new Judge(new History(List.of(run)));
+  }
+
+  @Test
+  void exactGreedyOnSomeOfTheBatchesInDoubtIsNotCalledUnfilled() {
+    for (int number = 0; number < 25; number++) {
+      Question question = new Workload(data).question(number);
+      assertThat(broken(question, model.plan(question.request())))
+          .noneMatch(promise -> promise.contains("filling"));
+    }
+  }
+
+  @Test
+  void doubtDoesNotExcuseAPlanThatStopsShort() {
+    Question question = new Workload(data).question(0);
+    assertThat(broken(question, model.plan(question.request()).subList(0, 3)))
+        .anyMatch(promise -> promise.contains("filling"));
+  }
+
+  private List<String> broken(Question question, List<Pick> picks) {
+    long reach = picks.stream().mapToLong(Pick::gain).sum();
+    var effort = new PlanAnswer.Effort(1, 1, 0, 0, 0, 0);
+    var plan = new PlanAnswer(SNAPSHOT, reach, reach, reach, true, picks, effort, null);
+    var answer = Exchange.Answer.of(plan, data);
+    return judge.judge(new Exchange(question.number(), question.kind(), 0, 0, answer)).broken();
+  }
+}
