@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -67,6 +68,8 @@ public final class Harness {
       @Option(names = "--dir", required = true, description = "A new folder for the run.") Path dir,
       @Option(names = "--nodes", defaultValue = "8") int nodes,
       @Option(names = "--shards", defaultValue = "600") int shards,
+      @Option(names = "--groups", description = "By default, half the nodes.")
+          @Nullable Integer groups,
       @Option(names = "--port", description = "The first port; by default a free one.")
           @Nullable Integer port,
       @Option(names = "--faults", split = ",", description = "Of: ${COMPLETION-CANDIDATES}.")
@@ -79,7 +82,8 @@ public final class Harness {
     List<Mishap> mishaps = chosen == null ? Mishap.possible() : chosen;
     int firstPort = port == null ? TestPorts.reserve() : port;
     String launcher = older == null ? LocalCluster.LAUNCHER : older;
-    try (var cluster = new LocalCluster(dir, nodes, shards, firstPort, launcher)) {
+    int groupCount = groups == null ? LocalCluster.usualGroups(nodes, shards) : groups;
+    try (var cluster = new LocalCluster(dir, nodes, shards, groupCount, firstPort, launcher)) {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
       cluster.relayTraffic();
       load.record(
@@ -96,7 +100,7 @@ public final class Harness {
             nemesis.playFor(load.duration().minus(before), mishaps);
           });
     }
-    return check(file);
+    return check(file, null);
   }
 
   @Command(description = "Records load on any cluster. Heal all faults before its time is up.")
@@ -105,25 +109,56 @@ public final class Harness {
       @Option(names = "--url", required = true, split = ",") List<String> urls,
       @Option(names = "--token-file", required = true) Path token,
       @Option(names = "--ca-file") @Nullable Path ca,
-      @Option(names = "--history", required = true) Path file)
+      @Option(names = "--history", required = true) Path file,
+      @Option(names = "--flood-every", description = "Seconds of calm before each flood.")
+          @Nullable Integer calm)
       throws Exception {
     try (Http http = new Http(token, ca)) {
       load.record(
           http,
           urls,
           file,
-          _ -> {
+          workload -> {
             System.out.println("The base data is in. Inject faults for " + load.duration());
-            Thread.sleep(load.duration());
+            if (calm == null) {
+              Thread.sleep(load.duration());
+            } else {
+              floodFor(load.duration(), Duration.ofSeconds(calm), workload);
+            }
           });
     }
-    return check(file);
+    return check(file, null);
   }
 
   @Command(description = "Checks a recorded history.")
-  int check(@Parameters(paramLabel = "HISTORY") Path file) throws IOException {
-    Verdict verdict = Checker.check(History.read(file));
+  int check(
+      @Parameters(index = "0", paramLabel = "HISTORY") Path file,
+      @Parameters(index = "1..*", paramLabel = "LOG", description = "Written by scripts/mishap.")
+          @Nullable List<Path> logs)
+      throws IOException {
+    Verdict verdict =
+        Checker.check(LoggedFault.addTo(History.read(file), logs == null ? List.of() : logs));
     System.out.println(verdict);
     return verdict.broken().isEmpty() ? 0 : 1;
+  }
+
+  @Command(description = "Damages files in the data folder of a dead or paused node.")
+  void damage(
+      @Parameters(paramLabel = "FOLDER") Path folder,
+      @Parameters(paramLabel = "HOW", description = "${COMPLETION-CANDIDATES}") Disks.Damage how)
+      throws IOException {
+    System.out.println(how + ": " + Disks.damage(folder, how, new SplittableRandom()));
+  }
+
+  private static void floodFor(Duration duration, Duration calm, Workload workload)
+      throws InterruptedException {
+    History history = workload.history();
+    long deadline = System.nanoTime() + duration.toNanos();
+    while (System.nanoTime() - deadline < 0) {
+      Thread.sleep(calm);
+      long start = history.now();
+      workload.flood();
+      history.add(new Event.Fault(Mishap.FLOOD.name(), start, history.now(), false, List.of()));
+    }
   }
 }

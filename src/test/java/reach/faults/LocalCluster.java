@@ -46,11 +46,11 @@ final class LocalCluster implements AutoCloseable {
 
   LocalCluster(Path home, int nodes, int shards, int port)
       throws IOException, InterruptedException, GeneralSecurityException {
-    this(home, nodes, shards, port, LAUNCHER);
+    this(home, nodes, shards, usualGroups(nodes, shards), port, LAUNCHER);
   }
 
   /// @param home a folder for the cluster, backups and the log of commands
-  LocalCluster(Path home, int nodes, int shards, int port, String launcher)
+  LocalCluster(Path home, int nodes, int shards, int groups, int port, String launcher)
       throws IOException, InterruptedException, GeneralSecurityException {
     this.launcher = launcher;
     this.home = Files.createDirectories(home).toAbsolutePath();
@@ -59,7 +59,7 @@ final class LocalCluster implements AutoCloseable {
       up(
           "--nodes=" + nodes,
           "--shards=" + shards,
-          "--groups=" + Math.min(shards, Math.ceilDiv(nodes, 2)),
+          "--groups=" + groups,
           "--port=" + port,
           "--dead-seconds=" + DEAD_AFTER.toSeconds());
       http = new Http(dir.resolve("token"), null);
@@ -67,6 +67,10 @@ final class LocalCluster implements AutoCloseable {
       killAll();
       throw e;
     }
+  }
+
+  static int usualGroups(int nodes, int shards) {
+    return Math.min(shards, Math.ceilDiv(nodes, 2));
   }
 
   /// Restarts the nodes behind the [Switchboard].

@@ -127,7 +127,7 @@ final class Nemesis {
         workload.skew();
       }
       case OVERLOAD -> workload.overload(Duration.ofSeconds(10));
-      case FLOOD -> workload.flood(Duration.ofSeconds(5));
+      case FLOOD -> workload.flood();
     }
   }
 

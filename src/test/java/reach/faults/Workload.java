@@ -26,6 +26,7 @@ final class Workload {
   private static final int FLOOD_PRODUCERS = 600;
   private static final int FLOOD_LOADERS = 30;
   private static final int CLOSING_QUESTIONS = 60;
+  private static final Duration FLOOD = Duration.ofSeconds(5);
   private static final Duration BATCH_PAUSE = Duration.ofMillis(300);
   private static final Duration WATCH_PAUSE = Duration.ofMillis(250);
   private static final Duration AUDIT_LIMIT = Duration.ofMinutes(10);
@@ -106,12 +107,12 @@ final class Workload {
   }
 
   /// Runs more clients than the gateways' lanes hold, with no rest. Some resend large batches.
-  void flood(Duration duration) throws InterruptedException {
+  void flood() throws InterruptedException {
     try (Crew crew = new Crew()) {
       crew.hire(FLOOD_PLANNERS * urls.size(), Duration.ZERO, this::plan);
-      crew.hire(FLOOD_PRODUCERS * urls.size(), duration, this::produce);
+      crew.hire(FLOOD_PRODUCERS * urls.size(), FLOOD, this::produce);
       crew.hire(FLOOD_LOADERS * urls.size(), Duration.ZERO, this::resendBase);
-      Thread.sleep(duration);
+      Thread.sleep(FLOOD);
     }
   }
 
