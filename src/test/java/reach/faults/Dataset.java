@@ -22,6 +22,11 @@ record Dataset(String prefix, long seed, int households, boolean longTail) {
   static final int SKEW_SEGMENTS = 500_000;
 
   static final int FIRST_SKEWED = Integer.MAX_VALUE - 4;
+
+  /// Batches from here to the skewed ones also make [#BULK_SEGMENTS] segments of a marker's size.
+  static final int FIRST_BULK = 1 << 30;
+
+  static final int BULK_SEGMENTS = 1_000;
   static final int TOPICS = 16;
   static final int PLACES = 10;
 
@@ -67,12 +72,18 @@ record Dataset(String prefix, long seed, int households, boolean longTail) {
     return prefix + "batch/" + batch;
   }
 
-  String lone(int batch, int index) {
-    return lonePrefix() + batch + "/" + index;
+  /// A segment that a skewed or bulk batch makes, and that never grows.
+  String extra(int batch, int index) {
+    return extraPrefix() + batch + "/" + index;
   }
 
-  String lonePrefix() {
-    return prefix + "batch/lone/";
+  String extraPrefix() {
+    return prefix + "batch/extra/";
+  }
+
+  IntStream extraMembers(int batch, int index) {
+    int first = (int) (((long) batch * BULK_SEGMENTS + index) * MARKED % (households - MARKED));
+    return batch >= FIRST_SKEWED ? IntStream.of(0) : IntStream.range(first, first + MARKED);
   }
 
   /// The distinct households of a batch. The first [#MARKED] are in its marker.
@@ -117,8 +128,10 @@ record Dataset(String prefix, long seed, int households, boolean longTail) {
     Csv csv = new Csv();
     pairs(batch, (number, household) -> csv.add(segment(number), prefix + household));
     IntStream.of(members(batch)).limit(MARKED).forEach(h -> csv.add(marker(batch), prefix + h));
-    if (batch >= FIRST_SKEWED) {
-      IntStream.range(0, SKEW_SEGMENTS).forEach(i -> csv.add(lone(batch, i), prefix + 0));
+    int extras = batch >= FIRST_SKEWED ? SKEW_SEGMENTS : batch >= FIRST_BULK ? BULK_SEGMENTS : 0;
+    for (int i = 0; i < extras; i++) {
+      String segment = extra(batch, i);
+      extraMembers(batch, i).forEach(h -> csv.add(segment, prefix + h));
     }
     return csv.toString();
   }

@@ -70,12 +70,16 @@ final class Http implements AutoCloseable {
   }
 
   JsonNode get(String url) throws IOException, InterruptedException {
+    return JSON.readTree(text(url));
+  }
+
+  String text(String url) throws IOException, InterruptedException {
     HttpResponse<String> response =
         client.send(request(url).timeout(PATIENCE).build(), HttpResponse.BodyHandlers.ofString());
     if (response.statusCode() != 200) {
       throw new IOException(url + ": " + response.statusCode() + " " + response.body());
     }
-    return JSON.readTree(response.body());
+    return response.body();
   }
 
   @Override

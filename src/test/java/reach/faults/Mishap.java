@@ -50,12 +50,16 @@ enum Mishap {
   /// More requests than the gateways have room for.
   FLOOD,
   /// Adds a household that is in two million segments, while a node rebuilds an empty disk.
-  SKEW;
+  SKEW,
+  /// A gateway sleeps through 24 million new pairs. They slow later faults, so it must be named.
+  FAR_BEHIND;
 
-  /// All that this user can inject.
+  /// All that this user can inject, apart from those that must be named.
   static List<Mishap> possible() {
     boolean root = System.getProperty("user.name").equals("root");
-    return Stream.of(values()).filter(mishap -> root || !mishap.needsRoot()).toList();
+    return Stream.of(values())
+        .filter(mishap -> mishap != FAR_BEHIND && (root || !mishap.needsRoot()))
+        .toList();
   }
 
   private boolean needsRoot() {

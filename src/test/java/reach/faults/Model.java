@@ -42,7 +42,7 @@ final class Model {
   }
 
   boolean holds(String segment) {
-    return byName.containsKey(segment) || lone(segment);
+    return byName.containsKey(segment) || isExtra(segment);
   }
 
   long reach(List<String> segments, @Nullable Target target) {
@@ -89,10 +89,10 @@ final class Model {
     return picks;
   }
 
-  private boolean lone(String segment) {
-    return segment.startsWith(data.lonePrefix())
+  private boolean isExtra(String segment) {
+    return segment.startsWith(data.extraPrefix())
         && byName.containsKey(
-            segment.substring(0, segment.lastIndexOf('/')).replace("/lone/", "/"));
+            segment.substring(0, segment.lastIndexOf('/')).replace("/extra/", "/"));
   }
 
   private long[] audience(@Nullable Target target) {
@@ -120,8 +120,10 @@ final class Model {
     Members members = byName.get(segment);
     if (members == null) {
       members = new Members.Sparse();
-      if (lone(segment)) {
-        members.add(0);
+      if (isExtra(segment)) {
+        String[] numbers = segment.substring(data.extraPrefix().length()).split("/", 2);
+        data.extraMembers(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]))
+            .forEach(members::add);
       }
     }
     return members;

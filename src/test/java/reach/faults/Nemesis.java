@@ -126,6 +126,7 @@ final class Nemesis {
         cluster.startFor(Duration.ZERO);
         workload.skew();
       }
+      case FAR_BEHIND -> farBehind();
       case OVERLOAD -> workload.overload(Duration.ofSeconds(10));
       case FLOOD -> workload.flood();
     }
@@ -140,6 +141,17 @@ final class Nemesis {
     cluster.pause(node);
     dice.hold();
     cluster.resume(node);
+  }
+
+  private void farBehind() throws Exception {
+    List<String> gateways = new ArrayList<>(cluster.withRole("gateway"));
+    String sleeper = dice.victim(gateways.remove(dice.random().nextInt(gateways.size())));
+    cluster.pause(sleeper);
+    workload.bulkLoad(cluster.url(dice.oneOf(gateways)));
+    cluster.resume(sleeper);
+    cluster.up();
+    String metrics = cluster.http().text(cluster.url(sleeper) + "/metrics");
+    metrics.lines().filter(l -> l.startsWith("reach_sizes_advances")).forEach(cluster::log);
   }
 
   private void partition(boolean bothWays) throws Exception {

@@ -57,6 +57,19 @@ final class Recorder {
     return record(Kind.ASK, url, -1, question, () -> http.ask(url, question));
   }
 
+  Call send(String url, int batch) throws InterruptedException {
+    return send(Kind.SEND, url, batch, Http.PATIENCE);
+  }
+
+  private Call send(Kind kind, String url, int batch, Duration patience)
+      throws InterruptedException {
+    String csv =
+        batch < Dataset.BASE_BATCHES
+            ? baseBatches.computeIfAbsent(batch, data::csv)
+            : data.csv(batch);
+    return record(kind, url, batch, null, () -> http.send(url, csv, patience));
+  }
+
   /// Repeats a call until it is answered.
   static Call insist(Attempt<Call> attempt) throws InterruptedException {
     return insist(attempt, Call::reply);
@@ -117,12 +130,7 @@ final class Recorder {
     }
 
     private Call send(Kind kind, int batch, Duration patience) throws InterruptedException {
-      String csv =
-          batch < Dataset.BASE_BATCHES
-              ? baseBatches.computeIfAbsent(batch, data::csv)
-              : data.csv(batch);
-      String url = urls.get(gateway);
-      return moveOn(record(kind, url, batch, null, () -> http.send(url, csv, patience)));
+      return moveOn(Recorder.this.send(kind, urls.get(gateway), batch, patience));
     }
 
     private Call ask(Kind kind, int batch, Question question) throws InterruptedException {

@@ -25,6 +25,7 @@ final class Workload {
   private static final int FLOOD_PLANNERS = 1_600;
   private static final int FLOOD_PRODUCERS = 600;
   private static final int FLOOD_LOADERS = 30;
+  private static final int BULK_BATCHES = 240;
   private static final int CLOSING_QUESTIONS = 60;
   private static final Duration FLOOD = Duration.ofSeconds(5);
   private static final Duration BATCH_PAUSE = Duration.ofMillis(300);
@@ -53,6 +54,7 @@ final class Workload {
   private final Auditor auditor;
   private final SplittableRandom seeds;
   private final AtomicInteger batches = new AtomicInteger();
+  private final AtomicInteger bulkBatches = new AtomicInteger(Dataset.FIRST_BULK);
   private final List<Integer> delivered = new CopyOnWriteArrayList<>();
   private final List<Call> answered = new ArrayList<>();
 
@@ -123,11 +125,19 @@ final class Workload {
     for (int batch = Dataset.FIRST_SKEWED; batch < Integer.MAX_VALUE; batch++) {
       deliver(client, batch);
     }
-    List<String> lone = List.of(data.lone(Dataset.FIRST_SKEWED, 0));
+    List<String> lone = List.of(data.extra(Dataset.FIRST_SKEWED, 0));
     var onlyIt = new Question.Target(lone, List.of(), List.of());
     var everything = new Question.Selection(List.of(data.prefix()), List.of());
     Recorder.insist(() -> client.ask(Kind.ASK, Question.plan(300, everything, null, null, onlyIt)));
     Recorder.insist(() -> client.ask(Kind.ASK, Question.count(lone, null)));
+  }
+
+  /// Sends more snapshots and new pairs than a gateway takes in at one step, all through one other.
+  void bulkLoad(String url) throws InterruptedException {
+    for (int i = 0; i < BULK_BATCHES; i++) {
+      int batch = bulkBatches.getAndIncrement();
+      deliver(() -> recorder.send(url, batch));
+    }
   }
 
   /// Returns once a batch has been acknowledged and a question answered.
@@ -146,8 +156,12 @@ final class Workload {
   }
 
   private void deliver(Client client, int batch) throws InterruptedException {
+    deliver(() -> client.send(batch));
+  }
+
+  private void deliver(Recorder.Attempt<Call> sending) throws InterruptedException {
     long before = recorder.newest();
-    Call call = Recorder.insist(() -> client.send(batch));
+    Call call = Recorder.insist(sending);
     if (!call.reply().ok()) {
       throw new NoProgress("a batch was rejected: " + call);
     }
