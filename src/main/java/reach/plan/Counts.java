@@ -16,7 +16,7 @@ final class Counts {
   private final long total;
   private final Arc arc;
 
-  /// The households of the sample that chose the segments, and its share of all; or none.
+  /// The households of the samples that chose the segments, and their share of all; or none.
   private final long[] chosen;
 
   private final double chosenRate;
@@ -33,12 +33,17 @@ final class Counts {
     total = Arrays.stream(sampled).sum();
   }
 
-  /// These counts, for segments that were chosen on another sample.
+  /// These counts, for segments that were chosen on another sample, apart from any before.
   ///
   /// Chosen segments have more than their share of households in that sample, and so fewer outside
   /// it. So its households count once each, and these are scaled up to the rest of the circle only.
   Counts besides(Counts choosing) {
-    return exact() ? this : new Counts(sampled, arc, choosing.sampled, choosing.arc.rate());
+    if (exact()) {
+      return this;
+    }
+    long[] both = new long[sampled.length];
+    Arrays.setAll(both, label -> chosen[label] + choosing.sampled[label]);
+    return new Counts(sampled, arc, both, chosenRate + choosing.arc.rate());
   }
 
   Arc arc() {

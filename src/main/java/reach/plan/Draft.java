@@ -9,6 +9,7 @@ import java.util.function.IntUnaryOperator;
 import reach.sketch.Arc;
 import reach.sketch.Coverage;
 import reach.sketch.Greedy;
+import reach.sketch.Ranks;
 import reach.sketch.Sketch;
 
 /// Picks, and what the sketch that chose them expects of them.
@@ -32,11 +33,12 @@ record Draft(
 
   /// Greedy on a sketch of the whole pool, labelled by number.
   static Draft ofPool(Problem problem, Sketch sketch, Coverage coverage) {
-    List<Greedy.Pick> picks = pick(problem, coverage, problem.include(), problem.byName(), _ -> 1);
+    List<Greedy.Pick> picks =
+        pick(problem, coverage, problem.include(), problem.byName(), _ -> 1, false);
     return of(problem, picks, label -> label, sketch, true);
   }
 
-  /// Greedy on a sketch of a shortlist, which starts with the included segments.
+  /// Greedy on a sketch of a shortlist, which has the included segments.
   ///
   /// Where the sketch holds each segment's whole sample, its exact size says how lucky it was, and
   /// gains are corrected for that. Only the share that is already covered is then left to chance.
@@ -50,10 +52,11 @@ record Draft(
               ? 1
               : size * sketch.arc().rate() / Math.max(1, coverage.sizeOfLabel(label));
         };
-    int[] included = new int[problem.include().length];
-    Arrays.setAll(included, label -> label);
+    int[] included = problem.include().clone();
+    new Ranks(shortlist).replace(included, included.length);
     IntComparator byName = (a, b) -> problem.byName().compare(shortlist[a], shortlist[b]);
-    List<Greedy.Pick> picks = pick(problem, coverage, included, byName, weight);
+    List<Greedy.Pick> picks =
+        pick(problem, coverage, included, byName, weight, !sketch.arc().isWhole());
     boolean trueGains = sketch.arc().isWhole() && !sketch.capped();
     int lastGain = trueGains && picks.size() >= problem.k() ? picks.get(problem.k() - 1).gain() : 0;
     // No segment adds more than its size.
@@ -66,13 +69,18 @@ record Draft(
       Coverage coverage,
       int[] included,
       IntComparator tieOrder,
-      IntToDoubleFunction weight) {
+      IntToDoubleFunction weight,
+      boolean retake) {
     List<Greedy.Pick> picks = new ArrayList<>();
     for (int label : included) {
       int gain = coverage.take(label);
       picks.add(new Greedy.Pick(label, gain, gain * weight.applyAsDouble(label)));
     }
-    picks.addAll(new Greedy(coverage, tieOrder, weight).take(2 * problem.slots()));
+    Greedy greedy = new Greedy(coverage, tieOrder, weight);
+    if (retake) {
+      picks.addAll(greedy.takeAndRetake(problem.slots()));
+    }
+    picks.addAll(greedy.take(problem.k() + problem.slots() - picks.size()));
     return picks;
   }
 

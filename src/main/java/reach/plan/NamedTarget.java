@@ -29,6 +29,27 @@ record NamedTarget(Named allOf, Named anyOf, Named noneOf) {
     return new Audience(smallestFirst, anyOf.numbers(), noneOf.numbers());
   }
 
+  /// The target's households if its segments were independent. A poor guess costs only time.
+  double guessHouseholds(SizeTable sizes) {
+    double share = anyOf.numbers().length == 0 ? 1 : 1 - shareInNone(anyOf, sizes);
+    for (double ofAll : shares(allOf, sizes)) {
+      share *= ofAll;
+    }
+    return share * shareInNone(noneOf, sizes) * sizes.population();
+  }
+
+  private static double shareInNone(Named segments, SizeTable sizes) {
+    return Arrays.stream(shares(segments, sizes)).reduce(1, (none, share) -> none * (1 - share));
+  }
+
+  /// Ascending, so that rounding does not depend on the order of a list.
+  private static double[] shares(Named segments, SizeTable sizes) {
+    return Arrays.stream(segments.numbers())
+        .mapToDouble(segment -> sizes.sizeOf(segment) / Math.max(1.0, sizes.population()))
+        .sorted()
+        .toArray();
+  }
+
   /// The most households that the target can have; infinite if no segment limits it.
   double maxHouseholds(SizeTable sizes) {
     int[] any = anyOf.numbers();

@@ -5,6 +5,7 @@ import org.roaringbitmap.RoaringBitmap;
 import reach.question.Segments;
 import reach.sketch.Arc;
 import reach.sketch.Coverage;
+import reach.sketch.PoolSieve;
 import reach.sketch.Sketch;
 import reach.sketch.SketchSpec;
 
@@ -21,6 +22,15 @@ final class Picker {
   private static final int PILOTS_PER_BUDGET = 2;
   private static final int PROBES_PER_BUDGET = 4;
 
+  /// Reading a small target whole spares the sketch and its review, which cost as much.
+  private static final int WHOLE_PILOT_BUDGETS = 4;
+
+  /// A pilot aims for at least this many, however long their rows.
+  private static final double PILOT_HOUSEHOLDS = 180;
+
+  /// A pilot with a smaller share of the households that it expected is taken again.
+  private static final double MIN_PILOT_FILL = 0.1;
+
   /// The review must stay sharp however small the spec makes the sketches that it checks.
   private static final int MIN_PROBE_PAIRS = 125_000;
 
@@ -34,6 +44,11 @@ final class Picker {
   private final Samples samples;
   private final Shards shards;
   private final double coveredHouseholds;
+
+  /// With few picks each must be right, since later ones cannot make up for it. This multiplies the
+  /// cap, a capped sketch's budget, and a pilot's households.
+  private final double care;
+
   private int[] shortlist;
 
   /// The shortlist's pairs in the whole audience, if a pilot has estimated them.
@@ -52,6 +67,7 @@ final class Picker {
     coveredHouseholds = spec.coveredHouseholds() * scale;
     budget = (int) Math.min(MAX_FIRST_PAIRS, spec.sketchPairs() * Math.max(1, scale));
     cap = spec.degreeCap();
+    care = Math.clamp(Math.sqrt(SPEC_K / 2 / problem.slots()), 1, 4);
     shortlist = Shortlist.join(problem.include(), problem.ranking().head());
     rate = coveredHouseholds / problem.guessReach();
   }
@@ -93,17 +109,7 @@ final class Picker {
 
   /// Overall sizes say little about a selective target, so this starts with a sketch of the pool.
   private Draft afterPilot(int pilotBudget) {
-    RoaringBitmap pool =
-        RoaringBitmap.or(problem.pool(), RoaringBitmap.bitmapOf(problem.include()));
-    Sketch pilot =
-        new Round(shards)
-            .sketch(
-                problem.audience(),
-                new Segments.Pool(pool),
-                samples.whole(),
-                Sketch.UNCAPPED,
-                pilotBudget)
-            .get();
+    Sketch pilot = pilot(pilotBudget);
     Coverage coverage = new Coverage(pilot);
     Draft draft = Draft.ofPool(problem, pilot, coverage);
     if (draft.isExact() || draft.reach() * pilot.arc().rate() >= coveredHouseholds) {
@@ -118,6 +124,34 @@ final class Picker {
     cap = (int) Math.clamp(budget / (households + 1), cap, 64.0 * cap);
     pilotPairs = Arrays.stream(shortlist).map(coverage::sizeOfLabel).sum() / pilot.arc().rate();
     return pick();
+  }
+
+  /// A budget alone would let each of hundreds of groups send rows far past where it runs out, so a
+  /// huge pool's pilot gets an arc that should just fill it, or all of a small target.
+  private Sketch pilot(int pilotBudget) {
+    RoaringBitmap pool =
+        RoaringBitmap.or(problem.pool(), RoaringBitmap.bitmapOf(problem.include()));
+    double pairs = problem.audienceGuess() * problem.rowPairs();
+    if (pairs > 0 && problem.ranking().poolPairs() > budget) {
+      int most = Math.min(MAX_FIRST_PAIRS, WHOLE_PILOT_BUDGETS * budget);
+      double aim = Math.max(pilotBudget, PILOT_HOUSEHOLDS * care * problem.rowPairs());
+      boolean whole = pairs <= Math.max(0.6 * most, Math.min(aim, most));
+      Arc arc = samples.whole().atRate(whole ? 1 : Math.min(aim, most) / pairs);
+      int allowed = whole ? most : (int) Math.min(2 * aim, most);
+      Sketch rows = new Round(shards).rows(problem.audience(), arc, allowed).get();
+      double expected = problem.audienceGuess() * rows.arc().rate();
+      if (whole || rows.households() >= MIN_PILOT_FILL * expected) {
+        return rows.keeping(new PoolSieve(pool));
+      }
+    }
+    return new Round(shards)
+        .sketch(
+            problem.audience(),
+            new Segments.Pool(pool),
+            samples.whole(),
+            Sketch.UNCAPPED,
+            pilotBudget)
+        .get();
   }
 
   boolean canDeepen(Draft draft) {
@@ -151,21 +185,23 @@ final class Picker {
     boolean sparse = everyone && 3 * shortlistPairs() < (double) cap * problem.population();
     boolean fits = sparse || pairs <= budget * (everyone ? EVERYONE_OVERRUN : TARGET_OVERRUN);
     Arc arc = samples.picking(rate);
-    if (everyone && fits && shortlistPairs() * arc.rate() > budget) {
-      // The sizes show where the budget ends, so the shards need not read past it.
-      arc = arc.atRate(budget / shortlistPairs());
+    if (!fits && shortlistPairs() > budget) {
+      return pickOn(shortlist, arc, (int) (care * cap), (int) Math.min(MAX_PAIRS, care * budget));
     }
+    int allowed = budget;
+    if (everyone && shortlistPairs() * arc.rate() > budget) {
+      // The sizes show where the budget ends, so the shards need not read past it.
+      arc = samples.picking(budget / shortlistPairs());
+      allowed = arc.isWhole() ? (int) Math.min(MAX_PAIRS, shortlistPairs()) : budget;
+    }
+    return pickOn(Shortlist.ascending(shortlist), arc, Sketch.UNCAPPED, allowed);
+  }
 
+  private Draft pickOn(int[] labelled, Arc arc, int degreeCap, int pairs) {
+    Segments segments = new Segments.Ranked(labelled);
     Sketch sketch =
-        new Round(shards)
-            .sketch(
-                problem.audience(),
-                new Segments.Ranked(shortlist),
-                arc,
-                fits || shortlistPairs() <= budget ? Sketch.UNCAPPED : cap,
-                budget)
-            .get();
-    return Draft.ofShortlist(problem, sketch, shortlist);
+        new Round(shards).sketch(problem.audience(), segments, arc, degreeCap, pairs).get();
+    return Draft.ofShortlist(problem, sketch, labelled);
   }
 
   /// The pairs of the shortlist among all households, as far as its sizes are known.

@@ -22,6 +22,9 @@ public final class PlanQuery implements Query<PlanAnswer> {
 
   private static final int TIER_PER_HEAD = 10;
 
+  /// A larger pool is cheaper to apply to whole rows than to send to hundreds of groups.
+  private static final int HUGE_POOL = 200_000;
+
   private final PlanRequest request;
   private final Names names;
   private final Named listed;
@@ -41,7 +44,12 @@ public final class PlanQuery implements Query<PlanAnswer> {
 
   @Override
   public RoaringBitmap segments() {
-    RoaringBitmap all = RoaringBitmap.or(pool(), target.segments());
+    RoaringBitmap pool = pool();
+    if (pool.cardinalityExceeds(HUGE_POOL)) {
+      // Its plan depends on the sum of all sizes.
+      return RoaringBitmap.bitmapOfRange(0, names.size());
+    }
+    RoaringBitmap all = RoaringBitmap.or(pool, target.segments());
     all.add(listed.numbers());
     all.add(include.numbers());
     return all;
@@ -88,6 +96,8 @@ public final class PlanQuery implements Query<PlanAnswer> {
             ranking,
             known,
             sizes.population(),
+            target.guessHouseholds(sizes),
+            sizes.presentOver(pool, HUGE_POOL) ? (double) sizes.pairs() / sizes.population() : 0,
             names::compare);
     return setting -> answer(problem, setting);
   }

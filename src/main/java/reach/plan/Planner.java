@@ -63,7 +63,8 @@ final class Planner {
         Counts counts =
             counter
                 .deepened(new Segments.Ranked(draft.picks()), review.reported)
-                .besides(review.picked);
+                .besides(review.picked)
+                .besides(review.validated);
         return new Plan(draft.picks(), counts, review.sizes, draft.households(), draft.pairs());
       }
       draft = next;

@@ -11,6 +11,9 @@ import reach.question.Audience;
 /// @param pool the segments that may be picked after `include`
 /// @param sizes of `include` and of the ranking's head
 /// @param population the households in any segment
+/// @param audienceGuess the audience's households, if its segments were unrelated
+/// @param rowPairs the mean household's pairs in all segments, if the pool is huge; otherwise 0. A
+///   sketch of a huge pool costs its households' whole rows, however few of their pairs it keeps.
 /// @param byName the order that breaks ties
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
 record Problem(
@@ -21,6 +24,8 @@ record Problem(
     Ranking ranking,
     Int2IntMap sizes,
     int population,
+    double audienceGuess,
+    double rowPairs,
     IntComparator byName) {
 
   /// How many segments are left to pick.
@@ -35,6 +40,7 @@ record Problem(
 
   /// A first guess at the plan's reach among all households.
   double guessReach() {
-    return ReachCounter.guess(Arrays.stream(largest()).map(sizes::get).toArray(), population);
+    int[] largest = Arrays.stream(largest()).map(sizes::get).toArray();
+    return ReachCounter.guess(largest, audience.isSelective() ? population : (int) audienceGuess);
   }
 }

@@ -10,6 +10,7 @@ import org.roaringbitmap.RoaringBitmap;
 import reach.question.Audience;
 import reach.question.Segments;
 import reach.sketch.Arc;
+import reach.sketch.PoolSieve;
 import reach.sketch.Sketch;
 
 /// One round that counts a draft's picks again, uncapped, and looks for better ones.
@@ -32,6 +33,10 @@ final class Review {
   /// A probe in which the picks would cover fewer households than this cannot tell good segments.
   private static final double BLIND_COVERED = 500;
 
+  /// Households with few segments are the likeliest to be left uncovered. A guess at their rows'
+  /// length, over the mean.
+  private static final double UNCOVERED_ROW_SHARE = 0.5;
+
   private final Problem problem;
   private final Draft draft;
   private final Samples samples;
@@ -40,8 +45,8 @@ final class Review {
   private final int budget;
   private final double expectedReach;
 
-  /// The picks counted on households that did not choose them.
-  private final Counts validated;
+  /// The picks counted on households that did not choose them, but for those that fill slots.
+  final Counts validated;
 
   private final List<Probe> probes;
   private final @Nullable Rematch withoutCap;
@@ -67,16 +72,14 @@ final class Review {
     Round round = new Round(shards);
     Audience audience = problem.audience();
     Segments picks = new Segments.Ranked(draft.picks());
-    Arc validating = samples.validating(draft.arc(), draft.reach());
+    Arc validating = samples.validating(draft.arc(), probing, draft.reach());
     Arc reporting = exact ? samples.whole() : samples.reporting(draft.reach());
     // An exact count answers for both.
-    boolean once =
-        validating.isWhole()
-            || Samples.spills(probing)
-            || samples.reporting(draft.reach()).isWhole();
-    Supplier<Counts> validation = round.count(audience, picks, once ? samples.whole() : validating);
+    boolean once = validating.isWhole() || samples.reporting(draft.reach()).isWhole();
+    Supplier<Counts> validation = count(round, picks, once ? samples.whole() : validating);
     Supplier<Counts> report = once ? validation : round.count(audience, picks, reporting);
-    Supplier<Counts> recount = recount(round, picks, validation);
+    Supplier<Counts> recount =
+        draft.arc().isWhole() ? validation : count(round, picks, draft.arc());
     Supplier<long[]> pickSizes = sizes(round, problem, draft.picks());
     List<Supplier<Sketch>> sketches = askProbes(round);
     Supplier<Rematch> rematch =
@@ -94,13 +97,14 @@ final class Review {
   }
 
   /// Asks the shards only if the sketch did not hold all of the picks' sampled households.
-  private Supplier<Counts> recount(Round round, Segments picks, Supplier<Counts> validation) {
-    if (draft.arc().isWhole()) {
-      return validation;
-    }
-    return draft.capped() || draft.sampled().length < draft.picks().length
-        ? round.count(problem.audience(), picks, draft.arc())
-        : () -> new Counts(draft.sampled(), draft.arc());
+  private Supplier<Counts> count(Round round, Segments picks, Arc arc) {
+    boolean held =
+        arc.equals(draft.arc())
+            && !draft.capped()
+            && draft.sampled().length == draft.picks().length;
+    return held
+        ? () -> new Counts(draft.sampled(), arc)
+        : round.count(problem.audience(), picks, arc);
   }
 
   /// The segments' sizes, asking the shards only for those that the ranking did not have.
@@ -116,32 +120,55 @@ final class Review {
     };
   }
 
-  /// Probes only as far down the ranking as sizes leave room for a better segment. The tier has a
-  /// probe of its own because one of a huge pool spends its budget on few households.
+  /// Probes only as far down the ranking as sizes leave room for a better segment.
   private List<Supplier<Sketch>> askProbes(Round round) {
     Ranking ranking = problem.ranking();
     double tolerated = missedShare() * draft.reach();
-    List<RoaringBitmap> pools = new ArrayList<>();
     IntPredicate matters = size -> draft.roomFor(size, problem) > tolerated;
     if (!draft.sawPool() && matters.test(ranking.beyondHead())) {
-      pools.add(withRunnersUp(ranking.tier(matters)));
-      if (matters.test(ranking.beyondTier())) {
-        pools.add(problem.pool());
-      }
-    } else if (draft.capped() || unfilled()) {
-      pools.add(withRunnersUp(ranking.head()));
+      RoaringBitmap tier = withRunnersUp(ranking.tier(matters));
+      return matters.test(ranking.beyondTier())
+          ? askTierAndPool(round, tier)
+          : List.of(askProbe(round, tier));
     }
-    Audience uncovered = problem.audience().without(draft.picks());
-    return pools.stream()
-        .map(Segments.Pool::new)
-        .map(pool -> round.sketch(uncovered, pool, probing, Sketch.UNCAPPED, budget))
-        .toList();
+    return draft.capped() || unfilled()
+        ? List.of(askProbe(round, withRunnersUp(ranking.head())))
+        : List.of();
+  }
+
+  /// The tier has a probe of its own, because one of a whole pool spends its budget on few
+  /// households. Where those are enough, it is cut from that one, and the tier need not be sent.
+  private List<Supplier<Sketch>> askTierAndPool(Round round, RoaringBitmap tier) {
+    if (problem.rowPairs() == 0) {
+      return List.of(askProbe(round, tier), askProbe(round, problem.pool()));
+    }
+    double audience = Math.max(problem.audienceGuess(), draft.households() / draft.arc().rate());
+    double pairs = Math.max(1, audience - draft.reach()) * problem.rowPairs() * UNCOVERED_ROW_SHARE;
+    PoolSieve pool = new PoolSieve(problem.pool());
+    if (pairs * probing.rate() > 2 * budget) {
+      Arc arc = samples.probing(draft.arc(), budget / pairs);
+      Supplier<Sketch> rows = round.rows(uncovered(), arc, 2 * budget);
+      return List.of(askProbe(round, tier), () -> rows.get().keeping(pool).within(budget));
+    }
+    Supplier<Sketch> rows = round.rows(uncovered(), probing, 3 * budget);
+    return List.of(
+        () ->
+            rows.get().arc().rate() >= probing.rate() / 2
+                ? rows.get().keeping(new PoolSieve(tier))
+                : askProbe(new Round(shards), tier).get(),
+        () -> rows.get().keeping(pool).within(budget));
+  }
+
+  private Supplier<Sketch> askProbe(Round round, RoaringBitmap pool) {
+    return round.sketch(uncovered(), new Segments.Pool(pool), probing, Sketch.UNCAPPED, budget);
+  }
+
+  private Audience uncovered() {
+    return problem.audience().without(draft.picks());
   }
 
   private RoaringBitmap withRunnersUp(int[] segments) {
-    int[] ascending = segments.clone();
-    Arrays.sort(ascending);
-    RoaringBitmap pool = RoaringBitmap.bitmapOf(ascending);
+    RoaringBitmap pool = RoaringBitmap.bitmapOf(Shortlist.ascending(segments));
     pool.add(draft.runnersUp());
     return pool;
   }

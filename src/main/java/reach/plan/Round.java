@@ -1,7 +1,9 @@
 package reach.plan;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import reach.question.Audience;
 import reach.question.Question;
@@ -18,6 +20,7 @@ final class Round {
   private final Shards shards;
   private final List<Question> questions = new ArrayList<>();
   private final List<Reply> replies = new ArrayList<>();
+  private final Map<Integer, Sketch> settled = new HashMap<>();
   private int sketches;
   private int tallies;
 
@@ -29,11 +32,28 @@ final class Round {
   Supplier<Sketch> sketch(Audience audience, Segments segments, Arc arc, int cap, int budget) {
     // A whole pool's rows are long and few, so the groups' shares of them vary more.
     double margin = segments instanceof Segments.Ranked ? 1.15 : 1.5;
-    int share = (int) Math.min(budget, margin * budget / shards.groups() + SHARE_SLACK);
-    var question = new Question.Sample(audience, segments, arc, cap, budget, share);
+    int share = share(budget, margin);
+    return sketch(new Question.Sample(audience, segments, arc, cap, budget, share), budget);
+  }
+
+  /// The same of whole rows, on an arc that was cut to suit the budget. Each of hundreds of groups
+  /// then has few rows, so none may count for more than a quarter of its share.
+  Supplier<Sketch> rows(Audience audience, Arc arc, int budget) {
+    int share = share(budget, 3);
+    return sketch(
+        new Question.Sample(audience, new Segments.All(), arc, Sketch.UNCAPPED, share, share),
+        budget);
+  }
+
+  private int share(int budget, double margin) {
+    return (int) Math.min(budget, margin * budget / shards.groups() + SHARE_SLACK);
+  }
+
+  private Supplier<Sketch> sketch(Question.Sample question, int budget) {
     questions.add(question);
     int index = sketches++;
-    return () -> settle(question, sketchesAt(replies(), index));
+    return () ->
+        settled.computeIfAbsent(index, _ -> settle(question, budget, sketchesAt(replies(), index)));
   }
 
   /// The uncapped count of sampled households, each under the first of the segments that holds it.
@@ -70,8 +90,7 @@ final class Round {
   /// Groups stop at their share, each at its own threshold. Below the lowest of those the merge is
   /// whole. If that does not yet show where the budget runs out, they are asked again for more, so
   /// the result is the same however the households are spread.
-  private Sketch settle(Question.Sample question, List<Sketch> first) {
-    int budget = question.budget();
+  private Sketch settle(Question.Sample question, int budget, List<Sketch> first) {
     for (List<Sketch> parts = first; ; ) {
       long whole = parts.stream().mapToLong(part -> part.arc().length()).min().orElseThrow();
       Sketch merged = Sketch.merge(parts.stream().map(part -> part.below(whole)).toList());

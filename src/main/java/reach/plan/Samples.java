@@ -25,8 +25,9 @@ final class Samples {
     return whole.atRate(rate > 0.7 ? 1 : rate);
   }
 
-  Arc validating(Arc picking, double reach) {
-    double rate = rateFor(VALIDATING, reach);
+  /// It holds the probing sample, whose luck the report must allow for.
+  Arc validating(Arc picking, Arc probing, double reach) {
+    double rate = Math.max(rateFor(VALIDATING, reach), probing.rate());
     return spills(picking) || rate > PICKING_RATE ? whole : beforeReporting(rate);
   }
 
@@ -57,7 +58,7 @@ final class Samples {
   }
 
   /// Whether a sample that chooses segments has outgrown its quarter.
-  static boolean spills(Arc choosing) {
+  private static boolean spills(Arc choosing) {
     return choosing.rate() > PICKING_RATE;
   }
 }

@@ -20,6 +20,13 @@ final class Shortlist {
     return joined.toIntArray();
   }
 
+  /// Ascending numbers travel in fewer bytes. They must not order a cap.
+  static int[] ascending(int[] list) {
+    int[] sorted = list.clone();
+    Arrays.sort(sorted);
+    return sorted;
+  }
+
   static int[] first(int[] list, int count) {
     return Arrays.copyOf(list, Math.min(count, list.length));
   }

@@ -23,6 +23,7 @@ public final class SizeTable {
 
   private int limit;
   private int population;
+  private long pairs;
 
   /// Adds a tally that is labelled with segment numbers.
   public void add(Tally growth) {
@@ -66,6 +67,7 @@ public final class SizeTable {
     copy.blockMax = blockMax.clone();
     copy.limit = limit;
     copy.population = population;
+    copy.pairs = pairs;
     return copy;
   }
 
@@ -84,6 +86,7 @@ public final class SizeTable {
     pages[page][segment & PAGE_MASK] = size;
     blockMax[segment >>> BLOCK_BITS] = Math.max(blockMax[segment >>> BLOCK_BITS], size);
     limit = Math.max(limit, segment + 1);
+    pairs += households;
   }
 
   /// The households in any segment.
@@ -94,6 +97,11 @@ public final class SizeTable {
   /// About how much memory it takes.
   public int bytes() {
     return Integer.BYTES * (pages.length << PAGE_BITS);
+  }
+
+  /// The sum of all sizes.
+  long pairs() {
+    return pairs;
   }
 
   /// No segment from this number on has a household.
@@ -182,12 +190,20 @@ public final class SizeTable {
 
   /// The sum of the pool's sizes, or the first partial sum that is over a bound.
   long pairsUpTo(RoaringBitmap pool, long bound) {
-    long pairs = 0;
-    for (PeekableIntIterator members = pool.getIntIterator();
-        members.hasNext() && pairs <= bound; ) {
-      pairs += sizeOf(members.next());
+    return sumUpTo(pool, Integer.MAX_VALUE, bound);
+  }
+
+  /// Whether more than `count` of the pool's segments have a household.
+  boolean presentOver(RoaringBitmap pool, int count) {
+    return pool.cardinalityExceeds(count) && sumUpTo(pool, 1, count) > count;
+  }
+
+  private long sumUpTo(RoaringBitmap pool, int mostEach, long bound) {
+    long sum = 0;
+    for (PeekableIntIterator members = pool.getIntIterator(); members.hasNext() && sum <= bound; ) {
+      sum += Math.min(mostEach, sizeOf(members.next()));
     }
-    return pairs;
+    return sum;
   }
 
   /// How many of the pool's segments have a household.

@@ -20,7 +20,10 @@ public final class Coverage {
   private final int[] pairColumns;
   private final int[] columnStarts;
   private final int[] columnRows;
-  private final boolean[] covered;
+
+  /// How many of the taken segments hold each row.
+  private final int[] holders;
+
   final int[] gains;
 
   public Coverage(Sketch sketch) {
@@ -47,7 +50,7 @@ public final class Coverage {
         columnRows[columnStarts[pairColumns[pair] + 1]++] = row;
       }
     }
-    covered = new boolean[sketch.households()];
+    holders = new int[sketch.households()];
   }
 
   /// Fills in each pair's column, and returns the columns' labels. Sorting beats hashing, because
@@ -71,7 +74,7 @@ public final class Coverage {
   }
 
   /// A label's column, or a negative number.
-  private int columnOf(int label) {
+  int columnOf(int label) {
     boolean direct = label < labelOfColumn.length && labelOfColumn[label] == label;
     return direct ? label : Arrays.binarySearch(labelOfColumn, label);
   }
@@ -104,13 +107,27 @@ public final class Coverage {
     int gain = gains[column];
     for (int i = columnStarts[column]; i < columnStarts[column + 1]; i++) {
       int row = columnRows[i];
-      if (!covered[row]) {
-        covered[row] = true;
-        for (int pair = sketch.starts[row]; pair < sketch.starts[row + 1]; pair++) {
-          gains[pairColumns[pair]]--;
-        }
+      if (holders[row]++ == 0) {
+        addToGains(row, -1);
       }
     }
     return gain;
+  }
+
+  /// Gives back a segment that was taken, and has sampled households.
+  public void release(int label) {
+    int column = columnOf(label);
+    for (int i = columnStarts[column]; i < columnStarts[column + 1]; i++) {
+      int row = columnRows[i];
+      if (--holders[row] == 0) {
+        addToGains(row, 1);
+      }
+    }
+  }
+
+  private void addToGains(int row, int change) {
+    for (int pair = sketch.starts[row]; pair < sketch.starts[row + 1]; pair++) {
+      gains[pairColumns[pair]] += change;
+    }
   }
 }

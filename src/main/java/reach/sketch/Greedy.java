@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /// Greedy maximum coverage on a sketch: takes the segment that adds most, again and again.
 ///
@@ -17,6 +18,17 @@ public final class Greedy {
   /// @param gain the sampled households that it added
   /// @param value that gain times the segment's weight
   public record Pick(int label, int gain, double value) {}
+
+  /// Picks are near-equal if the last adds this share of their mean.
+  private static final double LEVEL = 0.5;
+
+  /// Retaking goes on while a pass adds this share of the picks' value.
+  private static final double WORTHWHILE_PASS = 0.001;
+
+  private static final int MAX_PASSES = 8;
+
+  /// Bounds the passes times the square of the picks, which is what retaking costs.
+  private static final int MAX_WORK = 50_000_000;
 
   private final Coverage coverage;
   private final IntComparator tieOrder;
@@ -33,12 +45,20 @@ public final class Greedy {
 
   /// Greedy on gains that are each multiplied by a positive weight for their label.
   public Greedy(Coverage coverage, IntComparator tieOrder, IntToDoubleFunction weightOfLabel) {
+    this(
+        coverage,
+        (a, b) -> tieOrder.compare(coverage.label(a), coverage.label(b)),
+        IntStream.range(0, coverage.columns())
+            .map(coverage::label)
+            .mapToDouble(weightOfLabel)
+            .toArray());
+  }
+
+  /// The same by column. A weight of 0 bars a column.
+  private Greedy(Coverage coverage, IntComparator tieOrder, double[] weights) {
     this.coverage = coverage;
-    this.tieOrder = (a, b) -> tieOrder.compare(coverage.label(a), coverage.label(b));
-    weights = new double[coverage.columns()];
-    for (int column = 0; column < weights.length; column++) {
-      weights[column] = weightOfLabel.applyAsDouble(coverage.label(column));
-    }
+    this.tieOrder = tieOrder;
+    this.weights = weights;
   }
 
   /// Takes up to `count` more segments, and stops early when none adds a household.
@@ -67,6 +87,53 @@ public final class Greedy {
       }
     }
     return picks;
+  }
+
+  /// Takes up to `count` segments. If they are near-equal, it then takes each again with all the
+  /// others in place, so that it gives way to any that would add more. Returns them in greedy's
+  /// order.
+  ///
+  /// Among near-equal segments a sample's noise decides the first picks, and they decide which are
+  /// good later. Only the finished plan shows that they were the wrong ones.
+  public List<Pick> takeAndRetake(int count) {
+    List<Pick> first = take(count);
+    double total = first.stream().mapToDouble(Pick::value).sum();
+    if (first.size() < Math.max(2, count) || first.getLast().value < LEVEL * total / count) {
+      return first;
+    }
+    int[] columns = first.stream().mapToInt(pick -> coverage.columnOf(pick.label)).toArray();
+    int passes = Math.min(MAX_PASSES, MAX_WORK / count / count);
+    while (passes > 0 && retake(columns) > WORTHWHILE_PASS * total) {
+      passes--;
+    }
+    double[] kept = new double[weights.length];
+    for (int column : columns) {
+      coverage.release(coverage.label(column));
+      kept[column] = weights[column];
+    }
+    active.clear();
+    return new Greedy(coverage, tieOrder, kept).take(count);
+  }
+
+  /// One pass over the taken columns, which it replaces. Returns the value that this added.
+  private double retake(int[] columns) {
+    double added = 0;
+    for (int slot = 0; slot < columns.length; slot++) {
+      coverage.release(coverage.label(columns[slot]));
+      double before = value(columns[slot]);
+      double best = before;
+      for (int column = 0; column < weights.length; column++) {
+        double value = value(column);
+        if (value > best
+            || (value == best && best > before && tieOrder.compare(column, columns[slot]) < 0)) {
+          best = value;
+          columns[slot] = column;
+        }
+      }
+      coverage.take(coverage.label(columns[slot]));
+      added += best - before;
+    }
+    return added;
   }
 
   /// Drops columns that fell below the floor, and collects those that share the best value.

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +24,7 @@ import reach.names.Names;
 import reach.question.Question;
 import reach.question.Reply;
 import reach.question.Segments;
+import reach.question.Tally;
 import reach.sketch.Household;
 import reach.sketch.SketchSpec;
 import reach.solver.PoolFilter;
@@ -31,9 +33,6 @@ import reach.study.OneProcess;
 
 /// An answer depends on the pairs, the spec and the question, and on nothing else.
 class DeterminismTest {
-  /// More than a ranking holds, with many ties.
-  private static final int SEGMENTS = 30_000;
-
   /// Spreads the numbers over several of a bitmap's containers.
   private static final int UNUSED_NAMES = 150_000;
 
@@ -54,6 +53,10 @@ class DeterminismTest {
 
   @TempDir Path dir;
   private long unfiltered;
+  private List<Ask> questions = QUESTIONS;
+
+  /// More than a ranking holds, with many ties.
+  private int segments = 30_000;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -65,8 +68,35 @@ class DeterminismTest {
       pairs.add(
           new Pair(
               onePlacement ? new Household(household.position(), 12_345) : household,
-              "s/" + (int) (SEGMENTS * Math.pow(random.nextDouble(), 3))));
+              "s/" + (int) (segments * Math.pow(random.nextDouble(), 3))));
     }
+    compareShardings(pairs, random);
+  }
+
+  /// Such a pool is sampled by whole rows, on arcs that depend on the sum of all sizes.
+  @Test
+  void norDoTheyForAHugePool() throws IOException {
+    Random random = new Random(2);
+    segments = 260_000;
+    List<Pair> pairs = new ArrayList<>();
+    for (int i = 0; i < 1_200_000; i++) {
+      Household household = Household.of("h" + (int) (20_000 * Math.pow(random.nextDouble(), 3)));
+      int segment =
+          i % 4 == 0 ? (int) (40 * Math.pow(random.nextDouble(), 2)) : random.nextInt(segments);
+      pairs.add(new Pair(household, "s/" + segment));
+    }
+    questions =
+        List.of(
+            plan(50).allOf("s/0"),
+            plan(100).barring("s/1").allOf("s/30", "s/31"),
+            plan(300).anyOf("s/38").noneOf("s/0", "s/1", "s/2"),
+            plan(300)
+                .excluding(IntStream.range(0, 40).mapToObj(i -> "s/" + i).toArray(String[]::new)),
+            plan(300).barring("s/3", "s/4").noneOf("s/0", "s/1"));
+    compareShardings(pairs, random);
+  }
+
+  private void compareShardings(List<Pair> pairs, Random random) throws IOException {
     List<Object> first = answers(pairs, new Sharding(1, 1), 1, random);
     pairs.addAll(List.copyOf(pairs.subList(0, 50_000)));
     assertThat(answers(pairs, new Sharding(7, 7), 7, random)).isEqualTo(first);
@@ -74,8 +104,9 @@ class DeterminismTest {
     assertThat(unfiltered).as("sketches that the solver filtered").isPositive();
   }
 
-  /// As a cluster's solver runs it: with many groups, it filters large pools itself.
-  private Query<PlanAnswer> filtered(Query<PlanAnswer> query) {
+  /// As a cluster's solver runs it: with many groups, it filters large pools itself. For a pinned
+  /// snapshot it has only the sizes that the query names.
+  private Query<PlanAnswer> filtered(Query<PlanAnswer> query, boolean pinned) {
     return new Query<>() {
       @Override
       public RoaringBitmap segments() {
@@ -84,16 +115,24 @@ class DeterminismTest {
 
       @Override
       public Job<PlanAnswer> survey(SizeTable sizes) {
-        Job<PlanAnswer> job = query.survey(sizes);
+        Job<PlanAnswer> job = query.survey(pinned ? only(query.segments(), sizes) : sizes);
         return at ->
             job.run(
                 new Setting(
                     at.snapshot(),
                     at.specNumber(),
                     at.spec(),
-                    new PoolFilter(watched(at.shards()), SEGMENTS)));
+                    new PoolFilter(watched(at.shards()), segments)));
       }
     };
+  }
+
+  private static SizeTable only(RoaringBitmap named, SizeTable sizes) {
+    Tally.Builder tally = new Tally.Builder();
+    named.forEach((int segment) -> tally.add(segment, sizes.sizeOf(segment)));
+    SizeTable table = new SizeTable();
+    table.add(tally.build(sizes.population()));
+    return table;
   }
 
   private Shards watched(Shards shards) {
@@ -118,7 +157,7 @@ class DeterminismTest {
       throws IOException {
     List<String> numbering =
         new ArrayList<>(
-            IntStream.range(0, UNUSED_NAMES + SEGMENTS + parts).mapToObj(i -> "s/" + i).toList());
+            IntStream.range(0, UNUSED_NAMES + segments + parts).mapToObj(i -> "s/" + i).toList());
     Collections.shuffle(numbering, random);
     Collections.shuffle(pairs, random);
     Names names = NameTable.of(numbering);
@@ -132,8 +171,9 @@ class DeterminismTest {
       product.flush();
       batches.subList(parts / 2, parts).forEach(batch -> product.add(List.of(batch)));
       for (SketchSpec spec : SPECS) {
-        for (Ask ask : QUESTIONS) {
-          PlanAnswer answer = product.answer(filtered(new PlanQuery(ask.request(), names)), spec);
+        for (Ask ask : questions) {
+          PlanAnswer answer =
+              product.answer(filtered(new PlanQuery(ask.request(), names), parts == 7), spec);
           answers.add(
               List.of(
                   answer.segments(),

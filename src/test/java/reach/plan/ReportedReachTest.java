@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.api.PlanRequest;
+import reach.sketch.Arc;
 import reach.sketch.SketchSpec;
 import reach.study.Lab;
 
@@ -36,5 +37,20 @@ class ReportedReachTest {
       assertThat(estimates.stream().mapToDouble(Lab.Score::error).average().orElseThrow())
           .isBetween(-0.002, 0.002);
     }
+  }
+
+  /// Segments that fill spare slots are chosen on a probe, and may have no household outside it.
+  @Test
+  void householdsOfAProbeCountOnce() {
+    Samples samples = new Samples(3);
+    Arc picking = samples.picking(0.1);
+    Arc probing = samples.probing(picking, 0.2);
+    Arc validating = samples.validating(picking, probing, 1_000_000);
+    assertThat(validating.contains(probing)).isTrue();
+    Counts counts =
+        new Counts(new long[] {100_000, 0}, samples.whole().turned(Arc.CIRCLE / 2).atRate(0.1))
+            .besides(new Counts(new long[] {100_000, 0}, picking))
+            .besides(new Counts(new long[] {200_000, 900}, validating));
+    assertThat(counts.gains()).containsExactly(1_000_000, 900);
   }
 }

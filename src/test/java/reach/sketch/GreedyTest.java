@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,31 @@ class GreedyTest {
     picks.addAll(greedy.take(rest));
 
     assertThat(picks).isEqualTo(plainGreedy(sets, weight, first + rest));
+  }
+
+  @Property(seed = "2", tries = 200)
+  void retakingCoversAtLeastAsMuchAndGivesTrueGains(@ForAll long seed) {
+    Random random = new Random(seed);
+    SketchBuilder builder = new SketchBuilder(new Sketch.Terms(Arc.whole(0), Sketch.UNCAPPED, 1));
+    for (int number = 0; number < 2_000; number++) {
+      int[] row = random.ints(1 + random.nextInt(4), 0, 150).map(l -> l * 977).toArray();
+      Household household = Household.of("h" + number);
+      builder.add(household.position(), household.placement(), row, 0, row.length);
+    }
+    Sketch sketch = builder.build();
+    int count = 2 + random.nextInt(40);
+
+    Greedy greedy = new Greedy(new Coverage(sketch), BY_NAME);
+    List<Greedy.Pick> picks = new ArrayList<>(greedy.takeAndRetake(count));
+    int[] gains = picks.stream().mapToInt(Greedy.Pick::gain).toArray();
+    picks.addAll(greedy.take(5));
+
+    assertThat(picks.stream().mapToInt(Greedy.Pick::gain).toArray())
+        .hasSize(count + 5)
+        .isEqualTo(sketch.gainsOf(picks.stream().mapToInt(Greedy.Pick::label).toArray()));
+    List<Greedy.Pick> plain = new Greedy(new Coverage(sketch), BY_NAME).take(count);
+    assertThat(Arrays.stream(gains).sum())
+        .isGreaterThanOrEqualTo(plain.stream().mapToInt(Greedy.Pick::gain).sum());
   }
 
   private static List<Greedy.Pick> plainGreedy(
