@@ -15,6 +15,10 @@ public interface Ledger {
   /// which is safe because a replica refuses what it cannot answer.
   List<Member> replicas(int group);
 
+  /// The members that can hold replicas, as last heard, in an order that seldom changes. Never
+  /// blocks.
+  List<Member> shardNodes();
+
   /// The members that serve queries, as last heard. Never blocks.
   List<Member> gateways();
 

@@ -83,6 +83,11 @@ public final class ManifestClient implements Ledger {
   }
 
   @Override
+  public List<Member> shardNodes() {
+    return layout.ring(Role.SHARD);
+  }
+
+  @Override
   public List<Member> gateways() {
     return layout.ring(Role.GATEWAY);
   }

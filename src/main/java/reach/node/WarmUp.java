@@ -7,6 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
 import reach.base.Refusal;
+import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.ManifestClient;
 import reach.names.Dictionary;
@@ -51,8 +52,10 @@ final class WarmUp implements AutoCloseable {
     // A peer that is down is no reason to stay unready, so failures are ignored.
     Deadline deadline = Deadline.after(CONNECT);
     CompletableFuture<?>[] pings =
-        Stream.concat(manifest.layout().ring(Role.LOG).stream(), routes.firstHops().stream())
-            .map(member -> transport.call(member.rpc(), Transport.PING, new byte[0], deadline))
+        Stream.concat(
+                manifest.layout().ring(Role.LOG).stream().map(Member::rpc),
+                routes.firstHops().stream())
+            .map(peer -> transport.call(peer, Transport.PING, new byte[0], deadline))
             .toArray(CompletableFuture[]::new);
     done = CompletableFuture.allOf(pings).handle((_, _) -> true).join();
   }

@@ -14,6 +14,8 @@ import reach.cluster.Address;
 ///
 /// - **refused:** no attempt is left open. Once all have refused, it starts over after a pause.
 /// - **silent:** no replica asked so far answers pings.
+/// - **late:** most of its [Volley] was answered a while ago, a healthy replica has under half the
+///   load, and under one call in twelve has been hedged so.
 /// - **slow:** they answer pings, but the wait is far over the usual one, a healthy replica has
 ///   under half the load, and the budget of hedges allows it. A heavy request looks the same, hence
 ///   the budget.
@@ -31,6 +33,7 @@ final class HedgedCall {
   enum Cause {
     REFUSED,
     SILENT,
+    LATE,
     SLOW,
     STUCK
   }
@@ -40,6 +43,7 @@ final class HedgedCall {
   private final Hedger hedger;
   private final Supplier<List<Address>> replicas;
   private final Hedger.Call call;
+  private final Volley volley;
   private final CompletableFuture<byte[]> result = new CompletableFuture<>();
 
   // Guarded by this. No future is completed and no call is made while holding the lock.
@@ -50,14 +54,16 @@ final class HedgedCall {
   private long pauseNanos = FIRST_PAUSE_NANOS;
   private long pausedUntil = System.nanoTime();
 
-  HedgedCall(Hedger hedger, Supplier<List<Address>> replicas, Hedger.Call call) {
+  HedgedCall(Hedger hedger, Supplier<List<Address>> replicas, Hedger.Call call, Volley volley) {
     this.hedger = hedger;
     this.replicas = replicas;
     this.call = call;
+    this.volley = volley;
   }
 
   CompletableFuture<byte[]> start() {
     Peer first = hedger.choose(replicas.get(), List.of());
+    volley.join(this);
     Timers.expire(result, call.deadline(), this::describeTimeout);
     if (first != null) {
       ask(first);
@@ -89,7 +95,9 @@ final class HedgedCall {
     attempt.peer().callEnded(attempt.startedAt());
     if (failure == null) {
       learnFrom(attempt);
-      result.complete(reply);
+      if (result.complete(reply)) {
+        volley.answered();
+      }
     } else if (!result.isDone()) {
       Refusal refusal = Refusals.of(failure);
       if (!refusal.reason().retryable()) {
@@ -113,7 +121,11 @@ final class HedgedCall {
     winner.peer().answered();
     hedger.delays.recordCall(took / call.weight());
     for (Attempt attempt : attempts()) {
-      if (now - attempt.startedAt() > 2 * took) {
+      long waited = now - attempt.startedAt();
+      if (waited >= took) {
+        attempt.peer().took(waited / call.weight());
+      }
+      if (waited > Math.max(2 * took, hedger.delays.silenceNanos())) {
         attempt.peer().penalise();
       }
     }
@@ -124,6 +136,20 @@ final class HedgedCall {
       watch.cancel(false);
     }
     watch = result.isDone() ? null : Timers.after(nanos, this::review);
+  }
+
+  /// Hedges a call that the rest of its volley has left behind.
+  void hurry() {
+    List<Attempt> waiting = attempts();
+    Peer next = result.isDone() || waiting.size() != 1 ? null : nextReplica(waiting);
+    if (next != null && isBetter(next, waiting.getFirst()) && hedger.delays.spendOnStraggler()) {
+      hedger.countHedge(Cause.LATE);
+      ask(next);
+    }
+  }
+
+  private static boolean isBetter(Peer next, Attempt attempt) {
+    return next.health() == Peer.Health.GOOD && 2 * next.load() < attempt.peer().load();
   }
 
   private void review() {
@@ -169,8 +195,9 @@ final class HedgedCall {
     }
     Attempt latest = waiting.getLast();
     long waited = System.nanoTime() - latest.startedAt();
-    if (waiting.stream().allMatch(attempt -> attempt.peer().health() == Peer.Health.SILENT)) {
-      return next.health() != Peer.Health.SILENT || waited > hedger.delays.silenceNanos()
+    if (waiting.stream().allMatch(attempt -> attempt.peer().seemsGone(call.weight()))) {
+      // If the next is silent too, all may be overloaded, and asking it would make that worse.
+      return next.health() != Peer.Health.SILENT || waited > STUCK_NANOS * waiting.size()
           ? Cause.SILENT
           : null;
     }
@@ -183,8 +210,7 @@ final class HedgedCall {
       return Cause.STUCK;
     }
     return waited > hedger.delays.slowNanos() * call.weight()
-            && next.health() == Peer.Health.GOOD
-            && 2 * next.load() < latest.peer().load()
+            && isBetter(next, latest)
             && hedger.delays.spendHedge(waited)
         ? Cause.SLOW
         : null;

@@ -5,14 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
@@ -30,7 +31,6 @@ public final class Hedger {
   final Delays delays = new Delays();
   private final Map<Cause, Counter> hedges = new EnumMap<>(Cause.class);
   private final Map<Address, Peer> peers = new ConcurrentHashMap<>();
-  private final AtomicInteger turn = new AtomicInteger();
 
   public Hedger(Transport transport, MeterRegistry metrics) {
     this.transport = transport;
@@ -49,29 +49,41 @@ public final class Hedger {
   ///
   /// @param replicas read again before each attempt; it must not block
   public CompletableFuture<byte[]> call(Supplier<List<Address>> replicas, Call call) {
-    return new HedgedCall(this, replicas, call).start();
+    return call(replicas, call, new Volley(1));
   }
 
-  /// The healthiest replica with the least load. Equals take turns.
+  /// The same, as one of several like calls.
+  public CompletableFuture<byte[]> call(
+      Supplier<List<Address>> replicas, Call call, Volley volley) {
+    return new HedgedCall(this, replicas, call, volley).start();
+  }
+
+  /// Whether a replica has lately been neither slow, silent nor refusing.
+  public boolean trusts(Address replica) {
+    return peer(replica).health() == Peer.Health.GOOD;
+  }
+
+  /// The healthiest replica with the least load. Idle ones draw lots, which favour the quick.
   @Nullable Peer choose(List<Address> replicas, Collection<Peer> except) {
-    Peer best = null;
-    Peer.Health bestHealth = Peer.Health.SILENT;
-    // Scrambled, or a round of calls to as many groups as replicas would always start alike.
-    int first = (turn.incrementAndGet() * 0x9E3779B9) >>> 16;
-    for (int i = 0; i < replicas.size(); i++) {
-      Peer peer = peer(replicas.get((first + i) % replicas.size()));
+    record Candidate(Peer peer, Peer.Health health, long load, double lot) {}
+    List<Candidate> candidates = new ArrayList<>();
+    for (Address replica : replicas) {
+      Peer peer = peer(replica);
       Peer.Health health = peer.health();
       if (health == Peer.Health.SILENT) {
         peer.ping();
       }
-      int order = health.compareTo(bestHealth);
-      if (!except.contains(peer)
-          && (best == null || order < 0 || (order == 0 && peer.load() < best.load()))) {
-        best = peer;
-        bestHealth = health;
+      if (!except.contains(peer)) {
+        candidates.add(new Candidate(peer, health, peer.load(), peer.drawLot()));
       }
     }
-    return best;
+    return candidates.stream()
+        .min(
+            Comparator.comparing(Candidate::health)
+                .thenComparingLong(Candidate::load)
+                .thenComparingDouble(Candidate::lot))
+        .map(Candidate::peer)
+        .orElse(null);
   }
 
   /// Counts an attempt after a call's first.

@@ -1,6 +1,7 @@
 package reach.rpc;
 
 import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
 import reach.base.Deadline;
 import reach.cluster.Address;
 
@@ -11,6 +12,7 @@ final class Peer {
   private static final long LAST_PENALTY_NANOS = Duration.ofSeconds(8).toNanos();
   private static final long NEW_CALL_NANOS = Duration.ofMillis(50).toNanos();
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
+  private static final long UNANSWERED = Long.MAX_VALUE / 2;
 
   /// From best to worst.
   enum Health {
@@ -29,7 +31,8 @@ final class Peer {
   private boolean pinging;
   private long pingedAt = System.nanoTime() - PING_TIMEOUT.toNanos();
   private long heardAt = pingedAt;
-  private boolean failedLastPing;
+  private long lastPingNanos;
+  private double slowness = 1;
   private long penaltyNanos;
   private long penalisedUntil = System.nanoTime();
 
@@ -40,12 +43,34 @@ final class Peer {
   }
 
   synchronized Health health() {
-    long now = System.nanoTime();
-    long waited = Math.min(now - pingedAt, now - heardAt);
-    if (failedLastPing || (pinging && waited > delays.silenceNanos())) {
+    if (lastPingNanos > delays.silenceNanos() || quietNanos() > delays.silenceNanos()) {
       return Health.SILENT;
     }
-    return penalisedUntil - now > 0 ? Health.PENALISED : Health.GOOD;
+    return penalisedUntil - System.nanoTime() > 0 ? Health.PENALISED : Health.GOOD;
+  }
+
+  /// Whether to give up hope of a call that is under way. One that answered its last ping late is
+  /// overloaded rather than gone, and a hedge would overload its peers too, so it gets longer.
+  synchronized boolean seemsGone(int weight) {
+    long patience = Math.max(Math.min(weight, 2) * delays.silenceNanos(), 2 * lastPingNanos);
+    return lastPingNanos == UNANSWERED || quietNanos() > patience;
+  }
+
+  private long quietNanos() {
+    long now = System.nanoTime();
+    return pinging ? Math.min(now - pingedAt, now - heardAt) : 0;
+  }
+
+  /// The lowest lot wins, with odds of one over the square of the peer's slowness. They are
+  /// bounded, so that a peer that recovers is noticed.
+  synchronized double drawLot() {
+    double bounded = Math.clamp(slowness, 0.5, 2.5);
+    return ThreadLocalRandom.current().nextExponential() * bounded * bounded;
+  }
+
+  /// Notes how long an ordinary call took, or had taken when another replica answered it.
+  synchronized void took(long nanos) {
+    slowness += (Math.min(delays.overMean(nanos), 4) - slowness) / 16;
   }
 
   /// The calls outstanding, each weighted by its age: an old call means a heavy request or a slow
@@ -103,7 +128,7 @@ final class Peer {
   private synchronized void pingEnded(boolean answered) {
     long roundTrip = System.nanoTime() - pingedAt;
     pinging = false;
-    failedLastPing = !answered || roundTrip > delays.silenceNanos();
+    lastPingNanos = answered ? roundTrip : UNANSWERED;
     if (answered) {
       delays.recordPing(roundTrip);
     }

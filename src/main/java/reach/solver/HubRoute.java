@@ -3,30 +3,26 @@ package reach.solver;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToIntFunction;
+import reach.base.Deadline;
 import reach.base.WireReader;
 import reach.question.Request;
 import reach.rpc.Refusals;
 
 /// One call to a [Hub] for each section.
-///
-/// @param hubGroup the group whose replicas are the hubs of a section
-/// @param hubs calls a group's replicas as hubs
-/// @param groups calls them for their own group
-record HubRoute(
-    List<Section> sections,
-    ToIntFunction<Section> hubGroup,
-    Gather.Caller hubs,
-    Gather.Caller groups)
-    implements Route {
+record HubRoute(List<Section> sections, Hubs hubs, Gather.Caller groups) implements Route {
+  /// Reaches any hub of a section, and keeps trying until the deadline.
+  @FunctionalInterface
+  interface Hubs {
+    CompletableFuture<byte[]> call(Section section, byte[] message, Deadline deadline);
+  }
+
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   @Override
   public void deliver(Errand errand, Receiver receiver) {
     errand.visit(
         sections,
-        section ->
-            hubs.call(hubGroup.applyAsInt(section), Hub.request(section, errand), errand.deadline),
+        section -> hubs.call(section, Hub.request(section, errand), errand.deadline),
         (section, call) -> {
           Duration half = errand.deadline.remaining().dividedBy(2);
           if (!Refusals.endsWithin(call, half.compareTo(PATIENCE) < 0 ? half : PATIENCE)) {

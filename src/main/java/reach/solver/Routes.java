@@ -1,30 +1,34 @@
 package reach.solver;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reach.base.Deadline;
+import reach.cluster.Address;
 import reach.cluster.Member;
 import reach.cluster.Sharding;
 import reach.manifest.Ledger;
 import reach.rpc.Hedger;
 import reach.rpc.Transport;
+import reach.rpc.Volley;
 
 /// How one node's rounds reach the groups: directly if they are few, and otherwise through a [Hub]
 /// for each of about √groups sections.
-///
-/// A gateway's hubs for a section are the replicas of one of its groups. So it keeps to a few
-/// peers, gateways spread evenly over all shard nodes, and a hub is left as long as every group is.
 public final class Routes {
   /// With no more groups than this, the extra hop costs more than the calls that it saves.
   static final int MAX_DIRECT = 24;
 
   /// How many ordinary calls' time a call may take before it counts as slow.
-  private static final int HUB_WEIGHT = 2;
+  private static final int HUB_WEIGHT = 4;
 
   private static final int BULK_WEIGHT = 10;
+
+  private static final Duration HUBS_TRUSTED = Duration.ofSeconds(2);
 
   final Sharding sharding;
   final Ledger ledger;
@@ -33,6 +37,7 @@ public final class Routes {
   private final Hedger hedger;
   private final Section all;
   private final List<Section> sections;
+  private final LoadingCache<String, HubTable> hubs;
 
   /// @param self this node's name
   public Routes(
@@ -43,16 +48,21 @@ public final class Routes {
     this.self = self;
     hedger = new Hedger(transport, meters);
     all = new Section(0, sharding.groups());
-    sections = isDirect() ? all.groups() : all.split((int) Math.round(Math.sqrt(all.size())));
+    sections = all.split((int) Math.round(Math.sqrt(all.size())));
+    hubs =
+        Caffeine.newBuilder()
+            .expireAfterWrite(HUBS_TRUSTED)
+            .build(gateway -> new HubTable(sections, ledger, gateway));
   }
 
-  /// The nodes that this one calls in a round.
-  public List<Member> firstHops() {
-    int place = place();
-    return sections.stream()
-        .flatMap(section -> ledger.replicas(hubGroup(section, place)).stream())
-        .distinct()
-        .toList();
+  /// The nodes that this one normally calls in a round.
+  public List<Address> firstHops() {
+    HubTable table = hubs.get(self);
+    Stream<List<Address>> hops =
+        isDirect()
+            ? all.groups().stream().map(group -> addresses(ledger.replicas(group.first())))
+            : sections.stream().map(section -> hubsOf(section, table));
+    return hops.flatMap(List::stream).distinct().toList();
   }
 
   /// Rounds to every group.
@@ -60,63 +70,62 @@ public final class Routes {
     return new Gather(sharding, this::toAll, snapshot, deadline);
   }
 
-  /// Rounds to just one of the first hops' groups, as a sample of all. Gateways differ in which.
+  /// Rounds to just one group, as a sample of all.
   Gather sample(long snapshot, Deadline deadline) {
-    int place = place();
-    Section section = sections.get(place / sections.getFirst().size() % sections.size());
-    Section group = Section.of(hubGroup(section, place));
+    Section group = Section.of(hubs.get(self).ownGroup());
     return new Gather(sharding, (Errand.Kind kind) -> to(group, kind), snapshot, deadline);
+  }
+
+  /// For one round.
+  Route to(Section section, Errand.Kind kind) {
+    return new DirectRoute(section, groupCaller(kind, section.size()));
   }
 
   private Route toAll(Errand.Kind kind) {
     if (isDirect()) {
       return to(all, kind);
     }
-    int place = place();
+    HubTable table = hubs.get(self);
     int weight = HUB_WEIGHT * weightOf(kind);
     return new HubRoute(
         sections,
-        section -> hubGroup(section, place),
-        caller(Hub.METHOD, weight),
-        groupCaller(Errand.Kind.ANSWERS));
-  }
-
-  Route to(Section section, Errand.Kind kind) {
-    return new DirectRoute(section, groupCaller(kind));
+        (section, message, deadline) ->
+            hedger.call(
+                () -> hubsOf(section, table),
+                new Hedger.Call(Hub.METHOD, message, weight, deadline)),
+        groupCaller(Errand.Kind.ANSWERS, 1));
   }
 
   private boolean isDirect() {
     return all.size() <= MAX_DIRECT;
   }
 
-  private int place() {
-    List<Member> gateways = ledger.gateways();
-    return IntStream.range(0, gateways.size())
-        .filter(i -> gateways.get(i).name().equals(self))
-        .findFirst()
-        .orElse(0);
+  private List<Address> hubsOf(Section section, HubTable table) {
+    List<Address> spares = addresses(table.spares(section));
+    return spares.stream().filter(hedger::trusts).count() > 1
+        ? spares
+        : Stream.concat(spares.stream(), addresses(ledger.replicas(table.group(section))).stream())
+            .toList();
   }
 
-  private static int hubGroup(Section section, int place) {
-    return section.first() + place % section.size();
+  /// @param together how many calls start at once
+  private Gather.Caller groupCaller(Errand.Kind kind, int together) {
+    Volley volley = new Volley(kind == Errand.Kind.BULK_GROWTH ? 1 : together);
+    return (group, request, deadline) -> {
+      var message = ByteBuffer.allocate(4 + request.length).order(ByteOrder.LITTLE_ENDIAN);
+      message.putInt(group).put(request);
+      return hedger.call(
+          () -> addresses(ledger.replicas(group)),
+          new Hedger.Call("shard.query", message.array(), weightOf(kind), deadline),
+          volley);
+    };
   }
 
   private static int weightOf(Errand.Kind kind) {
     return kind == Errand.Kind.BULK_GROWTH ? BULK_WEIGHT : 1;
   }
 
-  private Gather.Caller groupCaller(Errand.Kind kind) {
-    Gather.Caller bare = caller("shard.query", weightOf(kind));
-    return (group, request, deadline) -> {
-      var message = ByteBuffer.allocate(4 + request.length).order(ByteOrder.LITTLE_ENDIAN);
-      return bare.call(group, message.putInt(group).put(request).array(), deadline);
-    };
-  }
-
-  private Gather.Caller caller(String method, int weight) {
-    return (group, message, deadline) ->
-        hedger.call(
-            () -> ledger.replicas(group).stream().map(Member::rpc).toList(),
-            new Hedger.Call(method, message, weight, deadline));
+  private static List<Address> addresses(List<Member> nodes) {
+    return nodes.stream().map(Member::rpc).toList();
   }
 }

@@ -36,19 +36,22 @@ final class GrowingCluster implements Ledger, AutoCloseable {
   volatile long snapshot;
 
   private final List<Member> gateways;
+  private final List<Member> shardNodes;
 
-  GrowingCluster(int gatewayCount) {
+  GrowingCluster(int gatewayCount, int spares) {
+    shardNodes =
+        IntStream.range(0, 3 * GROUPS + spares)
+            .mapToObj(i -> new Member("s" + i, List.of(Role.SHARD), "d" + i % 3, "shard", 3 * i))
+            .toList();
     gateways =
         IntStream.range(0, gatewayCount)
             .mapToObj(
                 i -> new Member("g" + (100 + i), List.of(Role.GATEWAY), "d", "gateway", 3 * i))
             .toList();
-    for (int group = 0; group < GROUPS; group++) {
-      for (Member node : replicas(group)) {
-        Routes routes = routesOf(node);
-        routes.transport.serve("shard.query", (message, _) -> answer(message));
-        Hub.serve(routes);
-      }
+    for (Member node : shardNodes) {
+      Routes routes = routesOf(node);
+      routes.transport.serve("shard.query", (message, _) -> answer(message));
+      Hub.serve(routes);
     }
     gateways.forEach(gateway -> sizes.add(start(gateway)));
   }
@@ -107,9 +110,12 @@ final class GrowingCluster implements Ledger, AutoCloseable {
 
   @Override
   public List<Member> replicas(int group) {
-    return IntStream.range(3 * group, 3 * group + 3)
-        .mapToObj(i -> new Member("s" + i, List.of(Role.SHARD), "d" + i % 3, "shard", 3 * i))
-        .toList();
+    return shardNodes.subList(3 * group, 3 * group + 3);
+  }
+
+  @Override
+  public List<Member> shardNodes() {
+    return shardNodes;
   }
 
   @Override

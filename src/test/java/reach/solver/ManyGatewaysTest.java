@@ -10,7 +10,9 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import reach.cluster.Address;
 import reach.cluster.Member;
+import reach.cluster.Role;
 
 /// Hubs and loans, with 24 gateways that follow the sizes of 36 groups.
 class ManyGatewaysTest {
@@ -18,7 +20,11 @@ class ManyGatewaysTest {
   private static final int LAST = GATEWAYS - 1;
   private static final Duration PATIENTLY = Duration.ofSeconds(60);
 
-  private final GrowingCluster cluster = new GrowingCluster(GATEWAYS);
+  final GrowingCluster cluster = new GrowingCluster(GATEWAYS, spares());
+
+  int spares() {
+    return 0;
+  }
 
   @BeforeEach
   void settle() throws InterruptedException {
@@ -33,14 +39,16 @@ class ManyGatewaysTest {
 
   @Test
   void gatewaysKeepToFewNodesAndShareThemEvenly() {
-    List<List<Member>> hops =
+    List<List<Address>> hops =
         cluster.gateways().stream().map(gateway -> cluster.routesOf(gateway).firstHops()).toList();
     assertThat(hops).allSatisfy(nodes -> assertThat(nodes).hasSize(6 * 3));
     var callers =
         hops.stream()
             .flatMap(List::stream)
-            .collect(Collectors.groupingBy(Member::name, Collectors.counting()));
-    assertThat(callers.values()).hasSize(3 * GROUPS).containsOnly(4L);
+            .collect(Collectors.groupingBy(node -> node, Collectors.counting()));
+    List<Member> hubs = cluster.shardNodes().stream().skip(spares() == 0 ? 0 : 3 * GROUPS).toList();
+    assertThat(callers).containsOnlyKeys(hubs.stream().map(Member::rpc).toList());
+    assertThat(callers.values()).containsOnly(GATEWAYS * 6L * 3 / hubs.size());
   }
 
   @Test
@@ -61,10 +69,8 @@ class ManyGatewaysTest {
 
   @Test
   void elderThatCannotReachTheShardsIsPassedOver() throws InterruptedException {
-    for (int group = 0; group < GROUPS; group++) {
-      cluster
-          .replicas(group)
-          .forEach(node -> cluster.network.cut(cluster.gateways().getFirst().rpc(), node.rpc()));
+    for (Member node : cluster.shardNodes()) {
+      cluster.network.cut(cluster.gateways().getFirst().rpc(), node.rpc());
     }
     cluster.snapshot = 5_000;
     assertThat(cluster.newestAt(1, PATIENTLY)).isEqualTo(cluster.trueSizes());
@@ -82,13 +88,10 @@ class ManyGatewaysTest {
 
   @Test
   void hubThatHearsOnlyGatewaysIsPassedOver() throws InterruptedException {
-    List<Member> hubs = cluster.replicas(0);
-    for (int group = 1; group < GROUPS; group++) {
-      for (Member node : cluster.replicas(group)) {
-        hubs.subList(0, 2).forEach(hub -> cluster.network.cut(hub.rpc(), node.rpc()));
-      }
-    }
-    for (int step = 2; step < 5; step++) {
+    Member newcomer = new Member("unknown", List.of(Role.GATEWAY), "d", "elsewhere", 0);
+    Address hub = cluster.routesOf(newcomer).firstHops().getFirst();
+    cluster.shardNodes().forEach(node -> cluster.network.cut(hub, node.rpc()));
+    for (int step = 2; step < 20; step++) {
       cluster.snapshot = step;
       assertThat(cluster.newestAt(0, PATIENTLY)).isEqualTo(cluster.trueSizes());
     }
@@ -117,7 +120,7 @@ class ManyGatewaysTest {
         .hasMessageEndingWith(shard);
   }
 
-  private void expectTrueSizesFrom(int firstGateway) throws InterruptedException {
+  void expectTrueSizesFrom(int firstGateway) throws InterruptedException {
     for (int gateway = LAST; gateway >= firstGateway; gateway--) {
       assertThat(cluster.newestAt(gateway, PATIENTLY)).isEqualTo(cluster.trueSizes());
     }

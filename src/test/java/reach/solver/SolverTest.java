@@ -81,6 +81,11 @@ class SolverTest {
           }
 
           @Override
+          public List<Member> shardNodes() {
+            return NODES;
+          }
+
+          @Override
           public Head head(Deadline deadline) {
             return new Head(snapshot, horizon, specs);
           }

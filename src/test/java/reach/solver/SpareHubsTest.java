@@ -1,0 +1,27 @@
+package reach.solver;
+
+import static reach.solver.GrowingCluster.GROUPS;
+
+import org.junit.jupiter.api.Test;
+
+/// The same with enough shard nodes that hold no replica to be the hubs.
+class SpareHubsTest extends ManyGatewaysTest {
+  @Override
+  int spares() {
+    return 24;
+  }
+
+  @Test
+  void replicasTakeOverWhenEverySpareIsDeadOrPaused() throws InterruptedException {
+    for (int spare = 0; spare < spares(); spare++) {
+      var address = cluster.shardNodes().get(3 * GROUPS + spare).rpc();
+      if (spare % 4 == 0) {
+        cluster.network.kill(address);
+      } else {
+        cluster.network.pause(address);
+      }
+    }
+    cluster.snapshot = 2;
+    expectTrueSizesFrom(0);
+  }
+}
