@@ -26,6 +26,8 @@ final class ScratchFile implements Region {
     file = new RandomAccessFile(path.toFile(), "rw");
     Files.delete(path);
     memory = file.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, capacity, arena);
+    // Look-ups are scattered. Once memory is short, reading around each would evict far more.
+    MemoryAdvice.NO_READ_AHEAD.give(memory);
   }
 
   @Override

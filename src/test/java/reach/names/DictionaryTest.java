@@ -8,6 +8,7 @@ import static reach.names.Samples.names;
 import static reach.names.Samples.patient;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,10 +18,13 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.roaringbitmap.RoaringBitmap;
 import reach.base.Deadline;
@@ -51,6 +55,17 @@ class DictionaryTest {
     assertThat(dictionary.findAll(list("a", "b", "c", "d"))).containsExactly(1, 0, 2, -1);
     assertThat(dictionary.intern(list("d", "a", "d"), patient())).containsExactly(3, 1, 3);
     assertThat(catalog.namesLogged()).isEqualTo(6);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aLookUpThatMissesMemoryReadsNothingAhead() throws IOException {
+    String mappings = Files.readString(Path.of("/proc/self/smaps"));
+    var scratch = Pattern.compile("(?s)" + Pattern.quote(dir + "/") + ".*?VmFlags:([^\n]*)");
+
+    assertThat(scratch.matcher(mappings).results().map(mapping -> mapping.group(1)))
+        .hasSize(2)
+        .allMatch(flags -> flags.contains(" rr"));
   }
 
   @Test
