@@ -49,12 +49,14 @@ public final class Gateway implements AutoCloseable {
     Gauge.builder("reach.names", backend.dictionary(), Dictionary::size).register(meters);
     Gauge.builder("reach.names.bytes", backend.dictionary(), Dictionary::bytesUsed)
         .register(meters);
+    var threads = new HttpThreads(lanes.maxThreads());
     server =
         Javalin.create(
             javalin -> {
-              JettySettings.configure(javalin, config, tls, lanes.maxThreads());
+              JettySettings.configure(javalin, config, tls, threads);
               addRoutes(
-                  new Router(javalin.routes, access, backend.obstacle(), meters), description);
+                  new Router(javalin.routes, access, threads, backend.obstacle(), meters),
+                  description);
             });
     try {
       server.start();

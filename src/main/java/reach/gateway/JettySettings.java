@@ -25,7 +25,6 @@ import reach.cluster.NodeConfig;
 
 /// The settings of Javalin and Jetty: the listener, threads, the page and its security headers.
 final class JettySettings {
-  private static final int SPARE_THREADS = 128;
   private static final int MAX_CONNECTIONS = 10_000;
   private static final int ACCEPT_QUEUE = 4096;
   private static final int INPUT_BUFFER_BYTES = 64 << 10;
@@ -45,21 +44,17 @@ final class JettySettings {
 
   private JettySettings() {}
 
-  /// @param laneThreads the most threads that the lanes can hold
   static void configure(
       JavalinConfig javalin,
       NodeConfig config,
       SslContextFactory.@Nullable Server tls,
-      int laneThreads) {
+      HttpThreads threads) {
     javalin.startup.showJavalinBanner = false;
     javalin.startup.showOldJavalinVersionWarning = false;
     javalin.startup.startupWatcherEnabled = false;
     javalin.http.prefer405over404 = true;
     javalin.http.compressionStrategy = CompressionStrategy.NONE;
 
-    var threads = new HttpThreads(laneThreads + SPARE_THREADS);
-    threads.setMaxEvictCount(SPARE_THREADS);
-    threads.setStopTimeout(1000);
     javalin.jetty.threadPool = threads;
     javalin.jetty.addConnector((server, http) -> connector(server, http, config, tls));
     javalin.jetty.modifyServer(

@@ -30,6 +30,7 @@ final class Router {
 
   private final RoutesConfig routes;
   private final Access access;
+  private final HttpThreads threads;
   private final Supplier<Optional<String>> obstacle;
   private final MeterRegistry meters;
 
@@ -41,11 +42,13 @@ final class Router {
   Router(
       RoutesConfig routes,
       Access access,
+      HttpThreads threads,
       Supplier<Optional<String>> obstacle,
       MeterRegistry meters) {
     this.obstacle = obstacle;
     this.routes = routes;
     this.access = access;
+    this.threads = threads;
     this.meters = meters;
     routes.exception(HttpResponseException.class, this::refuse);
     routes.exception(Exception.class, this::refuse);
@@ -74,6 +77,9 @@ final class Router {
     Handler handler =
         context -> {
           Timer.Sample sample = Timer.start(meters);
+          if (method.equals(HandlerType.POST) && right != Access.Right.OPERATE) {
+            threads.requireRoom();
+          }
           Lane lane = laneOf.apply(context);
           var patience = new Patience(context);
           access.check(context.header("Authorization"), right, lane, patience);

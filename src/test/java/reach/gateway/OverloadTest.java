@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +44,29 @@ class OverloadTest extends WithGateway {
     json(server.upload(SMALL_BATCH), 200);
     release();
     plans.forEach(plan -> json(plan.join(), 200));
+  }
+
+  @Test
+  void requestsAreRefusedRatherThanLeftWaitingForThreads() {
+    var pool = (QueuedThreadPool) server.gateway.server().jettyServer().threadPool();
+    pool.setMaxThreads(150);
+    server.beforeAnswer = released::join;
+    List<CompletableFuture<HttpResponse<String>>> plans = inBackground(800, this::plan);
+
+    // As on a node so busy that it starts ten threads a second.
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .pollInterval(Duration.ofMillis(100))
+        .until(
+            () -> {
+              pool.setMaxThreads(pool.getMaxThreads() + 1);
+              pool.setMinThreads(pool.getMaxThreads());
+              return plans.stream().filter(CompletableFuture::isDone).count() >= 100;
+            });
+    plans.stream().filter(CompletableFuture::isDone).forEach(plan -> problem(plan.join(), 429));
+    release();
+    assertThat(plans).map(plan -> plan.join().statusCode()).containsOnly(200, 429);
+    json(plan(), 200);
   }
 
   @Test
