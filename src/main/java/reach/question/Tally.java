@@ -12,6 +12,9 @@ public final class Tally {
   /// A sum is taken for this many labels at a time, which stay in the processor's cache.
   private static final int WINDOW = 1 << 14;
 
+  /// Entries are decoded this many ahead, so that a visitor's cache misses overlap.
+  private static final int BATCH = 128;
+
   private final byte[] entries;
   private final int limit;
   private final int households;
@@ -125,8 +128,17 @@ public final class Tally {
   }
 
   public void forEach(Visitor visitor) {
-    for (Cursor cursor = new Cursor(entries); cursor.label != Cursor.END; cursor.next()) {
-      visitor.visit((int) cursor.label, cursor.count);
+    int[] labels = new int[BATCH];
+    int[] counts = new int[BATCH];
+    for (Cursor cursor = new Cursor(entries); cursor.label != Cursor.END; ) {
+      int size = 0;
+      for (; size < BATCH && cursor.label != Cursor.END; cursor.next()) {
+        labels[size] = (int) cursor.label;
+        counts[size++] = cursor.count;
+      }
+      for (int i = 0; i < size; i++) {
+        visitor.visit(labels[i], counts[i]);
+      }
     }
   }
 

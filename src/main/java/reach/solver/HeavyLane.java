@@ -12,9 +12,14 @@ record HeavyLane(Shards shards, Slots.Slot slot) implements Shards.Filter {
   @Override
   public List<Reply> ask(List<Question> questions) {
     if (questions.stream()
-        .anyMatch(q -> q instanceof Question.Sample sample && sample.budget() > HEAVY_PAIRS)) {
+        .anyMatch(q -> q instanceof Question.Sample sample && mostPairs(sample) > HEAVY_PAIRS)) {
       slot.becomeHeavy();
     }
     return shards.ask(questions);
+  }
+
+  /// A sample of whole rows states only each group's share, which is a few times a fair one.
+  private long mostPairs(Question.Sample sample) {
+    return Math.max(sample.budget(), (long) sample.share() * groups() / 4);
   }
 }
