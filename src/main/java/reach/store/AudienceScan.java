@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import reach.question.Audience;
 import reach.sketch.Arc;
@@ -98,11 +99,41 @@ final class AudienceScan {
     return runs.stream().mapToLong(run -> run.scannedPairs).sum();
   }
 
-  /// Moves to the next piece: one of about `firstPairs` stored pairs if it is the first, and
-  /// otherwise `growth` times all the pieces before it.
-  void advance(double firstPairs, double growth) {
-    double stored = 1 + runs.stream().mapToDouble(scan -> (double) scan.run.pairs).sum();
-    double firstRate = Math.max(firstPairs / stored, MIN_HOUSEHOLDS / (households + 1));
+  /// The rate of a first piece that holds about this many stored pairs.
+  double rateOf(double pairs) {
+    return Math.max(pairs / storedPairs(), MIN_HOUSEHOLDS / (households + 1));
+  }
+
+  private double storedPairs() {
+    double stored = 1;
+    for (RunScan scan : runs) {
+      stored += (double) scan.run.pairs;
+    }
+    return stored;
+  }
+
+  int households() {
+    return households;
+  }
+
+  /// About how many pairs the segments have in the whole store, if the arc is long enough for their
+  /// lists to be found anyway.
+  OptionalDouble pairsOf(Selector selector) {
+    long listed = 0;
+    long among = 0;
+    for (RunScan scan : runs) {
+      if (scan.repaysFinding(selector, arc.rate())) {
+        listed += selector.listsIn(scan.run).pairs();
+        among += scan.run.pairs;
+      }
+    }
+    double scale = storedPairs() / (double) among;
+    return scale < 2 ? OptionalDouble.of((double) listed * scale) : OptionalDouble.empty();
+  }
+
+  /// Moves to the next piece: `firstRate` of the circle if it is the first, and otherwise `growth`
+  /// times all the pieces before it.
+  void advance(double firstRate, double growth) {
     double wanted = done == 0 ? firstRate * Arc.CIRCLE : done * Math.min(MAX_GROWTH, growth);
     long start = arc.turned(done).start();
     long left = arc.length() - done;

@@ -32,7 +32,7 @@ final class Counter implements RunScan.Sink {
 
   Tally count(AudienceScan audience, Selector selector) {
     while (!audience.finished()) {
-      audience.advance(4 * PIECE_PAIRS, PIECE_PAIRS / (double) (pairs + 1));
+      audience.advance(audience.rateOf(4 * PIECE_PAIRS), PIECE_PAIRS / (double) (pairs + 1));
       if (segments instanceof Segments.All) {
         audience.runs.forEach(run -> run.scanHouseholds(audience.members, this));
       } else {

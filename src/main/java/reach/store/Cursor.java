@@ -153,20 +153,35 @@ final class Cursor {
     if (from < 0 || endPage > file.pages()) {
       throw file.damaged("ends early");
     }
-    int count = (int) (Math.min(file.pages(), endPage + aheadPages / 2) - firstPage);
-    int needed = count * Pages.CONTENT_BYTES + SLACK_BYTES;
-    if (bytes.length < needed) {
-      bytes = new byte[Math.max(needed, 2 * bytes.length)];
-    }
-    end = 0;
+    endPage = Math.min(file.pages(), endPage + aheadPages / 2);
+    int kept = keepFrom(firstPage, (int) (endPage - firstPage));
+    long firstNew = firstPage + kept;
+    int count = (int) (endPage - firstNew);
     boolean streaming = from - lastJump > STREAMING_BYTES;
     if (count > 2 && !streaming) {
       // Each page is checked before the next is copied, so their waits would not overlap.
-      enqueue(firstPage, firstPage + count);
+      enqueue(firstNew, endPage);
     }
     fetch(file);
-    file.read(firstPage, count, bytes, crc, streaming);
-    first = firstPage * Pages.CONTENT_BYTES;
-    end = first + (long) count * Pages.CONTENT_BYTES;
+    file.read(firstNew, count, bytes, kept * Pages.CONTENT_BYTES, crc, streaming);
+    end = endPage * Pages.CONTENT_BYTES;
+  }
+
+  /// Makes the window start at a page, with room for some. It keeps those that it already has,
+  /// which need no second check, and counts them.
+  private int keepFrom(long page, int room) {
+    long start = page * Pages.CONTENT_BYTES;
+    int kept = start >= first && start < end ? (int) (end - start) : 0;
+    byte[] old = bytes;
+    int needed = room * Pages.CONTENT_BYTES + SLACK_BYTES;
+    if (bytes.length < needed) {
+      bytes = new byte[Math.max(needed, 2 * bytes.length)];
+    }
+    if (kept > 0 && (start > first || old.length < needed)) {
+      System.arraycopy(old, (int) (start - first), bytes, 0, kept);
+    }
+    first = start;
+    end = start + kept;
+    return kept / Pages.CONTENT_BYTES;
   }
 }

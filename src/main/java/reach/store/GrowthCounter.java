@@ -54,7 +54,7 @@ final class GrowthCounter {
   }
 
   private void addLists(Run run) {
-    if (selector.size() > MAX_FOUND) {
+    if (selector.size() > Math.min(MAX_FOUND, run.pairs)) {
       PostingReader reader = new PostingReader(run);
       int[] label = new int[1];
       for (reader.next(); reader.segment != PostingReader.END; reader.next()) {
@@ -62,7 +62,7 @@ final class GrowthCounter {
         sums.addAll(label, selector.label(label, 1), reader.list.count);
       }
     } else {
-      Selector.Lists lists = selector.listsIn(run);
+      Selector.Lists lists = selector.locate(run);
       for (int i = 0; i < lists.size(); i++) {
         sums.add(lists.labels()[i], lists.counts()[i]);
       }
@@ -75,10 +75,10 @@ final class GrowthCounter {
       return;
     }
     RowReader rows = new RowReader(run);
-    IntArrayList changed = run.lastTags.after(after, 0, run.households());
+    IntArrayList changed = run.lastTags.after(after);
     // Finding a list costs about as much as reading a row.
     if (selector.size() < changed.size()) {
-      new ListScan(run, 0, run.households()).dropUnlisted(selector.listsIn(run), changed);
+      new ListScan(run, 0, run.households()).dropUnlisted(selector.locate(run), changed);
     }
     households += sign * run.lastTags.born(after, through);
     for (int next = 0; next < changed.size(); next++) {

@@ -24,11 +24,21 @@ final class LastTags {
     return loaded != null;
   }
 
-  /// The ordinals in a range whose rows have a tag above this one.
-  IntArrayList after(int tag, int from, int to) {
+  /// How many rows in a range have a tag above this one.
+  int countAfter(int tag, int from, int to) {
+    int[] last = load().last;
+    int count = 0;
+    for (int ordinal = from; ordinal < to; ordinal++) {
+      count += (tag - last[ordinal]) >>> 31;
+    }
+    return count;
+  }
+
+  /// The ordinals whose rows have a tag above this one.
+  IntArrayList after(int tag) {
     int[] last = load().last;
     IntArrayList ordinals = new IntArrayList();
-    for (int ordinal = from; ordinal < to; ordinal++) {
+    for (int ordinal = 0; ordinal < last.length; ordinal++) {
       if (last[ordinal] > tag) {
         ordinals.add(ordinal);
       }

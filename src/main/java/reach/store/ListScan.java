@@ -28,12 +28,16 @@ final class ListScan {
   private final ListFormat list;
   private final int[] chunk = new int[ListFormat.CHUNK];
 
+  /// The chunks before the range, for each posting of a list.
+  private final double chunksBefore;
+
   ListScan(Run run, int from, int to) {
     this.run = run;
     this.from = from;
     this.to = to;
     reader = new PostingReader(run);
     list = reader.list;
+    chunksBefore = (double) from / run.households() / ListFormat.CHUNK;
   }
 
   /// A filter for some ordinals of the range.
@@ -92,7 +96,7 @@ final class ListScan {
 
   /// The chunk of the open list in which the range would start if its ordinals were evenly spread.
   private int likelyChunk() {
-    return (int) (list.count * ((double) from / run.households()) / ListFormat.CHUNK);
+    return (int) (list.count * chunksBefore);
   }
 
   private void prefetch(Selector.Lists lists, int first, int end) {
@@ -110,9 +114,10 @@ final class ListScan {
   }
 
   private int keepInRange(int count) {
+    // Where the range starts is a coin toss, so this search does not branch.
     int start = 0;
-    while (start < count && chunk[start] < from) {
-      start++;
+    for (int length = count + 1; length > 1; length -= length / 2) {
+      start += length / 2 & (chunk[start + length / 2 - 1] - from) >> 31;
     }
     int end = count;
     while (end > start && chunk[end - 1] >= to) {

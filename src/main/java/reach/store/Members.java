@@ -97,20 +97,21 @@ final class Members {
 
   /// The ordinals in a range whose households are members.
   IntArrayList ordinalsIn(int[] households, int from, int to) {
+    if (bits == null) {
+      int[] all = new int[to - from];
+      Arrays.setAll(all, i -> from + i);
+      return IntArrayList.wrap(all);
+    }
     IntArrayList ordinals = new IntArrayList();
-    int[] batch = new int[BATCH];
+    int[] batch = new int[Math.min(BATCH, to - from)];
     for (int start = from; start < to; start += BATCH) {
       int end = Math.min(to, start + BATCH);
-      ordinals.addElements(ordinals.size(), batch, 0, collect(households, start, end, batch));
+      ordinals.addElements(ordinals.size(), batch, 0, collect(bits, households, start, end, batch));
     }
     return ordinals;
   }
 
-  private int collect(int[] households, int from, int to, int[] into) {
-    if (bits == null) {
-      Arrays.setAll(into, i -> from + i);
-      return to - from;
-    }
+  private static int collect(long[] bits, int[] households, int from, int to, int[] into) {
     int kept = 0;
     for (int ordinal = from; ordinal < to; ordinal++) {
       int household = households[ordinal];

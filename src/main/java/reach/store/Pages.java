@@ -27,6 +27,8 @@ sealed interface Pages {
 
   ValueLayout.OfInt UNALIGNED_INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  ValueLayout.OfLong UNALIGNED_LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   static int checksum(CRC32C crc, byte[] content, int at, long page, long salt) {
     crc.reset();
@@ -73,15 +75,22 @@ sealed interface Pages {
     }
 
     /// Copies and checks pages' content. `into` needs four bytes to spare.
-    void read(long firstPage, int count, byte[] into, CRC32C crc, boolean streaming) {
+    void read(long firstPage, int count, byte[] into, int start, CRC32C crc, boolean streaming) {
       MemorySegment from = streaming ? streamed : mapped;
       for (int i = 0; i < count; i++) {
         long page = firstPage + i;
-        int at = i * CONTENT_BYTES;
-        MemorySegment.copy(from, ValueLayout.JAVA_BYTE, page * PAGE_BYTES, into, at, PAGE_BYTES);
+        int at = start + i * CONTENT_BYTES;
+        copy(from, page * PAGE_BYTES, into, at);
         if ((int) INTS.get(into, at + CONTENT_BYTES) != checksum(crc, into, at, page, salt)) {
           throw damaged("fails its checksum at page " + page);
         }
+      }
+    }
+
+    /// For so few bytes this is quicker than [MemorySegment#copy].
+    private static void copy(MemorySegment from, long offset, byte[] into, int at) {
+      for (int i = 0; i < PAGE_BYTES; i += Long.BYTES) {
+        LONGS.set(into, at + i, from.get(UNALIGNED_LONG, offset + i));
       }
     }
 

@@ -6,21 +6,37 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /// What each of the newest snapshots added. Every gateway asks for that again and again, and here
 /// it needs no decoding. Thread-safe.
-final class RecentGrowth {
+final class RecentGrowth implements AutoCloseable {
   private static final long MAX_PAIRS = 2_000_000;
-  private static final int MAX_SNAPSHOTS = 10_000;
+
+  /// A node's stores get equal shares of this.
+  private static final long MAX_NODE_PAIRS = 12_000_000;
+
+  /// A step takes as much room as this many more pairs.
+  private static final int STEP_PAIRS = 12;
+
+  /// How many stores the node has open.
+  static final AtomicInteger NODE_STORES = new AtomicInteger();
 
   /// @param segments the segment of each new pair
   /// @param households how many got their first pair
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
   record Step(int[] segments, int households) {}
 
+  private final AtomicInteger stores;
   private final Deque<Step> newestFirst = new ArrayDeque<>();
   private long newest;
   private long pairs;
+  private boolean closed;
+
+  RecentGrowth(AtomicInteger stores) {
+    this.stores = stores;
+    stores.incrementAndGet();
+  }
 
   /// Adds the snapshots after `from`. Those before are forgotten if they do not lead up to it.
   synchronized void add(long from, List<Step> steps) {
@@ -31,10 +47,11 @@ final class RecentGrowth {
     newest = from + steps.size();
     for (Step step : steps) {
       newestFirst.addFirst(step);
-      pairs += step.segments.length;
+      pairs += STEP_PAIRS + step.segments.length;
     }
-    while (pairs > MAX_PAIRS || newestFirst.size() > MAX_SNAPSHOTS) {
-      pairs -= newestFirst.removeLast().segments.length;
+    long share = Math.min(MAX_PAIRS, MAX_NODE_PAIRS / Math.max(1, stores.get()));
+    while (pairs > share) {
+      pairs -= STEP_PAIRS + newestFirst.removeLast().segments.length;
     }
   }
 
@@ -52,5 +69,13 @@ final class RecentGrowth {
       }
     }
     return Optional.of(found);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (!closed) {
+      closed = true;
+      stores.decrementAndGet();
+    }
   }
 }

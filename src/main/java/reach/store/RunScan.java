@@ -57,7 +57,6 @@ final class RunScan {
     this.among = among;
     this.run = run;
     rows = new RowReader(run);
-
     maxTag = run.span.tagAt(snapshot);
   }
 
@@ -153,7 +152,6 @@ final class RunScan {
   }
 
   private boolean prefersPostings(double share, Selector selector) {
-
     double degree = (double) run.pairs / run.households();
     double perRow = (share > 0.3 ? NEAR_ROW : FAR_ROW) + ROW_PAIR * degree;
     double members = (to - from) * share;
@@ -173,10 +171,16 @@ final class RunScan {
     double inRange = (double) lists.pairs() * (to - from) / run.households();
     if (pinned) {
       // The listed rows that changed after the snapshot are read either way.
-      double changed = (double) run.lastTags.after(maxTag, from, to).size() / (to - from);
+      double changed = (double) run.lastTags.countAfter(maxTag, from, to) / (to - from);
       byRows *= 1 - changed * Math.min(1, inRange / (to - from));
     }
     return inPages(lists.size()) * OPEN_LIST + inRange * POSTING < byRows;
+  }
+
+  /// Whether everyone's rows in a share of the circle cost more than finding and opening the lists.
+  boolean repaysFinding(Selector selector, double rate) {
+    double byRows = rate * (NEAR_ROW * run.households() + ROW_PAIR * (double) run.pairs);
+    return inPages(selector.size()) * (FIND_LIST + OPEN_LIST) < byRows;
   }
 
   private double findingCost(Selector selector) {

@@ -36,7 +36,7 @@ public final class RunStore implements Store {
   private final String identity;
   private final StoreFolder folder;
   private final RunSet runs;
-  private final RecentGrowth recent = new RecentGrowth();
+  private final RecentGrowth recent;
   private final ReentrantLock flushing = new ReentrantLock();
   private final ReentrantLock committing = new ReentrantLock();
   private volatile boolean closed;
@@ -45,6 +45,7 @@ public final class RunStore implements Store {
     this.identity = identity;
     this.folder = folder;
     runs = new RunSet(folder.openRuns(), new Rent(stagger));
+    recent = new RecentGrowth(RecentGrowth.NODE_STORES);
   }
 
   /// Opens the store in a folder, or starts an empty one there.
@@ -195,6 +196,7 @@ public final class RunStore implements Store {
   @Override
   public void close() {
     closed = true;
+    recent.close();
     try {
       runs.close();
     } catch (InterruptedException e) {

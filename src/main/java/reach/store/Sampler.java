@@ -2,7 +2,9 @@ package reach.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import reach.question.Question;
+import reach.question.Segments;
 import reach.sketch.Sketch;
 import reach.sketch.SketchBuilder;
 
@@ -13,6 +15,11 @@ final class Sampler implements RunScan.Sink {
 
   /// Bounds the pairs that a piece holds at once.
   private static final double PIECE_PAIRS = 2_000_000;
+
+  /// A piece aims this far past the share, so that it is seldom followed by another.
+  private static final double MARGIN = 1.1;
+
+  private static final double GROWTH_PER_ROW = 4;
 
   private final Regrouper postings;
   private SketchBuilder piece;
@@ -27,17 +34,17 @@ final class Sampler implements RunScan.Sink {
       AudienceScan audience, Question.Sample question, Selector selector, long snapshot) {
     Sketch.Terms terms = new Sketch.Terms(question.arc(), question.cap(), snapshot);
     Sampler sampler = new Sampler(terms);
-
+    boolean ranked = question.segments() instanceof Segments.Ranked;
+    double firstRate = firstRate(audience, question, selector);
     List<Sketch> pieces = new ArrayList<>();
     long cost = 0;
     long rows = 0;
     while (!audience.finished() && cost <= question.share()) {
       long before = audience.done();
-      audience.advance(
-          FIRST_PIECE_PAIRS,
-          Math.min(
-              PIECE_PAIRS / (sampler.heldPairs + 1),
-              Math.max(0.1, 1.1 * question.share() / (cost + 1) - 1)));
+      double filling = Math.max(0.1, MARGIN * question.share() / (cost + 1) - 1);
+      // A pool's arc is often far longer than its share, and few rows are a poor guide to how far.
+      double trusted = ranked ? filling : Math.min(filling, GROWTH_PER_ROW * (rows + 1));
+      audience.advance(firstRate, Math.min(PIECE_PAIRS / (sampler.heldPairs + 1), trusted));
       double growth = (double) (audience.done() - before) / (double) Math.max(1, before);
       // The pieces so far show how much room this one needs.
       sampler.piece = new SketchBuilder(terms, room(rows, growth), room(cost, growth));
@@ -51,6 +58,23 @@ final class Sampler implements RunScan.Sink {
     }
     return Sketch.concatenate(terms.withLength(audience.done()), pieces)
         .justOver(question.share(), question.budget());
+  }
+
+  /// Every piece opens all of the lists again, so one piece is best. Without a target, their
+  /// lengths show how long it must be.
+  private static double firstRate(
+      AudienceScan audience, Question.Sample question, Selector selector) {
+    double scouting = audience.rateOf(FIRST_PIECE_PAIRS);
+    if (!question.audience().isEveryone() || !(question.segments() instanceof Segments.Ranked)) {
+      return scouting;
+    }
+    OptionalDouble known = audience.pairsOf(selector);
+    if (known.isEmpty()) {
+      return scouting;
+    }
+    double pairs = known.getAsDouble() + 1;
+    double cost = Math.min(pairs, (double) question.cap() * audience.households());
+    return Math.max(scouting, Math.min(MARGIN * question.share() / cost, PIECE_PAIRS / pairs));
   }
 
   private static int room(long soFar, double growth) {

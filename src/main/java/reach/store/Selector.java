@@ -1,5 +1,6 @@
 package reach.store;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,11 @@ final class Selector {
   ///
   /// @param starts each list's [ListFormat#start]
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-  record Lists(long[] starts, int[] labels, int[] counts, int size, long pairs) {}
+  record Lists(long[] starts, int[] labels, int[] counts, long pairs) {
+    int size() {
+      return starts.length;
+    }
+  }
 
   private interface Labeller {
     int label(int[] row, int count);
@@ -94,12 +99,13 @@ final class Selector {
     return labeller.label(row, count);
   }
 
-  /// Finds the selected segments' lists in a run. Not for [Segments.All].
+  /// As [#locate], and keeps them for later questions and pieces.
   Lists listsIn(Run run) {
     return listsByRun.computeIfAbsent(run, this::locate);
   }
 
-  private Lists locate(Run run) {
+  /// Finds the selected segments' lists in a run. Not for [Segments.All].
+  Lists locate(Run run) {
     int[] wanted = numbers();
     long[] starts = new long[wanted.length];
     for (int i = 0; i < wanted.length; i++) {
@@ -127,7 +133,12 @@ final class Selector {
       pairs += counts[place];
       found += Integer.signum(counts[place]);
     }
-    return new Lists(starts, labels, counts, found, pairs);
+    // A small run has few of a large pool's lists, and a store may have many such runs.
+    return new Lists(
+        Arrays.copyOf(starts, found),
+        Arrays.copyOf(labels, found),
+        Arrays.copyOf(counts, found),
+        pairs);
   }
 
   /// Finds lists through the run's index.
