@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -38,11 +39,15 @@ public final class Peers {
     return ask(candidates, 1, call).values().iterator().next();
   }
 
-  /// The replies of at least `needed` candidates, by name. Each is asked once at most, in the order
-  /// given. When too few are left, this rethrows the last refusal.
+  /// The replies of at least `needed` candidates, by name. They are asked in the order given. When
+  /// too few are left, this rethrows the last refusal.
+  ///
+  /// One that was unavailable is asked again while the call waits for a slow one. Otherwise a
+  /// moment's trouble, such as an election, would leave all hope on a peer that is paused.
   public Map<String, byte[]> ask(List<Member> candidates, int needed, Call call) {
     var unasked = new ArrayDeque<>(promptFirst(candidates));
     var pending = new LinkedHashMap<String, CompletableFuture<byte[]>>();
+    var unavailable = new LinkedHashSet<String>();
     var replies = new LinkedHashMap<String, byte[]>();
     var refusal = new Refusal(Reason.UNAVAILABLE, "too few nodes to ask for " + call.method());
     var answered = new Signal();
@@ -58,6 +63,9 @@ public final class Peers {
             setShunned(name, reply.isCompletedExceptionally());
             if (reply.isCompletedExceptionally()) {
               refusal = Refusals.of(reply.exceptionNow());
+              if (refusal.reason() == Reason.UNAVAILABLE) {
+                unavailable.add(name);
+              }
             } else {
               replies.put(name, reply.resultNow());
             }
@@ -74,6 +82,7 @@ public final class Peers {
           pending.keySet().forEach(name -> setShunned(name, true));
           slow = pending.size();
           patience = call.deadline();
+          candidates.stream().filter(peer -> unavailable.remove(peer.name())).forEach(unasked::add);
         }
         slow = Math.min(slow, pending.size());
         while (replies.size() + pending.size() - slow < needed && !unasked.isEmpty()) {
@@ -82,6 +91,9 @@ public final class Peers {
           pending.put(peer.name(), reply);
           var _ = reply.whenComplete((_, _) -> answered.fire());
           patience = call.deadline().atMost(call.patience());
+        }
+        if (!unavailable.isEmpty()) {
+          patience = patience.atMost(call.patience());
         }
         scheduler.await(next, patience.remaining());
       }

@@ -195,7 +195,7 @@ public final class ManifestClient implements Ledger {
     afterCommit = step;
   }
 
-  /// Calls a method that only the catalog's leader answers, trying each voter once.
+  /// Calls a method that only the catalog's leader answers. It refuses if every voter does.
   public byte[] askLeader(String method, byte[] request, Deadline deadline) {
     String leader = bulletin.leader();
     var leaderFirst = Comparator.comparing((Member voter) -> !voter.name().equals(leader));

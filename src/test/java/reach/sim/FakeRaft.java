@@ -26,6 +26,7 @@ final class FakeRaft {
   private final Cluster cluster;
   final ManifestMachine truth;
   private SimNode leader;
+  private long noElectionUntilNanos;
 
   /// The chance that a command is repeated later, and also that it is only applied later.
   double hostility;
@@ -47,10 +48,15 @@ final class FakeRaft {
   }
 
   private void watchLeader() {
-    if (leader == null || !canLead(leader) || leader.leadsUntilNanos != Long.MAX_VALUE) {
+    boolean due = leader == null || !canLead(leader) || leader.leadsUntilNanos != Long.MAX_VALUE;
+    if (due && world.nanos() >= noElectionUntilNanos) {
       elect();
     }
     world.schedule(Duration.ofMillis(500), this::watchLeader);
+  }
+
+  void putOffElections(Duration duration) {
+    noElectionUntilNanos = world.nanos() + duration.toNanos();
   }
 
   void elect() {

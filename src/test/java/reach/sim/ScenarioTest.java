@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.cluster.Member;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
 import reach.manifest.Page;
@@ -69,6 +70,44 @@ class ScenarioTest {
                     PlantedBug.TRUNCATION_IGNORES_BOOTS,
                     ScenarioTest::delayedTruncation))
         .hasMessageContaining("TruncationLeavesThreeCopies");
+  }
+
+  /// The other log nodes cannot look the block up until the election is over.
+  @Test
+  void aPausedLeaderThatIsAlsoALogNodeKeepsNoReplicaWaiting() {
+    play(
+        new Shape(7, 3, 4, 3, 4, 2, 7),
+        cluster -> {
+          cluster.clients.busy = false;
+          SimNode gateway = cluster.node("n3");
+          for (int trial = 0; trial < 12; trial++) {
+            cluster.passSeconds(12);
+            long snapshot = cluster.on(gateway, cluster.clients::ingest);
+            cluster.raft.leader().process.freeze(Duration.ofSeconds(8));
+            cluster.raft.putOffElections(Duration.ofMillis(800));
+            long start = cluster.world.nanos();
+            for (int group = 0; group < cluster.groups(); group++) {
+              awaitAnswer(cluster, gateway, group, snapshot);
+            }
+            assertThat(Duration.ofNanos(cluster.world.nanos() - start))
+                .isLessThan(Duration.ofSeconds(2));
+          }
+          cluster.clients.busy = true;
+        });
+  }
+
+  private static void awaitAnswer(Cluster cluster, SimNode gateway, int group, long snapshot) {
+    Member replica = cluster.holders(group).getFirst().member;
+    Duration patience = Duration.ofSeconds(8);
+    cluster.await(
+        "an answer",
+        Duration.ofMillis(20),
+        () ->
+            !cluster
+                .on(
+                    gateway,
+                    node -> cluster.clients.query(node, replica, group, snapshot, patience))
+                .isEmpty());
   }
 
   @Test
