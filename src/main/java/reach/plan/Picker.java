@@ -126,32 +126,34 @@ final class Picker {
     return pick();
   }
 
-  /// A budget alone would let each of hundreds of groups send rows far past where it runs out, so a
-  /// huge pool's pilot gets an arc that should just fill it, or all of a small target.
   private Sketch pilot(int pilotBudget) {
     RoaringBitmap pool =
         RoaringBitmap.or(problem.pool(), RoaringBitmap.bitmapOf(problem.include()));
-    double pairs = problem.audienceGuess() * problem.rowPairs();
-    if (pairs > 0 && problem.ranking().poolPairs() > budget) {
-      int most = Math.min(MAX_FIRST_PAIRS, WHOLE_PILOT_BUDGETS * budget);
-      double aim = Math.max(pilotBudget, PILOT_HOUSEHOLDS * care * problem.rowPairs());
-      boolean whole = pairs <= Math.max(0.6 * most, Math.min(aim, most));
-      Arc arc = samples.whole().atRate(whole ? 1 : Math.min(aim, most) / pairs);
-      int allowed = whole ? most : (int) Math.min(2 * aim, most);
-      Sketch rows = new Round(shards).rows(problem.audience(), arc, allowed).get();
+    HugePool huge = problem.huge();
+    if (huge != null && problem.ranking().poolPairs() > budget) {
+      Sketch rows = pilotRows(huge, pilotBudget);
       double expected = problem.audienceGuess() * rows.arc().rate();
-      if (whole || rows.households() >= MIN_PILOT_FILL * expected) {
+      if (rows.arc().isWhole() || rows.households() >= MIN_PILOT_FILL * expected) {
         return rows.keeping(new PoolSieve(pool));
       }
     }
+    Segments segments = new Segments.Pool(pool);
     return new Round(shards)
-        .sketch(
-            problem.audience(),
-            new Segments.Pool(pool),
-            samples.whole(),
-            Sketch.UNCAPPED,
-            pilotBudget)
+        .sketch(problem.audience(), segments, samples.whole(), Sketch.UNCAPPED, pilotBudget)
         .get();
+  }
+
+  /// A budget alone would let each of hundreds of groups send rows far past where it runs out. So
+  /// this asks for an arc that should just fill it, or for all of a small target.
+  private Sketch pilotRows(HugePool huge, int pilotBudget) {
+    double pairs = problem.audienceGuess() * huge.rowPairs();
+    int most = Math.min(MAX_FIRST_PAIRS, WHOLE_PILOT_BUDGETS * budget);
+    double usual = Math.max(pilotBudget, PILOT_HOUSEHOLDS * care * huge.rowPairs());
+    double aim = Math.min(most, usual * huge.allowance());
+    boolean whole = pairs <= Math.max(0.6 * most, aim);
+    Arc arc = samples.whole().atRate(whole ? 1 : aim / pairs);
+    int allowed = whole ? most : (int) Math.min(2 * aim, most);
+    return new Round(shards).rows(problem.audience(), arc, allowed).get();
   }
 
   boolean canDeepen(Draft draft) {

@@ -22,9 +22,6 @@ public final class PlanQuery implements Query<PlanAnswer> {
 
   private static final int TIER_PER_HEAD = 10;
 
-  /// A larger pool is cheaper to apply to whole rows than to send to hundreds of groups.
-  private static final int HUGE_POOL = 200_000;
-
   private final PlanRequest request;
   private final Names names;
   private final Named listed;
@@ -45,8 +42,7 @@ public final class PlanQuery implements Query<PlanAnswer> {
   @Override
   public RoaringBitmap segments() {
     RoaringBitmap pool = pool();
-    if (pool.cardinalityExceeds(HUGE_POOL)) {
-      // Its plan depends on the sum of all sizes.
+    if (HugePool.mayBe(pool)) {
       return RoaringBitmap.bitmapOfRange(0, names.size());
     }
     RoaringBitmap all = RoaringBitmap.or(pool, target.segments());
@@ -97,7 +93,7 @@ public final class PlanQuery implements Query<PlanAnswer> {
             known,
             sizes.population(),
             target.guessHouseholds(sizes),
-            sizes.presentOver(pool, HUGE_POOL) ? (double) sizes.pairs() / sizes.population() : 0,
+            HugePool.of(pool, sizes),
             names::compare);
     return setting -> answer(problem, setting);
   }

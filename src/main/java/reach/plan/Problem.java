@@ -3,6 +3,7 @@ package reach.plan;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.question.Audience;
 
@@ -12,8 +13,6 @@ import reach.question.Audience;
 /// @param sizes of `include` and of the ranking's head
 /// @param population the households in any segment
 /// @param audienceGuess the audience's households, if its segments were unrelated
-/// @param rowPairs the mean household's pairs in all segments, if the pool is huge; otherwise 0. A
-///   sketch of a huge pool costs its households' whole rows, however few of their pairs it keeps.
 /// @param byName the order that breaks ties
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
 record Problem(
@@ -25,7 +24,7 @@ record Problem(
     Int2IntMap sizes,
     int population,
     double audienceGuess,
-    double rowPairs,
+    @Nullable HugePool huge,
     IntComparator byName) {
 
   /// How many segments are left to pick.

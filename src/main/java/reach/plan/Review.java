@@ -139,18 +139,20 @@ final class Review {
   /// The tier has a probe of its own, because one of a whole pool spends its budget on few
   /// households. Where those are enough, it is cut from that one, and the tier need not be sent.
   private List<Supplier<Sketch>> askTierAndPool(Round round, RoaringBitmap tier) {
-    if (problem.rowPairs() == 0) {
+    HugePool huge = problem.huge();
+    if (huge == null) {
       return List.of(askProbe(round, tier), askProbe(round, problem.pool()));
     }
     double audience = Math.max(problem.audienceGuess(), draft.households() / draft.arc().rate());
-    double pairs = Math.max(1, audience - draft.reach()) * problem.rowPairs() * UNCOVERED_ROW_SHARE;
+    double pairs = Math.max(1, audience - draft.reach()) * huge.rowPairs() * UNCOVERED_ROW_SHARE;
     PoolSieve pool = new PoolSieve(problem.pool());
-    if (pairs * probing.rate() > 2 * budget) {
-      Arc arc = samples.probing(draft.arc(), budget / pairs);
-      Supplier<Sketch> rows = round.rows(uncovered(), arc, 2 * budget);
+    int aim = Math.min(Picker.MAX_PAIRS / 3, budget * huge.allowance());
+    if (pairs * probing.rate() > 2 * aim) {
+      Arc arc = samples.probing(draft.arc(), aim / pairs);
+      Supplier<Sketch> rows = round.rows(uncovered(), arc, 2 * aim);
       return List.of(askProbe(round, tier), () -> rows.get().keeping(pool).within(budget));
     }
-    Supplier<Sketch> rows = round.rows(uncovered(), probing, 3 * budget);
+    Supplier<Sketch> rows = round.rows(uncovered(), probing, 3 * aim);
     return List.of(
         () ->
             rows.get().arc().rate() >= probing.rate() / 2
