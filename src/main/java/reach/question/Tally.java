@@ -1,19 +1,23 @@
 package reach.question;
 
+import static reach.base.Checks.require;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
 import reach.base.WireReader;
 import reach.base.WireWriter;
 
-/// Counts by ascending label, held as varint pairs of a label's gap and its count. Groups hold
-/// different households, so their tallies add up.
+/// Counts by ascending label. Groups hold different households, so their tallies add up.
+///
+/// It is held as it travels: in blocks, each the gaps between labels and then their counts, as
+/// [packed values][WireWriter#writePacked].
 public final class Tally {
   public static final Tally EMPTY = new Builder().build();
 
   /// A sum is taken for this many labels at a time, which stay in the processor's cache.
   private static final int WINDOW = 1 << 14;
 
-  /// Entries are decoded this many ahead, so that a visitor's cache misses overlap.
-  private static final int BATCH = 128;
+  private static final int BLOCK = 512;
 
   private final byte[] entries;
   private final int limit;
@@ -44,13 +48,27 @@ public final class Tally {
   /// Builds a tally from ascending labels. Zero counts are left out.
   public static final class Builder {
     private final WireWriter out = new WireWriter();
+    private final int[] gaps = new int[BLOCK];
+    private final int[] counts = new int[BLOCK];
+    private int held;
     private int previous;
 
     public void add(int label, int count) {
       if (count != 0) {
-        out.writeVarint(label - previous);
-        out.writeVarint(count);
+        gaps[held] = label - previous;
+        counts[held] = count;
         previous = label;
+        if (++held == BLOCK) {
+          endBlock();
+        }
+      }
+    }
+
+    private void endBlock() {
+      if (held > 0) {
+        out.writePacked(gaps, held);
+        out.writePacked(counts, held);
+        held = 0;
       }
     }
 
@@ -59,6 +77,7 @@ public final class Tally {
     }
 
     public Tally build(int households) {
+      endBlock();
       return new Tally(out.toBytes(), out.size() == 0 ? 0 : previous + 1, households);
     }
   }
@@ -100,6 +119,9 @@ public final class Tally {
     static final long END = Long.MAX_VALUE;
 
     private final WireReader in;
+    private int[] gaps = IntArrays.EMPTY_ARRAY;
+    private int[] counts = IntArrays.EMPTY_ARRAY;
+    private int at;
     long label;
     int count;
 
@@ -109,12 +131,23 @@ public final class Tally {
     }
 
     void next() {
-      if (in.hasMore()) {
-        label += in.readVarint();
-        count = (int) in.readVarint();
+      if (at < gaps.length || nextBlock()) {
+        label += gaps[at];
+        count = counts[at++];
       } else {
         label = END;
       }
+    }
+
+    private boolean nextBlock() {
+      if (!in.hasMore()) {
+        return false;
+      }
+      gaps = in.readPacked();
+      counts = in.readPacked();
+      at = 0;
+      require(gaps.length > 0 && gaps.length == counts.length, "a tally's columns do not match");
+      return true;
     }
   }
 
@@ -128,17 +161,8 @@ public final class Tally {
   }
 
   public void forEach(Visitor visitor) {
-    int[] labels = new int[BATCH];
-    int[] counts = new int[BATCH];
-    for (Cursor cursor = new Cursor(entries); cursor.label != Cursor.END; ) {
-      int size = 0;
-      for (; size < BATCH && cursor.label != Cursor.END; cursor.next()) {
-        labels[size] = (int) cursor.label;
-        counts[size++] = cursor.count;
-      }
-      for (int i = 0; i < size; i++) {
-        visitor.visit(labels[i], counts[i]);
-      }
+    for (Cursor cursor = new Cursor(entries); cursor.label != Cursor.END; cursor.next()) {
+      visitor.visit((int) cursor.label, cursor.count);
     }
   }
 

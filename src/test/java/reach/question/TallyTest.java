@@ -19,8 +19,9 @@ class TallyTest {
     List<Tally> parts = new ArrayList<>();
     for (int left = random.nextInt(6); left > 0; left--) {
       Tally.Builder part = new Tally.Builder();
-      for (int label : random.ints(random.nextInt(500), 0, labels).sorted().distinct().toArray()) {
-        int count = 1 + random.nextInt(1_000);
+      for (int label :
+          random.ints(random.nextInt(1_500), 0, labels).sorted().distinct().toArray()) {
+        int count = 1 + random.nextInt(1 << random.nextInt(28));
         part.add(label, count);
         expected.merge(label, count, Integer::sum);
       }
