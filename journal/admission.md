@@ -75,3 +75,38 @@ With plans cheaper, five of 32 cores were idle, and I suspected the share. One r
 
 The p99 gained nothing, so it stays a quarter. The host took 1.5 cores from the first row and 1 from the others. Why the
 cores stay idle is not known.
+
+## Floods: lost replies and late refusals
+
+The harness's flood kept losing a few large uploads, and half its 429s took 9 s. We had blamed the harness's own starvation. It was the
+gateway: the same happened with the clients on a machine of their own. In a local run the four silent calls ended after 1.6 to 2.7 s,
+which fits two rules. `OverloadTest` reproduced each as a broken pipe.
+
+| rule | why an honest client met it | now |
+|---|---|---|
+| A sender that is a second behind is disconnected while others wait | A busy client, or a busy gateway, is soon that far behind. | Its read fails, and it gets 429. |
+| A refused body is read off before the reply, until 500 ms of silence, by at most 256 threads | The same pause, or a crowd. Closing with bytes unread resets the connection. | The reply goes first, and the body is discarded without a thread. |
+
+Longer limits would only have made it rarer, and would have delayed the refusal further.
+
+For the late 429s I suspected a convoy on the lane's lock. Thread dumps showed nobody there. All 32 starter threads were in
+`Thread.start`, the pool grew by about 200 a second, and the other requests lay in Jetty's queue, where no limit or timeout runs. One
+plan outlasted its client's 35 s.
+
+| option | outcome |
+|---|---|
+| Start all 3,000 threads beforehand | Not built. Every gateway would pay in memory and at each safepoint. |
+| Virtual threads | Not built. Solving never yields, so on one core a heavy plan would hold up everything. |
+| Refuse while the queue has been long for a second | Chosen. A refusal frees its thread, so one thread clears the queue. |
+
+Each row is one run of `--faults flood --long-tail --think-ms 500 --seed 22`, with the nodes and 4,460 clients on 8 cores of a shared machine.
+Its load matters more than the change, so compare only rows with like loads.
+
+| build | machine's load | calls with no reply | 429s: median, s | longest call, s |
+|---|---|---|---|---|
+| 0.2.0 | about 25 | 4 uploads | 3.1 | 21 |
+| refusals first | about 60 | 1 plan | 6.9 | over 35 |
+| and the queue's limit | about 70 | none | 4.7 | 29 |
+
+The third run's audit was cut short, so it has no verdict. Refusals are still not quick. The latest are the solver's, at a median of 9 s in that run: it
+turns a query away only when its pace has shown that the query would miss its deadline.

@@ -69,6 +69,10 @@ the manual said to restore one disk at a time. [Witnesses](old-disks.md) have si
   leader's stays. No run had lost a batch to it, but one could. I had read this code before, and guarded only against votes.
   Turning the queue off is not enough, since two leaders' appends can then cross, and a repeat is answered before it is synced.
   `AppendLine` takes requests one at a time, and holds each reply until the entries are on disk.
+- **That line could stall for good.** Ratis empties its queue of writes when it installs a checkpoint, and never ends their futures,
+  so every later reply waited behind them. It was found by reading. A backlog of 200 writes did not show it, since the disk was too quick;
+  holding the writer's thread did. The line now fails the open requests at an install. A timeout would have been simpler, but a reply that
+  stops waiting could acknowledge an entry that is not synced.
 
 ## Measurements
 

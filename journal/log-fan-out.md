@@ -55,6 +55,18 @@ Readers of the log's tail first shared look-ups by the rule for linearizable rea
 arrive. A band's replicas all ask at nearly the same moment, so all but the first would wait for a second look-up that
 they did not need. They now wait for the one under way and check again.
 
+## Failures that fed themselves
+
+**A failed read dropped the tail's cache,** in case its lists of holders were old. Every reader that was behind then made a look-up of
+its own at the leader. With holders refusing, nine simulated log nodes made 14,791 look-ups in 10 s. They now keep the cache, and refresh the
+part after the failed block at most twice a second each.
+
+**A paused leader could cost a replica 5 s,** if it was also one of the replica's three log nodes. The other two refused, since they could
+look nothing up during the election. Each peer was asked once, so the call then waited out its timeout on the paused one. My first
+simulation passed, because its elections took under half a second. With 0.8 s it showed a wait of 5.12 s. `Peers` now asks an unavailable
+peer again while it waits for a slow one, and the wait is under 2 s. A shorter timeout would have cut off large fetches. Whether this
+caused any of [the harness's long waits](fault-tests.md) is not known: all four were on cold JVMs.
+
 ## Not measured
 
 Six real nodes loaded 60M pairs at 3.7M pairs/s with no refusal, on 32 cores with a load average of 75 to 170 from other

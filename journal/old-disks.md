@@ -80,7 +80,7 @@ We gave up one thing: with three log nodes dead and not drained, a catalog that 
 That caught an upgrade. 0.1.0 stored no roster, so a cluster that had drained three founding log nodes and switched them off
 waited for them at its first start. A voter now adds the drains in its own checkpoint. Tried with three voters and a checkpoint
 made by 0.1.0, the cluster started without them. A lone voter reads its checkpoint only after the gate, so it still waits, as do
-voters whose checkpoints are older than the drains.
+voters whose checkpoints are older than the drains. `DrainedFoundersIT` repeats the trial, with this build's checkpoints and the rosters deleted.
 
 ## Fuzzing
 

@@ -51,6 +51,20 @@ Extendible hashing avoids that last problem. A page of 65,536 slots splits into 
 but never freed. A reader caught in a reused page either finds a name, which it checks byte for byte, or misses and sees
 that its page was replaced.
 
+## When the text does not fit
+
+A gateway with 40M names and a full heap needs about 3.7 GiB, so on a 4 GiB machine some text is evicted. With 12M names (523 MB) in a
+process held to 580 MiB, on a disk that reads 8 MB ahead, one run each:
+
+| | look-ups a second | read in the run |
+|---|---|---|
+| everything fits | 4.1M, with or without read-ahead | nothing |
+| read-ahead | 1,200 | 10.9 GB |
+| no read-ahead, chosen | 50,000 | 0.5 GB |
+
+I also tried overlapping the misses for repeated names in replay, as look-ups do. With half the names repeats it took 295 and 341 ns a name
+against 385 and 417, and with none 383 and 384 against 347 and 367. That is no clear gain, so it was dropped.
+
 ## Restart
 
 I had planned to keep the files across restarts and verify them. Replay takes 8 s at 40M names and moves 200 MB, so that

@@ -35,8 +35,8 @@ public final class BlockWriter implements AutoCloseable {
   private static final long MAX_HELD_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 10, MAX_BATCH_BYTES, 256 << 20);
 
-  /// Each gateway rests this long per gateway between small blocks, so the whole cluster commits
-  /// about 330 of them a second at most.
+  /// Each gateway rests this long per gateway between small blocks, and 120 ms at most. So up to 40
+  /// gateways commit about 330 of them a second at most, and each further one adds 8.
   private static final int PACE_MILLIS_PER_GATEWAY = 3;
 
   private static final Duration IDLE = Duration.ofSeconds(1);
