@@ -31,13 +31,13 @@ public final class Hub {
     routes.transport.serve(METHOD, new Hub(routes)::answer);
   }
 
-  static byte[] request(Section section, Errand errand) {
-    WireWriter out = new WireWriter(errand.request.length + 64);
+  static byte[] request(Section section, Errand.Kind kind, byte[] request) {
+    WireWriter out = new WireWriter(request.length + 64);
     out.writeVarint(VERSION);
     out.writeInt(section.first());
     out.writeInt(section.end());
-    out.writeText(errand.kind.name());
-    out.writeBytes(errand.request);
+    out.writeText(kind.name());
+    out.writeBytes(request);
     return out.toBytes();
   }
 

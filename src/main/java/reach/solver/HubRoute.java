@@ -1,15 +1,20 @@
 package reach.solver;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
 import reach.base.Deadline;
 import reach.base.WireReader;
 import reach.question.Request;
 import reach.rpc.Refusals;
 
 /// One call to a [Hub] for each section.
-record HubRoute(List<Section> sections, Hubs hubs, Gather.Caller groups) implements Route {
+///
+/// @param hubGroup the group whose replicas are a section's hubs, if only as a last resort
+record HubRoute(List<Section> sections, Hubs hubs, ToIntFunction<Section> hubGroup)
+    implements Route {
   /// Reaches any hub of a section, and keeps trying until the deadline.
   @FunctionalInterface
   interface Hubs {
@@ -22,7 +27,8 @@ record HubRoute(List<Section> sections, Hubs hubs, Gather.Caller groups) impleme
   public void deliver(Errand errand, Receiver receiver) {
     errand.visit(
         sections,
-        section -> hubs.call(section, Hub.request(section, errand), errand.deadline),
+        section ->
+            hubs.call(section, Hub.request(section, errand.kind, errand.request), errand.deadline),
         (section, call) -> {
           Duration half = errand.deadline.remaining().dividedBy(2);
           if (!Refusals.endsWithin(call, half.compareTo(PATIENCE) < 0 ? half : PATIENCE)) {
@@ -35,15 +41,18 @@ record HubRoute(List<Section> sections, Hubs hubs, Gather.Caller groups) impleme
         });
   }
 
-  /// While a hub is late, sends each of its groups a request with no question. That costs them
-  /// nothing, and shows which of them a refusal should name.
-  private void callTheRoll(Section section, CompletableFuture<byte[]> viaHub, Errand errand) {
+  /// While a section is late, sends each of its groups a request with no question. That costs them
+  /// next to nothing, and shows which of them a refusal should name. The hubs' own group comes
+  /// first, since no other can be heard without it.
+  private void callTheRoll(Section section, CompletableFuture<byte[]> late, Errand errand) {
     byte[] empty = new Request(errand.snapshot, List.of()).toBytes();
+    int first = hubGroup.applyAsInt(section);
     errand.visit(
-        section.groups(),
-        group -> groups.call(group.first(), empty, errand.deadline),
+        section.groups().stream().sorted(Comparator.comparing(g -> g.first() != first)).toList(),
+        group ->
+            hubs.call(section, Hub.request(group, Errand.Kind.ANSWERS, empty), errand.deadline),
         (group, call) -> {
-          Refusals.endsWithin(CompletableFuture.anyOf(viaHub, call), errand.deadline.remaining());
+          Refusals.endsWithin(CompletableFuture.anyOf(late, call), errand.deadline.remaining());
           if (errand.deadline.passed()) {
             errand.await(group, call);
           }

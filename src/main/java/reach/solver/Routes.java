@@ -93,7 +93,7 @@ public final class Routes {
             hedger.call(
                 () -> hubsOf(section, table),
                 new Hedger.Call(Hub.METHOD, message, weight, deadline)),
-        groupCaller(Errand.Kind.ANSWERS, 1));
+        table::group);
   }
 
   private boolean isDirect() {

@@ -34,7 +34,8 @@ final class SizeLoans {
   private static final String METHOD = "solver.sizes";
   private static final int VERSION = 2;
   private static final int BRANCHES = 4;
-  private static final Duration PING_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration PING_PERIOD = Duration.ofMillis(250);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final byte[] NOT_YET = {};
 
@@ -140,8 +141,7 @@ final class SizeLoans {
     request.writeLong(snapshot);
     request.writeBoolean(urgent);
     try {
-      call(lender, Transport.PING, new byte[0], PING_TIMEOUT);
-      WireReader in = new WireReader(call(lender, METHOD, request.toBytes(), TIMEOUT));
+      WireReader in = new WireReader(callWhileAlive(lender, request.toBytes()));
       return in.hasMore()
           ? new Outcome.Lent(new Sizes(in.readLong(), SizeTable.read(in)))
           : new Outcome.NotYet();
@@ -151,7 +151,16 @@ final class SizeLoans {
     }
   }
 
-  private byte[] call(Member lender, String method, byte[] request, Duration timeout) {
-    return Refusals.await(transport.call(lender.rpc(), method, request, Deadline.after(timeout)));
+  private byte[] callWhileAlive(Member lender, byte[] request) {
+    var loan = transport.call(lender.rpc(), METHOD, request, Deadline.after(TIMEOUT));
+    try {
+      while (!Refusals.endsWithin(loan, PING_PERIOD)) {
+        Deadline silent = Deadline.after(PING_TIMEOUT);
+        Refusals.await(transport.call(lender.rpc(), Transport.PING, new byte[0], silent));
+      }
+      return Refusals.await(loan);
+    } finally {
+      loan.cancel(false);
+    }
   }
 }

@@ -71,6 +71,7 @@ final class StandingSizes implements SizeLoans.Lender, AutoCloseable {
   private volatile Ledger.@Nullable Head wanted;
   private volatile @Nullable Gather underWay;
   private volatile @Nullable Refusal lastRefusal;
+  private volatile boolean lacksNames;
   private volatile boolean closed;
 
   StandingSizes(Routes routes, Names names, Consumer<Deadline> syncNames, MeterRegistry meters) {
@@ -125,8 +126,10 @@ final class StandingSizes implements SizeLoans.Lender, AutoCloseable {
   @Override
   public void pursue(long snapshot) throws InterruptedException {
     want(ledger.head(Deadline.after(PURSUIT)));
+    boolean lackedNames = lacksNames;
+    int named = names.size();
     if (!reaches(snapshot, Deadline.after(PURSUIT))) {
-      if (lastRefusal != null) {
+      if (lastRefusal != null || (lackedNames && lacksNames && names.size() == named)) {
         throw whyBehind();
       }
       routes.gather(snapshot, Deadline.after(PURSUIT)).callTheRoll();
@@ -311,7 +314,12 @@ final class StandingSizes implements SizeLoans.Lender, AutoCloseable {
   private void publish(SizeTable next, List<Tally> growth, Ledger.Head head, String how) {
     underWay = null;
     if (growth.stream().mapToInt(Tally::limit).reduce(next.limit(), Math::max) > names.size()) {
-      syncNames.accept(Deadline.after(LEAP_TIMEOUT));
+      lacksNames = true;
+      try {
+        syncNames.accept(Deadline.after(LEAP_TIMEOUT));
+      } finally {
+        lacksNames = false;
+      }
     }
     tableLock.writeLock().lock();
     try {

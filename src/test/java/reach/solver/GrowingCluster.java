@@ -56,7 +56,7 @@ final class GrowingCluster implements Ledger, AutoCloseable {
     gateways.forEach(gateway -> sizes.add(start(gateway)));
   }
 
-  StandingSizes start(Member gateway) {
+  private StandingSizes start(Member gateway) {
     var names = NameTable.of(IntStream.rangeClosed(0, GROUPS).mapToObj(i -> "s" + i).toList());
     return new StandingSizes(routesOf(gateway), names, _ -> {}, new SimpleMeterRegistry());
   }

@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.solver.GrowingCluster.GROUPS;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import reach.base.Deadline;
 import reach.cluster.Address;
 import reach.cluster.Member;
 import reach.cluster.Role;
+import reach.names.NameTable;
+import reach.rpc.Refusals;
 
 /// Hubs and loans, with 24 gateways that follow the sizes of 36 groups.
 class ManyGatewaysTest {
@@ -72,6 +78,17 @@ class ManyGatewaysTest {
     for (Member node : cluster.shardNodes()) {
       cluster.network.cut(cluster.gateways().getFirst().rpc(), node.rpc());
     }
+    cluster.snapshot = 5_000;
+    assertThat(cluster.newestAt(1, PATIENTLY)).isEqualTo(cluster.trueSizes());
+  }
+
+  @Test
+  void elderWhoseDictionaryIsStuckIsPassedOver() throws InterruptedException {
+    cluster.sizes.getFirst().close();
+    Routes routes = cluster.routesOf(cluster.gateways().getFirst());
+    Consumer<Deadline> never = _ -> Refusals.await(new CompletableFuture<>());
+    cluster.sizes.set(
+        0, new StandingSizes(routes, NameTable.of(List.of()), never, new SimpleMeterRegistry()));
     cluster.snapshot = 5_000;
     assertThat(cluster.newestAt(1, PATIENTLY)).isEqualTo(cluster.trueSizes());
   }
