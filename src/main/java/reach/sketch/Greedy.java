@@ -22,10 +22,8 @@ public final class Greedy {
   /// Picks are near-equal if the last adds this share of their mean.
   private static final double LEVEL = 0.5;
 
-  /// Retaking goes on while a pass adds this share of the picks' value.
-  private static final double WORTHWHILE_PASS = 0.001;
-
-  private static final int MAX_PASSES = 8;
+  /// A plan may gain next to nothing in its first passes and still tip over in a later one.
+  private static final int MAX_PASSES = 24;
 
   /// Bounds the passes times the square of the picks, which is what retaking costs.
   private static final int MAX_WORK = 50_000_000;
@@ -102,9 +100,12 @@ public final class Greedy {
       return first;
     }
     int[] columns = first.stream().mapToInt(pick -> coverage.columnOf(pick.label)).toArray();
-    int passes = Math.min(MAX_PASSES, MAX_WORK / count / count);
-    while (passes > 0 && retake(columns) > WORTHWHILE_PASS * total) {
-      passes--;
+    int passes = 0;
+    while (passes < Math.min(MAX_PASSES, MAX_WORK / count / count) && retake(columns)) {
+      passes++;
+    }
+    if (passes == 0) {
+      return first;
     }
     double[] kept = new double[weights.length];
     for (int column : columns) {
@@ -115,9 +116,9 @@ public final class Greedy {
     return new Greedy(coverage, tieOrder, kept).take(count);
   }
 
-  /// One pass over the taken columns, which it replaces. Returns the value that this added.
-  private double retake(int[] columns) {
-    double added = 0;
+  /// One pass over the taken columns, which it replaces. Returns whether any changed.
+  private boolean retake(int[] columns) {
+    boolean changed = false;
     for (int slot = 0; slot < columns.length; slot++) {
       coverage.release(coverage.label(columns[slot]));
       double before = value(columns[slot]);
@@ -131,9 +132,9 @@ public final class Greedy {
         }
       }
       coverage.take(coverage.label(columns[slot]));
-      added += best - before;
+      changed |= best > before;
     }
-    return added;
+    return changed;
   }
 
   /// Drops columns that fell below the floor, and collects those that share the best value.
