@@ -31,6 +31,9 @@ final class AudienceScan {
   private final @Nullable Crowd known;
   private long done;
 
+  /// The position at which the current piece ends.
+  private long end;
+
   /// The members' share of each piece so far, times its length.
   private double memberLength;
 
@@ -144,11 +147,17 @@ final class AudienceScan {
       run.range(start, start + length);
     }
     done += length;
+    end = start + length;
     if (members != Members.EVERYONE && known == null) {
       members.startRange((double) length / Arc.CIRCLE * households, conditions.isEmpty());
       findMembers();
     }
     memberLength += members.share() * (double) length;
+  }
+
+  /// Tells each run where in the current piece the first `length` of the arc ends.
+  void cutAt(long length) {
+    runs.forEach(run -> run.cutAt(end - (done - length)));
   }
 
   void scan(Selector selector, RunScan.Sink sink) {

@@ -45,10 +45,14 @@ final class RunScan {
   /// The [Members#changes] as of which `selected` holds members only; -1 if it may hold others.
   private long selectedAt;
 
+  private long end;
   private int to;
 
   /// The first ordinal of the range.
   int from;
+
+  /// The first ordinal of the range that is past a count's cut.
+  int cut;
 
   long scannedPairs;
 
@@ -63,12 +67,18 @@ final class RunScan {
   /// Limits later scans to the positions from `start` up to `end`.
   void range(long start, long end) {
     endRange();
+    this.end = end;
     from = rows.ordinalAt(start);
     to = rows.ordinalAt(end);
     if (among != null) {
       selected = among.clone();
       selected.removeIf((int ordinal) -> ordinal < from || ordinal >= to);
     }
+  }
+
+  /// Cuts the range at a position, which may lie outside it.
+  void cutAt(long position) {
+    cut = position >= end ? to : rows.ordinalAt(position);
   }
 
   /// Ends the scan, and gives ordinals that include every member's, if it came to know them.

@@ -19,8 +19,6 @@ final class Sampler implements RunScan.Sink {
   /// A piece aims this far past the share, so that it is seldom followed by another.
   private static final double MARGIN = 1.1;
 
-  private static final double GROWTH_PER_ROW = 4;
-
   private final Regrouper postings;
   private SketchBuilder piece;
   private long heldPairs;
@@ -34,7 +32,6 @@ final class Sampler implements RunScan.Sink {
       AudienceScan audience, Question.Sample question, Selector selector, long snapshot) {
     Sketch.Terms terms = new Sketch.Terms(question.arc(), question.cap(), snapshot);
     Sampler sampler = new Sampler(terms);
-    boolean ranked = question.segments() instanceof Segments.Ranked;
     double firstRate = firstRate(audience, question, selector);
     List<Sketch> pieces = new ArrayList<>();
     long cost = 0;
@@ -42,9 +39,7 @@ final class Sampler implements RunScan.Sink {
     while (!audience.finished() && cost <= question.share()) {
       long before = audience.done();
       double filling = Math.max(0.1, MARGIN * question.share() / (cost + 1) - 1);
-      // A pool's arc is often far longer than its share, and few rows are a poor guide to how far.
-      double trusted = ranked ? filling : Math.min(filling, GROWTH_PER_ROW * (rows + 1));
-      audience.advance(firstRate, Math.min(PIECE_PAIRS / (sampler.heldPairs + 1), trusted));
+      audience.advance(firstRate, Math.min(PIECE_PAIRS / (sampler.heldPairs + 1), filling));
       double growth = (double) (audience.done() - before) / (double) Math.max(1, before);
       // The pieces so far show how much room this one needs.
       sampler.piece = new SketchBuilder(terms, room(rows, growth), room(cost, growth));

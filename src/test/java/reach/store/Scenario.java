@@ -78,7 +78,7 @@ final class Scenario {
   }
 
   /// Counts of some picks, and then questions about the same audience and those left uncovered, on
-  /// arcs inside the first count's and outside it.
+  /// arcs inside the first count's, right after it and elsewhere.
   Question[] review() {
     Audience audience = audience();
     int[] picks = some(8);
@@ -87,13 +87,27 @@ final class Scenario {
     Arc inside =
         counted.turned(skipped).withLength(random.nextLong(counted.length() - skipped + 1));
     int budget = 1 + random.nextInt(1_000_000);
+    Arc following = counted.turned(counted.length()).withLength(arc().length());
     return new Question[] {
       new Question.Count(audience, new Segments.Ranked(picks), counted),
+      new Question.Count(audience, new Segments.Ranked(picks), following),
       new Question.Count(audience, new Segments.Ranked(picks), inside),
       new Question.Sample(audience.without(picks), selection(), inside, 3, budget, budget),
       new Question.Sample(audience.without(picks), selection(), arc(), 3, budget, budget),
       new Question.Sample(audience, selection(), inside, Sketch.UNCAPPED, budget, budget),
       new Question.Count(audience.without(picks), new Segments.All(), counted)
+    };
+  }
+
+  /// The same count on two arcs that meet, often exactly at a household.
+  Question[] adjacentCounts() {
+    Audience audience = audience();
+    Segments picks = new Segments.Ranked(some(30));
+    Arc first = arc();
+    Arc second =
+        first.turned(first.length()).withLength(random.nextLong(Arc.CIRCLE - first.length() + 1));
+    return new Question[] {
+      new Question.Count(audience, picks, first), new Question.Count(audience, picks, second)
     };
   }
 

@@ -68,6 +68,7 @@ class StoreModelTest {
         model.check(store, at, scenario.question(horizon, at));
       }
       model.check(store, random.nextLong(horizon, store.applied() + 1), scenario.review());
+      model.check(store, random.nextLong(horizon, store.applied() + 1), scenario.adjacentCounts());
     }
     for (long at = 0; at <= model.snapshots(); at++) {
       checkUnlessExpired(model, store, at, scenario.question(horizon, at), horizon);
@@ -91,6 +92,7 @@ class StoreModelTest {
         model.check(store, at, scenario.question(0, at));
       }
       model.check(store, 9, scenario.review());
+      model.check(store, 9, scenario.adjacentCounts());
     }
   }
 
