@@ -45,6 +45,10 @@ final class HubTable {
     return section.first() + place % section.size();
   }
 
+  boolean hasSpares() {
+    return spares.stream().anyMatch(section -> !section.isEmpty());
+  }
+
   /// The section's preferred hubs, if any.
   List<Member> spares(Section section) {
     List<Member> all = spares.get(sections.indexOf(section));

@@ -23,6 +23,9 @@ public final class Routes {
   /// With no more groups than this, the extra hop costs more than the calls that it saves.
   static final int MAX_DIRECT = 24;
 
+  /// Hubs that also hold replicas take time from answering, so they pay off only past this many.
+  static final int MAX_DIRECT_WITHOUT_SPARES = 64;
+
   /// How many ordinary calls' time a call may take before it counts as slow.
   private static final int HUB_WEIGHT = 4;
 
@@ -97,7 +100,8 @@ public final class Routes {
   }
 
   private boolean isDirect() {
-    return all.size() <= MAX_DIRECT;
+    return all.size() <= MAX_DIRECT
+        || (all.size() <= MAX_DIRECT_WITHOUT_SPARES && !hubs.get(self).hasSpares());
   }
 
   private List<Address> hubsOf(Section section, HubTable table) {

@@ -24,7 +24,7 @@ import reach.sketch.SketchSpec;
 /// Gateways' size tables over stand-in groups, each on three nodes of its own. With every snapshot,
 /// each group gives segment 0 another [#GAIN] households, and the segment after its own number one.
 final class GrowingCluster implements Ledger, AutoCloseable {
-  static final int GROUPS = 36;
+  static final int GROUPS = 81;
   static final int GAIN = 1_000;
 
   final LocalNetwork network = new LocalNetwork();

@@ -20,9 +20,9 @@ import reach.cluster.Role;
 import reach.names.NameTable;
 import reach.rpc.Refusals;
 
-/// Hubs and loans, with 24 gateways that follow the sizes of 36 groups.
+/// Hubs and loans, with 18 gateways that follow the sizes of 81 groups, in 9 sections.
 class ManyGatewaysTest {
-  private static final int GATEWAYS = 24;
+  private static final int GATEWAYS = 18;
   private static final int LAST = GATEWAYS - 1;
   private static final Duration PATIENTLY = Duration.ofSeconds(60);
 
@@ -47,14 +47,14 @@ class ManyGatewaysTest {
   void gatewaysKeepToFewNodesAndShareThemEvenly() {
     List<List<Address>> hops =
         cluster.gateways().stream().map(gateway -> cluster.routesOf(gateway).firstHops()).toList();
-    assertThat(hops).allSatisfy(nodes -> assertThat(nodes).hasSize(6 * 3));
+    assertThat(hops).allSatisfy(nodes -> assertThat(nodes).hasSize(9 * 3));
     var callers =
         hops.stream()
             .flatMap(List::stream)
             .collect(Collectors.groupingBy(node -> node, Collectors.counting()));
     List<Member> hubs = cluster.shardNodes().stream().skip(spares() == 0 ? 0 : 3 * GROUPS).toList();
     assertThat(callers).containsOnlyKeys(hubs.stream().map(Member::rpc).toList());
-    assertThat(callers.values()).containsOnly(GATEWAYS * 6L * 3 / hubs.size());
+    assertThat(callers.values()).containsOnly(GATEWAYS * 9L * 3 / hubs.size());
   }
 
   @Test
@@ -116,20 +116,20 @@ class ManyGatewaysTest {
 
   @Test
   void lostGroupIsNamedWhetherOrNotItHoldsTheHubs() throws InterruptedException {
-    cluster.replicas(11).forEach(node -> cluster.network.pause(node.rpc()));
+    cluster.replicas(17).forEach(node -> cluster.network.pause(node.rpc()));
     cluster.snapshot = 2;
-    // Group 11 holds hubs for the last gateway, and none for the first.
-    expectRefusalToName(0, "shard 11");
-    expectRefusalToName(LAST, "shard 11");
+    // Group 17 holds hubs for the last gateway, and none for the first.
+    expectRefusalToName(0, "shard 17");
+    expectRefusalToName(LAST, "shard 17");
     cluster.network.heal();
     expectTrueSizesFrom(0);
   }
 
   @Test
   void lostGroupIsNamedByAGatewayThatIsFarBehind() {
-    cluster.replicas(11).forEach(node -> cluster.network.kill(node.rpc()));
+    cluster.replicas(17).forEach(node -> cluster.network.kill(node.rpc()));
     cluster.snapshot = 5_000;
-    expectRefusalToName(LAST, "shard 11");
+    expectRefusalToName(LAST, "shard 17");
   }
 
   private void expectRefusalToName(int gateway, String shard) {

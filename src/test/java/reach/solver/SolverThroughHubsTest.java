@@ -4,6 +4,6 @@ package reach.solver;
 class SolverThroughHubsTest extends SolverTest {
   @Override
   int groups() {
-    return Routes.MAX_DIRECT + 8;
+    return Routes.MAX_DIRECT_WITHOUT_SPARES + 2;
   }
 }

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class SpareHubsTest extends ManyGatewaysTest {
   @Override
   int spares() {
-    return 24;
+    return 54;
   }
 
   @Test
