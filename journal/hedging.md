@@ -68,3 +68,16 @@ Measured with 80 threads on two stub gateways that answer in 0.7 to 1.4 s:
 | Both paused for 2.5 s | 3.9 s, with 71 extra calls | 3.8 s, with 65 |
 
 A planner with a client of its own gains nothing.
+
+## Hubs multiply hedges
+
+Straight after a load on 100 machines, the shard nodes' query code was still interpreted. Two trios that were both replicas and [hubs](fan-out.md#hubs) stayed at 100%
+for 25 s, and plans waited up to 25 s on wide data and 31 s on deep. An overloaded node answers pings late, so it counted as silent, and a silent
+hedge needs no budget. All three hubs then did every round, each hedged its own calls, and 70% of those were cancelled. The compiler got under a tenth of the
+core, so the nodes stayed slow.
+
+- A peer that answered its last ping late is still avoided, but a call that is under way there gets twice that ping's time.
+- If the next replica is silent too, the hedge waits a second.
+- A call has a weight. One to a hub gets four times as long before it is slow or stuck, and a bulk count ten times.
+
+The next cluster had no such storm, but its hubs were also spares, so I cannot say how much is due to which.

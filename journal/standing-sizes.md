@@ -41,3 +41,26 @@ are corrected for it; pools of near-equal segments reach 99.6% in two rounds.
   An idle follower now rests eight times as long as its last step.
 - A restarted gateway counted afresh from all groups while calling itself ready. It now borrows a peer's
   table, and is ready only once the sizes stand.
+
+## Many gateways after a bulk load
+
+On 1,000 machines no plan was answered for three minutes after the load. Each of 200 gateways asked each of 200 groups for the same growth. The
+work was gateways × pairs, at 32M pairs a second.
+
+| option | verdict |
+|---|---|
+| A wider window of groups | The CPU records showed that it would not help: [scale](scale.md). |
+| One gateway counts every step, and the steps travel down a tree | It puts three more hops and a stranger's pauses on every plan's path. Steady growth is cheap for the shards, about 2% of a core. Not built. |
+| Hubs cache the growth | Gateways ask for different intervals, and would have to agree on a chain of them. Not built. |
+| Count as before, but borrow a whole table when far behind | Chosen. A table is 4M or 40M packed numbers, however much was loaded. |
+
+**How far is far?** The count of snapshots says little: a live batch has 50,000 rows and a bulk one 200,000 or more. The rate of the last step is wrong
+at both ends of a load. The catalog could keep a running total of bytes, but that changes its stored format. Asking one group is an exact sample, and costs
+one call.
+
+**Who waits for whom.** Only a waiting query makes a lender catch up. Otherwise every idle gateway would keep the root counting and the tree copying
+throughout the load, on the machines that limit it. A fixed patience with a lender would let more and more gateways start counting just when counting is
+slow, which is the old collapse. So a borrower waits as long as its lender answers pings, reaches every group and is not stuck on names. The last
+condition came from a review: a root with a full disk would have kept every starting gateway waiting.
+
+On 100 machines, with 26 gateways, a load then ended with 2 counts and about 40 loans, all done in about 10 s.
