@@ -94,3 +94,60 @@ So tuning will not close the gap. Plans for a large, middling or small target ar
 With 200 groups in place of 4, the same plans took 280 ms in place of 85, before the last step above. A group then holds so
 few of a sample's households that reading their whole rows beats opening 300 lists, and 22M pairs are read in place of 5M.
 Each group is also sent the probe's pool, 6 MB a plan in all. That is the cost to attack for a large cluster.
+
+## One group among 200
+
+Every group takes part in every plan, so on a large cluster one group's CPU for a plan sets the wait.
+
+A throwaway driver recorded the requests of 600 plans of the mix, made for 200 groups on 2B pairs. It replayed them against one group's
+store of 10M pairs. For each plan it also applied a live slice of 100 pairs and asked for the growth of about 6,000, and it flushed every 500 plans. Old and new took
+turns in one JVM, 25 plans at a time, on a machine with a load average over 100. Times are thread CPU in the second half of 4,800 plans,
+from two runs. Equal builds differ by up to 5%, and a quiet machine took 30% to 40% less. A digest of all replies was the same.
+
+| for one group | wide, before | after | deep, before | after |
+|---|---|---|---|---|
+| a plan of solver 3, ms | 1.14, 1.20 | 0.94, 0.96 | 3.08, 3.03 | 2.61, 2.59 |
+| its requests, kB | 17.9 | 8.2 | 46.5 | 26.8 |
+| a plan of solver 2, ms | 1.31, 1.34 | 1.12, 1.16 | 3.47, 3.37 | 2.81, 2.82 |
+| its requests, kB | 25.5 | 17.0 | 53.8 | 32.5 |
+| recent growth, ms | 0.41, 0.41 | 0.18, 0.18 | 0.45, 0.41 | 0.25, 0.24 |
+| a plan of solver 3 at 4 groups, 500M pairs each, no ingest, ms | 23.4, 23.5 | 18.9, 18.8 | 37.9, 44.2 | 32.9, 35.5 |
+
+Before is `1f4bd84`'s store and after is `bc135c2`'s. `./reach density --pairs 1B --groups 40 --plans 40 plans`, with solver 2 and before the last
+step, gave 23.2 and 20.1 ms a group. I did not rerun it at 5B pairs.
+
+**I expected fixed costs, and found reading.** Decoding requests and building filters were about a tenth. A wide plan reads 70,000 pairs of a group, and a deep
+one opens 4,000 lists.
+
+| change | commit | effect |
+|---|---|---|
+| Recent growth is kept in arrays for each snapshot, in place of up to 512 tiny runs | `e615823` | halves its cost |
+| Segment lists travel bit-packed, as gaps if they ascend | `e615823` | the bytes above, for about 3% more CPU |
+| Without a target, the lists' lengths size a sketch's first piece. It used to scout 32 households by their rows, 107,000 pairs on deep data. | `b3958d2` | with the next row, 12% of a deep plan and 4% of a wide one |
+| A pool's filter is built only once look-ups have cost as much, and a cursor keeps the pages that it has checked | `b3958d2` | |
+| A page is copied by a loop of longs, in place of `MemorySegment.copy` | `b3958d2` | 3% to 9% |
+| A tally is bit-packed in blocks | `1c95f89` | 43% fewer bytes, and built in about 55% of the time |
+| Counts of adjacent arcs share one pass over the lists | `bc135c2` | 10% of a wide plan, and nothing measurable on deep |
+
+**Growth could exhaust the heap.** A fault run killed four shard nodes at once. For a pinned plan with a pool of 100,000 segments, growth kept arrays
+for the whole pool for each of a hundred tiny runs. It now keeps none (`b3958d2`).
+
+**The slow count after a load is not explained.** One group of the 1,000 machines seemed to take 2.4 s where others took 0.2. Here the last tenth of a load takes 15 to 30 ms, and nine tenths
+inside a merged run 120 to 330 ms. Without the optimising compiler they take three to five times as long. Summing by pages of labels made this quicker on deep data, 330 to 160 ms in one run,
+and no quicker on wide. A cold JVM and a merged run could together give 2.4 s, but I did not reproduce it.
+
+### What did not help there
+
+| try | result |
+|---|---|
+| Varints without branches | Growth was 13% to 18% slower. |
+| A cost model with cheaper lists, a table of places twice as large, one for small runs too, one cursor for a list's skips and chunks, decoding four gaps at a time | Each was within the noise. |
+| Prefetching two of a page's four cache lines | 11% to 21% slower. |
+| Limiting how fast a pool's pieces grow (`b3958d2`) | It was meant for solver 2's pilots on deep data, which read 276,000 pairs to keep 4,750. Solver 3 cuts those arcs itself and it then gained nothing, so `bc135c2` removes it. |
+
+Skipping the checksums altogether saved only 5% to 7%, so I did not try checking many pages in one call. A cache of decoded lists might save a sixth. I did not
+build it, as it would look best where a whole group fits in it. Writing a repeated list once in a request would save 2 to 4 kB.
+
+**The compiler costs as much as the first 10,000 wide plans,** 10 s. `-XX:InlineSmallCode=1000` made that 7 s with plans no slower, in one run of the store alone.
+
+A plan pinned far back on deep data still takes seconds. Only rows say when a pair arrived, so I see no cheap cure short of a new format.
