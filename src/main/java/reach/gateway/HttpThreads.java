@@ -3,8 +3,6 @@ package reach.gateway;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
-import org.jspecify.annotations.Nullable;
-import reach.base.Deadline;
 import reach.base.Pools;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -18,10 +16,11 @@ import reach.base.Refusal;
 final class HttpThreads extends QueuedThreadPool {
   private static final int SPARE = 128;
   private static final int STARTERS = 32;
-  private static final int LONG_QUEUE = 256;
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final int LONG_QUEUE = 64;
+  private static final Duration PATIENCE = Duration.ofMillis(1_500);
+  private static final Duration NEGLIGIBLE = Duration.ofMillis(100);
 
-  private volatile @Nullable Deadline longQueueTolerated;
+  private volatile long lastWaitNanos;
   private final Executor starters = Pools.fixed("http-starter", STARTERS);
 
   /// @param laneThreads the most threads that the lanes can hold
@@ -32,17 +31,29 @@ final class HttpThreads extends QueuedThreadPool {
     setStopTimeout(1000);
   }
 
-  /// Refuses while a long queue has been waiting for threads. That frees the caller's thread for
-  /// the next request, so one thread can soon answer them all.
-  void requireRoom() {
-    Deadline tolerated = longQueueTolerated;
-    if (getQueue().size() < LONG_QUEUE) {
-      longQueueTolerated = null;
-    } else if (tolerated == null) {
-      longQueueTolerated = Deadline.after(PATIENCE);
-    } else if (tolerated.passed()) {
+  @Override
+  public void execute(Runnable job) {
+    long queuedAt = System.nanoTime();
+    super.execute(
+        () -> {
+          lastWaitNanos = System.nanoTime() - queuedAt;
+          job.run();
+        });
+  }
+
+  /// Counts the wait for a thread against a request, and refuses it while a long queue is that
+  /// late. A refusal frees its thread for the next request, so one thread can soon answer them all.
+  ///
+  /// The queue keeps its order, so the latest job's wait stands for the caller's.
+  void admit(Patience patience) {
+    Duration waited = Duration.ofNanos(lastWaitNanos);
+    if (waited.compareTo(NEGLIGIBLE) < 0 || getQueue().isEmpty()) {
+      return;
+    }
+    if (waited.compareTo(PATIENCE) > 0 && getQueue().size() >= LONG_QUEUE) {
       throw new Refusal(Reason.OVERLOADED, "requests come faster than this gateway can take them");
     }
+    patience.waited(waited);
   }
 
   @Override

@@ -77,11 +77,11 @@ final class Router {
     Handler handler =
         context -> {
           Timer.Sample sample = Timer.start(meters);
+          var patience = new Patience(context);
           if (method.equals(HandlerType.POST) && right != Access.Right.OPERATE) {
-            threads.requireRoom();
+            threads.admit(patience);
           }
           Lane lane = laneOf.apply(context);
-          var patience = new Patience(context);
           access.check(context.header("Authorization"), right, lane, patience);
           if (path.startsWith("/v1/")) {
             obstacle.get().ifPresent(Router::unavailable);

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import reach.api.PlanRequest;
 
 class OverloadTest extends WithGateway {
 
@@ -64,6 +65,9 @@ class OverloadTest extends WithGateway {
               return plans.stream().filter(CompletableFuture::isDone).count() >= 100;
             });
     plans.stream().filter(CompletableFuture::isDone).forEach(plan -> problem(plan.join(), 429));
+    assertThat(server.asked)
+        .as("the wait for a thread counts against the timeout")
+        .anyMatch(asked -> ((PlanRequest) asked).when().timeoutMs() < 29_500);
     release();
     assertThat(plans).map(plan -> plan.join().statusCode()).containsOnly(200, 429);
     json(plan(), 200);
