@@ -61,6 +61,12 @@ they did not need. They now wait for the one under way and check again.
 its own at the leader. With holders refusing, nine simulated log nodes made 14,791 look-ups in 10 s. They now keep the cache, and refresh the
 part after the failed block at most twice a second each.
 
+**Saturated log nodes were sent everything twice.** A write or read that outlasted a fixed patience went to further nodes, which were as slow. On
+ten one-core log nodes, 49% of writes and 66% of replicas' fetches were cancelled, and each took about a third of what an unsaturated one does.
+With every call taking 0.7 s, the simulation sent each block to 8 nodes. The patience is now at least three times the recent answers' time, and it
+sends 3. A budget for stand-ins was not built: it could be empty when a node dies. The cap of 1.5 s keeps a paused node's cost bounded, so
+calls that all take longer than that are still repeated.
+
 **A paused leader could cost a replica 5 s,** if it was also one of the replica's three log nodes. The other two refused, since they could
 look nothing up during the election. Each peer was asked once, so the call then waited out its timeout on the paused one. My first
 simulation passed, because its elections took under half a second. With 0.8 s it showed a wait of 5.12 s. `Peers` now asks an unavailable

@@ -1,5 +1,7 @@
 package reach.host;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -21,17 +23,31 @@ import reach.rpc.Transport;
 public final class Peers {
   private static final Duration SHUNNED = Duration.ofSeconds(5);
 
+  /// Half of the 3 s that a paused node may cost, since a read can meet it at two hops.
+  private static final Duration MAX_BULK_PATIENCE = Duration.ofMillis(1_500);
+
   /// @param patience how long a peer may take before another is asked as well
   @SuppressWarnings("ArrayRecordComponent") // never compared
   public record Call(String method, byte[] request, Duration patience, Deadline deadline) {}
 
   private final Transport transport;
   private final Scheduler scheduler;
+  private final Pace pace;
   private final Map<String, Deadline> shunned = new HashMap<>();
 
   public Peers(Transport transport, Scheduler scheduler) {
+    this(transport, scheduler, Duration.ZERO);
+  }
+
+  private Peers(Transport transport, Scheduler scheduler, Duration maxStretch) {
     this.transport = transport;
     this.scheduler = scheduler;
+    pace = new Pace(scheduler, maxStretch);
+  }
+
+  /// For one kind of call that moves many bytes. Its patience grows while all peers are slow.
+  public static Peers forBulk(Host host) {
+    return new Peers(host.transport(), host.scheduler(), MAX_BULK_PATIENCE);
   }
 
   /// The first reply from any candidate.
@@ -47,6 +63,7 @@ public final class Peers {
   public Map<String, byte[]> ask(List<Member> candidates, int needed, Call call) {
     var unasked = new ArrayDeque<>(promptFirst(candidates));
     var pending = new LinkedHashMap<String, CompletableFuture<byte[]>>();
+    var askedAt = new HashMap<String, Long>();
     var unavailable = new LinkedHashSet<String>();
     var replies = new LinkedHashMap<String, byte[]>();
     var refusal = new Refusal(Reason.UNAVAILABLE, "too few nodes to ask for " + call.method());
@@ -68,6 +85,7 @@ public final class Peers {
               }
             } else {
               replies.put(name, reply.resultNow());
+              pace.answeredIn(scheduler.clock().nanos() - requireNonNull(askedAt.get(name)));
             }
           }
         }
@@ -87,13 +105,14 @@ public final class Peers {
         slow = Math.min(slow, pending.size());
         while (replies.size() + pending.size() - slow < needed && !unasked.isEmpty()) {
           Member peer = unasked.remove();
+          askedAt.put(peer.name(), scheduler.clock().nanos());
           var reply = transport.call(peer.rpc(), call.method(), call.request(), call.deadline());
           pending.put(peer.name(), reply);
           var _ = reply.whenComplete((_, _) -> answered.fire());
-          patience = call.deadline().atMost(call.patience());
+          patience = call.deadline().atMost(pace.patience(call.patience()));
         }
         if (!unavailable.isEmpty()) {
-          patience = patience.atMost(call.patience());
+          patience = patience.atMost(pace.patience(call.patience()));
         }
         scheduler.await(next, patience.remaining());
       }

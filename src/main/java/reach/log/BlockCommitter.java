@@ -41,7 +41,7 @@ final class BlockCommitter {
   BlockCommitter(Host host, ManifestClient manifest) {
     this.host = host;
     this.manifest = manifest;
-    logs = new Peers(host.transport(), host.scheduler());
+    logs = Peers.forBulk(host);
     committedBytes = host.meters().counter("reach.ingest.committed.bytes");
     syncTime = host.meters().timer("reach.ingest.sync");
     commitTime = host.meters().timer("reach.ingest.commit");

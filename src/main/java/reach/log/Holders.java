@@ -19,7 +19,7 @@ final class Holders {
   Holders(Host host, ManifestClient manifest) {
     this.host = host;
     this.manifest = manifest;
-    peers = new Peers(host.transport(), host.scheduler());
+    peers = Peers.forBulk(host);
     groups = host.config().sharding().groups();
   }
 

@@ -26,7 +26,7 @@ public final class LogReader {
     this.host = host;
     this.manifest = manifest;
     bands = Bands.of(host.config());
-    relays = new Peers(host.transport(), host.scheduler());
+    relays = Peers.forBulk(host);
   }
 
   /// A group's slices for the next snapshots after `after`: a few megabytes, or none.

@@ -111,6 +111,43 @@ class ScenarioTest {
   }
 
   @Test
+  void logNodesThatAreAllSlowGetNoExtraWorkAndAPausedOneIsStillPassedOver() {
+    play(
+        new Shape(12, 3, 9, 3, 1, 1, 12),
+        cluster -> {
+          cluster.clients.busy = false;
+          SimNode gateway = cluster.nodes.getFirst();
+          List<String> methods = List.of("log.put", "log.follow");
+          methods.forEach(method -> cluster.network.slowness.put(method, Duration.ofMillis(700)));
+          Runnable round =
+              () -> {
+                awaitAnswer(cluster, gateway, 0, cluster.on(gateway, cluster.clients::ingest));
+                cluster.passSeconds(2);
+              };
+          IntStream.range(0, 5).forEach(_ -> round.run());
+          int puts = cluster.network.calls("log.put");
+          int follows = cluster.network.calls("log.follow");
+          IntStream.range(0, 10).forEach(_ -> round.run());
+          assertThat(cluster.network.calls("log.put") - puts).isEqualTo(10 * 3);
+          assertThat(cluster.network.calls("log.follow") - follows).isEqualTo(10 * 3);
+
+          cluster.nodes.stream()
+              .filter(node -> !node.equals(gateway) && !node.equals(cluster.raft.leader()))
+              .filter(node -> !files(node, SimNode.LOG).isEmpty())
+              .findFirst()
+              .orElseThrow()
+              .process
+              .freeze(Duration.ofSeconds(8));
+          long start = cluster.world.nanos();
+          cluster.on(gateway, cluster.clients::ingest);
+          assertThat(Duration.ofNanos(cluster.world.nanos() - start))
+              .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(3));
+          cluster.network.slowness.clear();
+          cluster.clients.busy = true;
+        });
+  }
+
+  @Test
   void aGroupWhoseMergesFailHoldsUpNoOther() {
     play(
         new Shape(6, 3, 3, 3, 1, 2, 3),

@@ -27,6 +27,9 @@ final class SimNetwork {
   /// The chance that a message is lost, and also that it stalls for seconds or arrives twice.
   double hostility;
 
+  /// How long every node takes over each call of a method, as when all are saturated.
+  final Map<String, Duration> slowness = new HashMap<>();
+
   /// Sees each request's method and bytes, and may replace the reply's.
   BiFunction<String, byte[], byte[]> forgery = (_, _) -> null;
 
@@ -115,6 +118,9 @@ final class SimNetwork {
       server.process.spawn(
           () -> {
             try {
+              if (slowness.containsKey(method)) {
+                server.process.pause(slowness.get(method));
+              }
               byte[] forged = forgery.apply(method, request);
               byte[] bytes =
                   forged != null
