@@ -97,7 +97,7 @@ plan outlasted its client's 35 s.
 |---|---|
 | Start all 3,000 threads beforehand | Not built. Every gateway would pay in memory and at each safepoint. |
 | Virtual threads | Not built. Solving never yields, so on one core a heavy plan would hold up everything. |
-| Refuse while the queue has been long for a second | Chosen. A refusal frees its thread, so one thread clears the queue. |
+| Refuse while the queue is long and late | Chosen. A refusal frees its thread, so one thread clears the queue. |
 
 Each row is one run of `--faults flood --long-tail --think-ms 500 --seed 22`, with the nodes and 4,460 clients on 8 cores of a shared machine.
 Its load matters more than the change, so compare only rows with like loads.
@@ -106,7 +106,12 @@ Its load matters more than the change, so compare only rows with like loads.
 |---|---|---|---|---|
 | 0.2.0 | about 25 | 4 uploads | 3.1 | 21 |
 | refusals first | about 60 | 1 plan | 6.9 | over 35 |
-| and the queue's limit | about 70 | none | 4.7 | 29 |
+| and a limit on the queue's length | about 70 | none, but the audit was cut short | 4.7 | 29 |
+| the same | about 95 | 34 plans | 7.2 | over 35 |
+| a limit on its age, which counts against the timeout | about 100 | 554 plans, while the catalog stalled | 6.1 | over 35 |
 
-The third run's audit was cut short, so it has no verdict. Refusals are still not quick. The latest are the solver's, at a median of 9 s in that run: it
-turns a query away only when its pace has shown that the query would miss its deadline.
+No upload lost its reply after the first change. Every silent plan was in its run's first flood, on cold JVMs, and had outlasted the client's 35 s.
+So **the flood still fails there,** and these runs do not show that the last change helps. It is kept because 256 requests were still a long queue where threads
+started slowly. Time spent in the accept queue and the TLS handshake still does not count against `timeout_ms`.
+
+The latest refusals are the solver's, at medians of 6 to 14 s. It turns a query away only once its pace shows that the query would miss its deadline.
