@@ -3,6 +3,7 @@ package reach.deputy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import reach.base.Clock;
 import reach.base.Deadline;
 import reach.catalog.Catalog;
 import reach.catalog.CatalogClient;
@@ -10,6 +11,7 @@ import reach.catalog.Protocol;
 import reach.catalog.Receipt;
 import reach.host.DeputyCalls;
 import reach.host.Host;
+import reach.host.Pace;
 import reach.host.Peers;
 
 /// The catalog as a node reaches it: through its deputies, if it has any.
@@ -19,11 +21,16 @@ public final class DeputyCatalog implements Catalog {
   /// Names can be megabytes, which are dear to send twice.
   private static final Duration NAMES_PATIENCE = Duration.ofMillis(800);
 
+  /// In a flood of new names every deputy has a line, and asking another only lengthens that.
+  private static final Duration MAX_APPEND_PATIENCE = Duration.ofSeconds(8);
+
   private static final int PATIENT_BYTES_PER_MILLI = 200;
   private static final int PATIENT_REPLY_BYTES_PER_MILLI = 700;
 
   private final CatalogClient voters;
   private final DeputyCalls deputies;
+  private final Clock clock;
+  private final Pace appends;
 
   /// The longest that the name log is known to be, which tells a deputy that its cache is behind.
   private final AtomicLong knownLength = new AtomicLong();
@@ -34,6 +41,8 @@ public final class DeputyCatalog implements Catalog {
   public DeputyCatalog(Host host) {
     voters = new CatalogClient(host.config().voters(), host.transport());
     deputies = new DeputyCalls(host.config(), host.transport(), host.scheduler());
+    clock = host.scheduler().clock();
+    appends = new Pace(host.scheduler(), MAX_APPEND_PATIENCE);
   }
 
   @Override
@@ -48,12 +57,15 @@ public final class DeputyCatalog implements Catalog {
 
   @Override
   public long appendNames(byte[] entry, Deadline deadline) {
-    Duration patience = NAMES_PATIENCE.plusMillis(entry.length / PATIENT_BYTES_PER_MILLI);
+    Duration patience =
+        appends.patience(NAMES_PATIENCE.plusMillis(entry.length / PATIENT_BYTES_PER_MILLI));
+    long start = clock.nanos();
     long length =
         deputies.ask(
             new Peers.Call(Deputy.APPEND_NAMES, entry, patience, deadline),
             Protocol::decodeNumber,
             () -> voters.appendNames(entry, deadline));
+    appends.answeredIn(clock.nanos() - start);
     knownLength.accumulateAndGet(length, Math::max);
     return length;
   }

@@ -7,7 +7,7 @@ import reach.base.Deadline;
 /// passed over. When all are saturated, asking further ones only multiplies their work.
 ///
 /// A peer that never answers leaves it unchanged.
-final class Pace {
+public final class Pace {
   private static final int PATIENCE_PER_USUAL = 3;
   private static final Duration MEMORY = Duration.ofSeconds(10);
 
@@ -17,21 +17,21 @@ final class Pace {
   private Deadline forgotten;
 
   /// @param max the most that slow answers can stretch a call's patience to
-  Pace(Scheduler scheduler, Duration max) {
+  public Pace(Scheduler scheduler, Duration max) {
     this.scheduler = scheduler;
     maxNanos = max.toNanos();
     forgotten = scheduler.after(Duration.ZERO);
   }
 
   /// It rises faster than it falls, and so follows the slower answers.
-  synchronized void answeredIn(long nanos) {
+  public synchronized void answeredIn(long nanos) {
     long usual = usual();
     long change = Math.min(nanos, maxNanos) - usual;
     usualNanos = usual + change / (change > 0 ? 4 : 8);
     forgotten = scheduler.after(MEMORY);
   }
 
-  synchronized Duration patience(Duration least) {
+  public synchronized Duration patience(Duration least) {
     long stretched = Math.min(maxNanos, PATIENCE_PER_USUAL * usual());
     return Duration.ofNanos(Math.max(least.toNanos(), stretched));
   }
