@@ -67,7 +67,7 @@ final class Picker {
     coveredHouseholds = spec.coveredHouseholds() * scale;
     budget = (int) Math.min(MAX_FIRST_PAIRS, spec.sketchPairs() * Math.max(1, scale));
     cap = spec.degreeCap();
-    care = Math.clamp(Math.sqrt(SPEC_K / 2 / problem.slots()), 1, 4);
+    care = Math.clamp(Math.sqrt(SPEC_K / problem.slots()), 1, 4);
     shortlist = Shortlist.join(problem.include(), problem.ranking().head());
     rate = coveredHouseholds / problem.guessReach();
   }
