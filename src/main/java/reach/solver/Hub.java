@@ -72,7 +72,10 @@ public final class Hub {
         next.accept(group, bytes);
         return;
       }
-      held.add(reply.tallies().set(0, Tally.EMPTY));
+      Tally growth = reply.tallies().set(0, Tally.EMPTY);
+      if (growth.limit() > 0 || growth.households() != 0) {
+        held.add(growth);
+      }
       if (group == section.end() - 1) {
         reply.tallies().set(0, Tally.sum(held));
       } else if (errand.kind == Errand.Kind.BULK_GROWTH && held.size() == Errand.BULK_WINDOW) {

@@ -40,6 +40,11 @@ public final class Routes {
   private final Hedger hedger;
   private final Section all;
   private final List<Section> sections;
+
+  /// A few sections each. Each section's bulk growth can be as large as a whole size table, so hubs
+  /// add those up once more on their way to a gateway.
+  private final List<Section> regions;
+
   private final LoadingCache<String, HubTable> hubs;
 
   /// @param self this node's name
@@ -51,7 +56,15 @@ public final class Routes {
     this.self = self;
     hedger = new Hedger(transport, meters);
     all = new Section(0, sharding.groups());
-    sections = all.split((int) Math.round(Math.sqrt(all.size())));
+    sections = all.split(rootOf(all.size()));
+    regions =
+        new Section(0, sections.size())
+            .split(rootOf(sections.size())).stream()
+                .map(
+                    r ->
+                        new Section(
+                            sections.get(r.first()).first(), sections.get(r.end() - 1).end()))
+                .toList();
     hubs =
         Caffeine.newBuilder()
             .expireAfterWrite(HUBS_TRUSTED)
@@ -76,27 +89,40 @@ public final class Routes {
   /// Rounds to just one group, as a sample of all.
   Gather sample(long snapshot, Deadline deadline) {
     Section group = Section.of(hubs.get(self).ownGroup());
-    return new Gather(sharding, (Errand.Kind kind) -> to(group, kind), snapshot, deadline);
+    return new Gather(sharding, (Errand.Kind kind) -> directly(group, kind), snapshot, deadline);
   }
 
-  /// For one round.
-  Route to(Section section, Errand.Kind kind) {
-    return new DirectRoute(section, groupCaller(kind, section.size()));
+  /// For one round, to a section or to several whole ones.
+  Route to(Section groups, Errand.Kind kind) {
+    List<Section> within = sections.stream().filter(groups::contains).toList();
+    return within.size() > 1 ? through(within, kind) : directly(groups, kind);
   }
 
   private Route toAll(Errand.Kind kind) {
     if (isDirect()) {
-      return to(all, kind);
+      return directly(all, kind);
     }
+    return through(kind == Errand.Kind.BULK_GROWTH ? regions : sections, kind);
+  }
+
+  private Route directly(Section groups, Errand.Kind kind) {
+    return new DirectRoute(groups, groupCaller(kind, groups.size()));
+  }
+
+  private Route through(List<Section> parts, Errand.Kind kind) {
     HubTable table = hubs.get(self);
     int weight = HUB_WEIGHT * weightOf(kind);
     return new HubRoute(
-        sections,
-        (section, message, deadline) ->
+        parts,
+        (part, message, deadline) ->
             hedger.call(
-                () -> hubsOf(section, table),
+                () -> hubsOf(firstSection(part), table),
                 new Hedger.Call(Hub.METHOD, message, weight, deadline)),
-        table::group);
+        part -> table.group(firstSection(part)));
+  }
+
+  private Section firstSection(Section part) {
+    return sections.stream().filter(part::contains).findFirst().orElseThrow();
   }
 
   private boolean isDirect() {
@@ -123,6 +149,10 @@ public final class Routes {
           new Hedger.Call("shard.query", message.array(), weightOf(kind), deadline),
           volley);
     };
+  }
+
+  private static int rootOf(int count) {
+    return (int) Math.round(Math.sqrt(count));
   }
 
   private static int weightOf(Errand.Kind kind) {

@@ -13,6 +13,10 @@ record Section(int first, int end) {
     return end - first;
   }
 
+  boolean contains(Section other) {
+    return first <= other.first && other.end <= end;
+  }
+
   /// This section cut into parts of nearly equal size.
   List<Section> split(int parts) {
     return IntStream.range(0, parts)

@@ -1,6 +1,6 @@
 package reach.solver;
 
-import java.lang.ref.WeakReference;
+import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,8 +54,8 @@ final class SizeLoans {
   private final Transport transport;
   private final String self;
 
-  /// Borrowers tend to come together.
-  private WeakReference<byte[]> lastLoan = new WeakReference<>(null);
+  /// The latest loan, given or taken. Borrowers tend to want the same one.
+  private volatile SoftReference<byte[]> lastLoan = new SoftReference<>(null);
 
   SizeLoans(Ledger ledger, Transport transport, String self) {
     this.ledger = ledger;
@@ -86,7 +86,7 @@ final class SizeLoans {
             out.writeLong(at.snapshot());
             table.write(out);
             loan = out.toBytes();
-            lastLoan = new WeakReference<>(loan);
+            lastLoan = new SoftReference<>(loan);
           }
           return loan;
         });
@@ -141,10 +141,14 @@ final class SizeLoans {
     request.writeLong(snapshot);
     request.writeBoolean(urgent);
     try {
-      WireReader in = new WireReader(callWhileAlive(lender, request.toBytes()));
-      return in.hasMore()
-          ? new Outcome.Lent(new Sizes(in.readLong(), SizeTable.read(in)))
-          : new Outcome.NotYet();
+      byte[] loan = callWhileAlive(lender, request.toBytes());
+      if (loan.length == 0) {
+        return new Outcome.NotYet();
+      }
+      WireReader in = new WireReader(loan);
+      Sizes sizes = new Sizes(in.readLong(), SizeTable.read(in));
+      lastLoan = new SoftReference<>(loan);
+      return new Outcome.Lent(sizes);
     } catch (Refusal refusal) {
       LOG.debug("{} lends no segment sizes: {}", lender.name(), refusal.detail());
       return new Outcome.NoLender();
