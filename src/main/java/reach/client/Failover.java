@@ -1,6 +1,5 @@
 package reach.client;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static reach.base.Checks.require;
 
 import java.net.ConnectException;
@@ -17,10 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +88,7 @@ final class Failover {
     private final Set<URI> unreachable = new HashSet<>();
 
     /// Holds at most one entry for each gateway.
-    private final BlockingQueue<URI> finished = new LinkedBlockingQueue<>();
+    private final Arrivals finished = new Arrivals();
 
     private Deadline askAnother = Deadline.after(Duration.ZERO);
     private @Nullable Refusal lastRefusal;
@@ -117,7 +114,7 @@ final class Failover {
           if (running.isEmpty() || (repeatable && (askAnother.passed() || isStalled()))) {
             startNext();
           }
-          URI gateway = finished.poll(deadline.atMost(TICK).remaining().toNanos(), NANOSECONDS);
+          URI gateway = finished.take(deadline.atMost(TICK).remaining());
           Answer answer = gateway == null ? null : settle(gateway);
           if (answer != null) {
             return answer;

@@ -14,10 +14,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +67,23 @@ class ReachClientTest {
                 """
                 {"segments": ["a"], "target": {"all_of": [], "any_of": [], "none_of": []},
                  "exact": false, "snapshot": 3, "timeout_ms": 9000}"""));
+  }
+
+  @Test
+  void callsThatTakeEveryThreadOfTheCommonPoolAreAnswered() {
+    ReachClient client = client(gateway(_ -> SNAPSHOT));
+    int threads = ForkJoinPool.getCommonPoolParallelism();
+    AtomicInteger started = new AtomicInteger();
+    Supplier<Long> call =
+        () -> {
+          started.incrementAndGet();
+          await().pollInSameThread().until(() -> started.get() == threads);
+          return client.ingest(BATCH).snapshot();
+        };
+
+    var calls = Stream.generate(() -> CompletableFuture.supplyAsync(call)).limit(threads).toList();
+
+    assertThat(calls).allSatisfy(each -> assertThat(each.join()).isEqualTo(7));
   }
 
   @Test
