@@ -54,7 +54,10 @@ class ClusterIT extends WithCluster {
                   acknowledged.incrementAndGet();
                 }
               });
-      await().atMost(Duration.ofMinutes(1)).until(() -> acknowledged.get() >= 20);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> acknowledged.get() >= 20 || producer.isDone());
+      assertThat(producer).as("after %s batches", acknowledged).isNotDone();
 
       pids().forEach(pid -> ProcessHandle.of(pid).orElseThrow().destroyForcibly());
 

@@ -65,12 +65,12 @@ class HistoryIT extends WithCluster {
   @Test
   void acceptingALossStrandsOnlyTheReplicasThatAreAhead() throws Exception {
     up("--nodes", 3, "--port", TestPorts.reserve()).succeeded();
-    ingest("kept");
+    ingestOnce("kept");
     awaitStored();
     down();
     backUp("old", 0);
     up().succeeded();
-    ingest("lost");
+    ingestOnce("lost");
     awaitStored();
     down();
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
@@ -32,7 +33,13 @@ class RollbackIT extends WithCluster {
     await()
         .atMost(WAIT)
         .until(() -> Files.readString(node(0).resolve("node.log")).contains("such as n1"));
-    assertThat(get(0, "/v1/snapshot").statusCode()).isEqualTo(503);
+    // The voter can log that before its gateway listens.
+    int firstStatus =
+        await()
+            .atMost(WAIT)
+            .ignoreExceptionsInstanceOf(ConnectException.class)
+            .until(() -> get(0, "/v1/snapshot").statusCode(), _ -> true);
+    assertThat(firstStatus).isEqualTo(503);
     start(1);
     awaitRefusal(0, LOST + ": n1 has seen");
     awaitCause(1, LOST);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -107,7 +108,16 @@ abstract class WithCluster {
   }
 
   void ingest(String segment) throws IOException {
-    try (ReachClient client = client()) {
+    ingest(segment, folder().blueprint().urls());
+  }
+
+  /// Makes exactly one snapshot. A client with a second gateway sends a slow batch there too.
+  void ingestOnce(String segment) throws IOException {
+    ingest(segment, folder().blueprint().urls().subList(0, 1));
+  }
+
+  private void ingest(String segment, List<URI> gateways) throws IOException {
+    try (ReachClient client = new ReachClient(gateways, folder().token())) {
       String csv = "segment,household\n#,#-1\n#,#-2\n".replace("#", segment);
       client.ingest(csv.getBytes(UTF_8));
     }
