@@ -81,3 +81,25 @@ core, so the nodes stayed slow.
 - A call has a weight. One to a hub gets four times as long before it is slow or stuck, and a bulk count ten times.
 
 The next cluster had no such storm, but its hubs were also spares, so I cannot say how much is due to which.
+
+## Two cures for the slowest of a round, neither kept
+
+On 100 machines a call to a group took 22 ms and a round of 60 took 137, so I expected much from the tail. Both of these are in `e9c8b3c`.
+
+- **Early hedges.** One request goes to many groups, so once two thirds have answered, a late call is a straggler and not a heavy request. It was hedged after as long
+  again, for one call in twelve at most.
+- **Weighted lots.** Among idle replicas, the odds fell with the square of each one's recent delay.
+
+They were switched on one warm cluster of 234 machines, with 36 groups and 80 planners, for 20 s each and in this order.
+
+| | plans/s | median, ms | p99, ms |
+|---|---|---|---|
+| neither | 200 | 377 | 729 |
+| both | 193 | 392 | 774 |
+| lots alone | 205 | 365 | 783 |
+| early hedges alone | 201 | 376 | 803 |
+| neither | 211 | 361 | 694 |
+| both | 210 | 365 | 688 |
+
+An earlier trial, limited by its gateways, also showed no difference. Most of the 137 ms had been the queue at overloaded hubs, which spares removed. Lowering the priority of
+merges changed nothing either. A round here had 36 groups, so the tail of 200 was not tried.

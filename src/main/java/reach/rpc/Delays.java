@@ -15,12 +15,7 @@ final class Delays {
   /// Hedges of slow calls may add about a twentieth to the time that all calls take.
   private static final int NANOS_PER_NANO_SAVED = 20;
 
-  private static final int CALLS_PER_STRAGGLER = 12;
-  private static final int MAX_SAVED_CALLS = 20 * CALLS_PER_STRAGGLER;
-
-  private int savedCalls;
   private double meanPingNanos;
-  private double meanCallNanos = (double) MIN_PING_AFTER_NANOS;
   private double p95CallNanos = MIN_SLOW_NANOS / 2.0;
   private long savedNanos = MAX_SAVED_NANOS;
 
@@ -40,11 +35,6 @@ final class Delays {
     return Math.max(MIN_SLOW_NANOS, (long) (2 * p95CallNanos));
   }
 
-  /// How many times as long as the mean call this is.
-  synchronized double overMean(long nanos) {
-    return nanos / meanCallNanos;
-  }
-
   synchronized void recordPing(long nanos) {
     meanPingNanos += (Math.min(nanos, MAX_SILENCE_NANOS) - meanPingNanos) / 16;
   }
@@ -53,18 +43,6 @@ final class Delays {
   synchronized void recordCall(long nanos) {
     p95CallNanos = Math.max(1e6, p95CallNanos * (nanos > p95CallNanos ? 1.095 : 0.995));
     savedNanos = Math.min(MAX_SAVED_NANOS, savedNanos + nanos / NANOS_PER_NANO_SAVED);
-    meanCallNanos +=
-        (Math.clamp((double) nanos, meanCallNanos / 16, 4 * meanCallNanos) - meanCallNanos) / 64;
-    savedCalls = Math.min(MAX_SAVED_CALLS, savedCalls + 1);
-  }
-
-  /// Pays for hedging a straggler, which is no heavier than other calls.
-  synchronized boolean spendOnStraggler() {
-    if (savedCalls < CALLS_PER_STRAGGLER) {
-      return false;
-    }
-    savedCalls -= CALLS_PER_STRAGGLER;
-    return true;
   }
 
   /// Pays for a hedge as if the request were heavy, and only half done after `waitedNanos`.

@@ -14,8 +14,6 @@ import reach.cluster.Address;
 ///
 /// - **refused:** no attempt is left open. Once all have refused, it starts over after a pause.
 /// - **silent:** no replica asked so far answers pings.
-/// - **late:** most of its [Volley] was answered a while ago, a healthy replica has under half the
-///   load, and under one call in twelve has been hedged so.
 /// - **slow:** they answer pings, but the wait is far over the usual one, a healthy replica has
 ///   under half the load, and the budget of hedges allows it. A heavy request looks the same, hence
 ///   the budget.
@@ -33,7 +31,6 @@ final class HedgedCall {
   enum Cause {
     REFUSED,
     SILENT,
-    LATE,
     SLOW,
     STUCK
   }
@@ -43,7 +40,6 @@ final class HedgedCall {
   private final Hedger hedger;
   private final Supplier<List<Address>> replicas;
   private final Hedger.Call call;
-  private final Volley volley;
   private final CompletableFuture<byte[]> result = new CompletableFuture<>();
 
   // Guarded by this. No future is completed and no call is made while holding the lock.
@@ -54,16 +50,14 @@ final class HedgedCall {
   private long pauseNanos = FIRST_PAUSE_NANOS;
   private long pausedUntil = System.nanoTime();
 
-  HedgedCall(Hedger hedger, Supplier<List<Address>> replicas, Hedger.Call call, Volley volley) {
+  HedgedCall(Hedger hedger, Supplier<List<Address>> replicas, Hedger.Call call) {
     this.hedger = hedger;
     this.replicas = replicas;
     this.call = call;
-    this.volley = volley;
   }
 
   CompletableFuture<byte[]> start() {
     Peer first = hedger.choose(replicas.get(), List.of());
-    volley.join(this);
     Timers.expire(result, call.deadline(), this::describeTimeout);
     if (first != null) {
       ask(first);
@@ -95,9 +89,7 @@ final class HedgedCall {
     attempt.peer().callEnded(attempt.startedAt());
     if (failure == null) {
       learnFrom(attempt);
-      if (result.complete(reply)) {
-        volley.answered();
-      }
+      result.complete(reply);
     } else if (!result.isDone()) {
       Refusal refusal = Refusals.of(failure);
       if (!refusal.reason().retryable()) {
@@ -121,11 +113,7 @@ final class HedgedCall {
     winner.peer().answered();
     hedger.delays.recordCall(took / call.weight());
     for (Attempt attempt : attempts()) {
-      long waited = now - attempt.startedAt();
-      if (waited >= took) {
-        attempt.peer().took(waited / call.weight());
-      }
-      if (waited > Math.max(2 * took, hedger.delays.silenceNanos())) {
+      if (now - attempt.startedAt() > 2 * took) {
         attempt.peer().penalise();
       }
     }
@@ -136,20 +124,6 @@ final class HedgedCall {
       watch.cancel(false);
     }
     watch = result.isDone() ? null : Timers.after(nanos, this::review);
-  }
-
-  /// Hedges a call that the rest of its volley has left behind.
-  void hurry() {
-    List<Attempt> waiting = attempts();
-    Peer next = result.isDone() || waiting.size() != 1 ? null : nextReplica(waiting);
-    if (next != null && isBetter(next, waiting.getFirst()) && hedger.delays.spendOnStraggler()) {
-      hedger.countHedge(Cause.LATE);
-      ask(next);
-    }
-  }
-
-  private static boolean isBetter(Peer next, Attempt attempt) {
-    return next.health() == Peer.Health.GOOD && 2 * next.load() < attempt.peer().load();
   }
 
   private void review() {
@@ -210,7 +184,8 @@ final class HedgedCall {
       return Cause.STUCK;
     }
     return waited > hedger.delays.slowNanos() * call.weight()
-            && isBetter(next, latest)
+            && next.health() == Peer.Health.GOOD
+            && 2 * next.load() < latest.peer().load()
             && hedger.delays.spendHedge(waited)
         ? Cause.SLOW
         : null;

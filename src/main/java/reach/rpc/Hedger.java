@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
@@ -49,13 +50,7 @@ public final class Hedger {
   ///
   /// @param replicas read again before each attempt; it must not block
   public CompletableFuture<byte[]> call(Supplier<List<Address>> replicas, Call call) {
-    return call(replicas, call, new Volley(1));
-  }
-
-  /// The same, as one of several like calls.
-  public CompletableFuture<byte[]> call(
-      Supplier<List<Address>> replicas, Call call, Volley volley) {
-    return new HedgedCall(this, replicas, call, volley).start();
+    return new HedgedCall(this, replicas, call).start();
   }
 
   /// Whether a replica has lately been neither slow, silent nor refusing.
@@ -63,9 +58,9 @@ public final class Hedger {
     return peer(replica).health() == Peer.Health.GOOD;
   }
 
-  /// The healthiest replica with the least load. Idle ones draw lots, which favour the quick.
+  /// The healthiest replica with the least load. Equals draw lots.
   @Nullable Peer choose(List<Address> replicas, Collection<Peer> except) {
-    record Candidate(Peer peer, Peer.Health health, long load, double lot) {}
+    record Candidate(Peer peer, Peer.Health health, long load, int lot) {}
     List<Candidate> candidates = new ArrayList<>();
     for (Address replica : replicas) {
       Peer peer = peer(replica);
@@ -74,14 +69,15 @@ public final class Hedger {
         peer.ping();
       }
       if (!except.contains(peer)) {
-        candidates.add(new Candidate(peer, health, peer.load(), peer.drawLot()));
+        candidates.add(
+            new Candidate(peer, health, peer.load(), ThreadLocalRandom.current().nextInt()));
       }
     }
     return candidates.stream()
         .min(
             Comparator.comparing(Candidate::health)
                 .thenComparingLong(Candidate::load)
-                .thenComparingDouble(Candidate::lot))
+                .thenComparingInt(Candidate::lot))
         .map(Candidate::peer)
         .orElse(null);
   }

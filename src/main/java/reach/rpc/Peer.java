@@ -1,7 +1,6 @@
 package reach.rpc;
 
 import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
 import reach.base.Deadline;
 import reach.cluster.Address;
 
@@ -32,7 +31,6 @@ final class Peer {
   private long pingedAt = System.nanoTime() - PING_TIMEOUT.toNanos();
   private long heardAt = pingedAt;
   private long lastPingNanos;
-  private double slowness = 1;
   private long penaltyNanos;
   private long penalisedUntil = System.nanoTime();
 
@@ -59,18 +57,6 @@ final class Peer {
   private long quietNanos() {
     long now = System.nanoTime();
     return pinging ? Math.min(now - pingedAt, now - heardAt) : 0;
-  }
-
-  /// The lowest lot wins, with odds of one over the square of the peer's slowness. They are
-  /// bounded, so that a peer that recovers is noticed.
-  synchronized double drawLot() {
-    double bounded = Math.clamp(slowness, 0.5, 2.5);
-    return ThreadLocalRandom.current().nextExponential() * bounded * bounded;
-  }
-
-  /// Notes how long an ordinary call took, or had taken when another replica answered it.
-  synchronized void took(long nanos) {
-    slowness += (Math.min(delays.overMean(nanos), 4) - slowness) / 16;
   }
 
   /// The calls outstanding, each weighted by its age: an old call means a heavy request or a slow

@@ -15,7 +15,6 @@ import reach.cluster.Sharding;
 import reach.manifest.Ledger;
 import reach.rpc.Hedger;
 import reach.rpc.Transport;
-import reach.rpc.Volley;
 
 /// How one node's rounds reach the groups: directly if they are few, and otherwise through a [Hub]
 /// for each of about √groups sections.
@@ -92,7 +91,7 @@ public final class Routes {
     return new Gather(sharding, (Errand.Kind kind) -> directly(group, kind), snapshot, deadline);
   }
 
-  /// For one round, to a section or to several whole ones.
+  /// To a section or to several whole ones.
   Route to(Section groups, Errand.Kind kind) {
     List<Section> within = sections.stream().filter(groups::contains).toList();
     return within.size() > 1 ? through(within, kind) : directly(groups, kind);
@@ -106,7 +105,7 @@ public final class Routes {
   }
 
   private Route directly(Section groups, Errand.Kind kind) {
-    return new DirectRoute(groups, groupCaller(kind, groups.size()));
+    return new DirectRoute(groups, groupCaller(kind));
   }
 
   private Route through(List<Section> parts, Errand.Kind kind) {
@@ -138,16 +137,13 @@ public final class Routes {
             .toList();
   }
 
-  /// @param together how many calls start at once
-  private Gather.Caller groupCaller(Errand.Kind kind, int together) {
-    Volley volley = new Volley(kind == Errand.Kind.BULK_GROWTH ? 1 : together);
+  private Gather.Caller groupCaller(Errand.Kind kind) {
     return (group, request, deadline) -> {
       var message = ByteBuffer.allocate(4 + request.length).order(ByteOrder.LITTLE_ENDIAN);
       message.putInt(group).put(request);
       return hedger.call(
           () -> addresses(ledger.replicas(group)),
-          new Hedger.Call("shard.query", message.array(), weightOf(kind), deadline),
-          volley);
+          new Hedger.Call("shard.query", message.array(), weightOf(kind), deadline));
     };
   }
 

@@ -97,35 +97,6 @@ class HedgerTest {
   }
 
   @Test
-  void idleReplicasAreFavouredByTheirSpeed() {
-    serve((replica, _) -> Thread.sleep(replica == 0 ? 20 : 0));
-
-    IntStream.range(0, 600).forEach(_ -> call().join());
-
-    assertThat(asked).filteredOn(replica -> replica == 0).hasSizeBetween(1, 150);
-  }
-
-  @Test
-  void stragglerOfAVolleyIsHedgedAsLate() {
-    serve((_, _) -> {});
-    IntStream.range(0, 50).forEach(_ -> call().join());
-    AtomicInteger arrivals = new AtomicInteger();
-    serve(
-        (_, _) -> {
-          if (arrivals.getAndIncrement() == 0) {
-            release.await();
-          }
-        });
-    Volley volley = new Volley(9);
-    // So heavy that no other rule would hedge it before the deadline.
-    var heavy = new Hedger.Call("ask", new byte[0], 10_000, patiently());
-
-    var calls = IntStream.range(0, 9).mapToObj(_ -> hedger.call(() -> REPLICAS, heavy, volley));
-
-    assertThat(calls.toList()).allSatisfy(call -> assertThat(call.join()).hasSize(1));
-  }
-
-  @Test
   void retryableRefusalsGoRoundTheReplicasAgain() {
     AtomicInteger refusals = new AtomicInteger(7);
     serve(
