@@ -65,7 +65,8 @@ part after the failed block at most twice a second each.
 ten one-core log nodes, 49% of writes and 66% of replicas' fetches were cancelled, and each took about a third of what an unsaturated one does.
 With every call taking 0.7 s, the simulation sent each block to 8 nodes. The patience is now at least three times the recent answers' time, and it
 sends 3. A budget for stand-ins was not built: it could be empty when a node dies. The cap of 1.5 s keeps a paused node's cost bounded, so
-calls that all take longer than that are still repeated.
+calls that all take longer than that are still repeated. In the next load on real machines, with log nodes at 81% CPU, 7% of writes and
+5% of fetches were cancelled. That cluster was of another size, so it is no strict comparison.
 
 **A paused leader could cost a replica 5 s,** if it was also one of the replica's three log nodes. The other two refused, since they could
 look nothing up during the election. Each peer was asked once, so the call then waited out its timeout on the paused one. My first
