@@ -11,7 +11,11 @@ import reach.faults.Event.Kind;
 /// Reports what faults cost, and checks that one dead or paused node goes unnoticed.
 final class Waits {
   private static final long MAX_ADDED_MICROS = 3_000_000;
+  private static final long BEFORE_MICROS = 60_000_000;
   private static final int CAUSES_SHOWN = 8;
+  private static final String FAULT_LINE =
+      "%7.1f s  %-40s whole after %5.1f s; %5d calls, %4d unanswered, longest %5.2f s"
+          + " (%.2f s in the calm of the minute before)";
 
   private Waits() {}
 
@@ -34,15 +38,20 @@ final class Waits {
       List<Call> during = during(fault, faults, calls);
       List<Call> unanswered = during.stream().filter(call -> call.reply().unanswered()).toList();
       long longest = percentile(during, 1);
+      List<Call> before =
+          calm.stream()
+              .filter(c -> c.end() < fault.start() && c.end() > fault.start() - BEFORE_MICROS)
+              .toList();
       verdict.note(
-          "%7.1f s  %-48s whole after %5.1f s; %5d calls, %4d unanswered, longest %5.2f s"
+          FAULT_LINE
               .formatted(
                   fault.start() / 1e6,
                   fault.name(),
                   (fault.end() - fault.start()) / 1e6,
                   during.size(),
                   unanswered.size(),
-                  longest / 1e6));
+                  longest / 1e6,
+                  percentile(before, 1) / 1e6));
       if (fault.unnoticeable()) {
         unanswered.forEach(call -> verdict.broke(Promise.NO_REFUSAL, fault.name(), call));
         if (longest > usual + MAX_ADDED_MICROS) {
