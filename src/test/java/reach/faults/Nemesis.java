@@ -23,6 +23,7 @@ final class Nemesis {
   private final List<String> added = new ArrayList<>();
   private final List<String> drained = new ArrayList<>();
   private Dice dice;
+  private int sleepers;
 
   Nemesis(LocalCluster cluster, Workload workload, long seed) {
     this.cluster = cluster;
@@ -145,7 +146,8 @@ final class Nemesis {
 
   private void farBehind() throws Exception {
     List<String> gateways = new ArrayList<>(cluster.withRole("gateway"));
-    String sleeper = dice.victim(gateways.remove(dice.random().nextInt(gateways.size())));
+    // In turn and from the last, since the first has nobody to borrow from.
+    String sleeper = dice.victim(gateways.remove(Math.floorMod(--sleepers, gateways.size())));
     cluster.pause(sleeper);
     workload.bulkLoad(cluster.url(dice.oneOf(gateways)));
     cluster.resume(sleeper);
