@@ -13,9 +13,6 @@ final class Waits {
   private static final long MAX_ADDED_MICROS = 3_000_000;
   private static final long BEFORE_MICROS = 60_000_000;
   private static final int CAUSES_SHOWN = 8;
-  private static final String FAULT_LINE =
-      "%7.1f s  %-40s whole after %5.1f s; %5d calls, %4d unanswered, longest %5.2f s"
-          + " (%.2f s in the calm of the minute before)";
 
   private Waits() {}
 
@@ -43,7 +40,7 @@ final class Waits {
               .filter(c -> c.end() < fault.start() && c.end() > fault.start() - BEFORE_MICROS)
               .toList();
       verdict.note(
-          FAULT_LINE
+          "%7.1f s  %-40s whole after %5.1f s; %5d calls, %4d unanswered, longest %5.2f s (%.2f s in the calm of the minute before)"
               .formatted(
                   fault.start() / 1e6,
                   fault.name(),
