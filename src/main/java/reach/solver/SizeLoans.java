@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
@@ -33,7 +34,7 @@ final class SizeLoans {
   private static final Logger LOG = LoggerFactory.getLogger(SizeLoans.class);
   private static final String METHOD = "solver.sizes";
   private static final int VERSION = 2;
-  private static final int BRANCHES = 4;
+  private static final int BRANCHES = 5;
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration PING_PERIOD = Duration.ofMillis(250);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -44,8 +45,9 @@ final class SizeLoans {
     /// Whether they have reached a snapshot.
     boolean has(long snapshot);
 
-    /// Works towards a snapshot for a while, and refuses if that cannot succeed from here.
-    void pursue(long snapshot) throws InterruptedException;
+    /// Works towards a snapshot for a while, or until `enough`, and refuses if that cannot succeed
+    /// from here.
+    void pursue(long snapshot, BooleanSupplier enough) throws InterruptedException;
 
     <T> T read(BiFunction<SizeTable, Ledger.Head, T> reader);
   }
@@ -71,17 +73,27 @@ final class SizeLoans {
           in.expectVersion("a request for sizes", VERSION);
           long snapshot = in.readLong();
           if (in.readBoolean() && !lender.has(snapshot)) {
-            lender.pursue(snapshot);
+            lender.pursue(snapshot, () -> inHand(snapshot).isPresent());
           }
-          return lender.has(snapshot) ? loan(lender) : NOT_YET;
+          return lender.has(snapshot) ? loan(lender) : inHand(snapshot).orElse(NOT_YET);
         });
+  }
+
+  /// A loan is passed on as soon as it has arrived. Once it is decoded, the gateway's own waiting
+  /// queries take the processor.
+  private Optional<byte[]> inHand(long snapshot) {
+    return Optional.ofNullable(lastLoan.get()).filter(loan -> snapshotOf(loan) >= snapshot);
+  }
+
+  private static long snapshotOf(byte[] loan) {
+    return new WireReader(loan).readLong();
   }
 
   private synchronized byte[] loan(Lender lender) {
     return lender.read(
         (table, at) -> {
           byte[] loan = lastLoan.get();
-          if (loan == null || new WireReader(loan).readLong() != at.snapshot()) {
+          if (loan == null || snapshotOf(loan) != at.snapshot()) {
             WireWriter out = new WireWriter(table.limit() + 64);
             out.writeLong(at.snapshot());
             table.write(out);
@@ -145,10 +157,9 @@ final class SizeLoans {
       if (loan.length == 0) {
         return new Outcome.NotYet();
       }
-      WireReader in = new WireReader(loan);
-      Sizes sizes = new Sizes(in.readLong(), SizeTable.read(in));
       lastLoan = new SoftReference<>(loan);
-      return new Outcome.Lent(sizes);
+      WireReader in = new WireReader(loan);
+      return new Outcome.Lent(new Sizes(in.readLong(), SizeTable.read(in)));
     } catch (Refusal refusal) {
       LOG.debug("{} lends no segment sizes: {}", lender.name(), refusal.detail());
       return new Outcome.NoLender();

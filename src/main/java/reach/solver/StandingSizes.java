@@ -10,6 +10,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +53,7 @@ final class StandingSizes implements SizeLoans.Lender, AutoCloseable {
   private static final int LOAN_PAIRS_PER_SEGMENT = 4;
 
   private static final Duration PURSUIT = Duration.ofSeconds(5);
+  private static final Duration PURSUIT_POLL = Duration.ofMillis(50);
 
   private final Routes routes;
   private final Ledger ledger;
@@ -124,16 +126,19 @@ final class StandingSizes implements SizeLoans.Lender, AutoCloseable {
   }
 
   @Override
-  public void pursue(long snapshot) throws InterruptedException {
+  public void pursue(long snapshot, BooleanSupplier enough) throws InterruptedException {
     want(ledger.head(Deadline.after(PURSUIT)));
     boolean lackedNames = lacksNames;
     int named = names.size();
-    if (!reaches(snapshot, Deadline.after(PURSUIT))) {
-      if (lastRefusal != null || (lackedNames && lacksNames && names.size() == named)) {
-        throw whyBehind();
+    for (Deadline patience = Deadline.after(PURSUIT); !patience.passed(); ) {
+      if (enough.getAsBoolean() || reaches(snapshot, patience.atMost(PURSUIT_POLL))) {
+        return;
       }
-      routes.gather(snapshot, Deadline.after(PURSUIT)).callTheRoll();
     }
+    if (lastRefusal != null || (lackedNames && lacksNames && names.size() == named)) {
+      throw whyBehind();
+    }
+    routes.gather(snapshot, Deadline.after(PURSUIT)).callTheRoll();
   }
 
   private Refusal whyBehind() {
