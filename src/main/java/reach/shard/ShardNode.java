@@ -8,14 +8,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import reach.base.Deadline;
 import reach.base.Refusal;
-import reach.base.WireReader;
 import reach.cluster.NodeConfig;
 import reach.host.Host;
 import reach.host.Loop;
@@ -23,13 +21,11 @@ import reach.host.SystemDisk;
 import reach.log.LogReader;
 import reach.manifest.BootNumber;
 import reach.manifest.ManifestClient;
+import reach.question.GroupCall;
 import reach.store.Store;
 
-/// The shard role. It answers `shard.query`, whose request is a little-endian group number and then
-/// a request for that group's store.
+/// The shard role. It answers each [GroupCall] from that group's store.
 public final class ShardNode implements AutoCloseable {
-  public static final String QUERY = "shard.query";
-
   private static final int MAX_QUERY_THREADS = 8;
   private static final int COMPACTORS = 3;
   private static final Duration REST = Duration.ofMillis(250);
@@ -71,7 +67,7 @@ public final class ShardNode implements AutoCloseable {
     node.run(new Loop(host.scheduler(), "replica-keeper"), node.keeper::step);
     node.run(new Loop(host.scheduler(), "scrub"), node::scrub);
     node.donor.serve();
-    host.transport().serve(QUERY, node::query);
+    host.transport().serve(GroupCall.METHOD, node::query);
     Gauge.builder("reach.shard.lag", node, ShardNode::lag)
         .description("Snapshots by which this node's slowest replica is behind")
         .register(host.meters());
@@ -113,9 +109,10 @@ public final class ShardNode implements AutoCloseable {
   }
 
   private byte[] query(byte[] message, Deadline deadline) throws IOException {
-    int group = new WireReader(message).readInt();
+    GroupCall call = GroupCall.read(message);
+    int group = call.group();
     require(group >= 0 && group < host.config().sharding().groups(), "no group " + group);
-    byte[] request = Arrays.copyOfRange(message, Integer.BYTES, message.length);
+    byte[] request = call.request();
     Replica replica = replicas.require(group);
     long start = host.scheduler().clock().nanos();
     replica.awaitApplied(replica.store().use(store -> store.snapshotOf(request)), deadline);

@@ -3,8 +3,6 @@ package reach.solver;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,6 +11,7 @@ import reach.cluster.Address;
 import reach.cluster.Member;
 import reach.cluster.Sharding;
 import reach.manifest.Ledger;
+import reach.question.GroupCall;
 import reach.rpc.Hedger;
 import reach.rpc.Transport;
 
@@ -67,7 +66,7 @@ public final class Routes {
     hubs =
         Caffeine.newBuilder()
             .expireAfterWrite(HUBS_TRUSTED)
-            .build(gateway -> new HubTable(sections, ledger, gateway));
+            .build(caller -> new HubTable(sections, ledger, caller));
   }
 
   /// The nodes that this one normally calls in a round.
@@ -139,11 +138,10 @@ public final class Routes {
 
   private Gather.Caller groupCaller(Errand.Kind kind) {
     return (group, request, deadline) -> {
-      var message = ByteBuffer.allocate(4 + request.length).order(ByteOrder.LITTLE_ENDIAN);
-      message.putInt(group).put(request);
+      byte[] message = new GroupCall(group, request).toBytes();
       return hedger.call(
           () -> addresses(ledger.replicas(group)),
-          new Hedger.Call("shard.query", message.array(), weightOf(kind), deadline));
+          new Hedger.Call(GroupCall.METHOD, message, weightOf(kind), deadline));
     };
   }
 

@@ -92,7 +92,10 @@ final class StandingSizes implements SizeLoans.Lender, AutoCloseable {
   void want(Ledger.Head head) {
     waiting.lock();
     try {
-      if (wanted == null || wanted.snapshot() < head.snapshot()) {
+      // The horizon moves on without a new snapshot too, and decides how to get there.
+      if (wanted == null
+          || wanted.snapshot() < head.snapshot()
+          || wanted.horizon() < head.horizon()) {
         wanted = head;
         wantedChanged.signal();
       }

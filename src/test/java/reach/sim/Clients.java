@@ -11,7 +11,7 @@ import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Ledger;
-import reach.shard.ShardNode;
+import reach.question.GroupCall;
 
 /// What producers, planners and operators do on a gateway. Each method runs on one of its threads,
 /// and tells the invariants what it saw.
@@ -115,7 +115,7 @@ final class Clients {
         gateway
             .host
             .transport()
-            .call(replica.rpc(), ShardNode.QUERY, FakeStore.query(group, snapshot), deadline);
+            .call(replica.rpc(), GroupCall.METHOD, FakeStore.query(group, snapshot), deadline);
     BitSet answer = BitSet.valueOf(gateway.process.get(reply, deadline, "an answer"));
     answered++;
     cluster.tell(invariant -> invariant.answered(snapshot, answer));

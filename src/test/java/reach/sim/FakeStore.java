@@ -14,6 +14,7 @@ import reach.base.Refusal;
 import reach.base.WireReader;
 import reach.base.WireWriter;
 import reach.host.Disk;
+import reach.question.GroupCall;
 import reach.store.Store;
 
 /// A store of batch numbers on a simulated disk. A slice is a version byte and 4-byte numbers, a
@@ -59,9 +60,8 @@ class FakeStore implements Store {
 
   static byte[] query(int group, long snapshot) {
     var out = new WireWriter();
-    out.writeInt(group);
     out.writeLong(snapshot);
-    return out.toBytes();
+    return new GroupCall(group, out.toBytes()).toBytes();
   }
 
   private List<byte[]> read(Path file) throws IOException {

@@ -3,17 +3,16 @@ package reach.solver;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import reach.base.Deadline;
-import reach.base.WireReader;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.cluster.Sharding;
 import reach.manifest.Ledger;
 import reach.names.NameTable;
+import reach.question.GroupCall;
 import reach.question.Question;
 import reach.question.Reply;
 import reach.question.Request;
@@ -50,7 +49,7 @@ final class GrowingCluster implements Ledger, AutoCloseable {
             .toList();
     for (Member node : shardNodes) {
       Routes routes = routesOf(node);
-      routes.transport.serve("shard.query", (message, _) -> answer(message));
+      routes.transport.serve(GroupCall.METHOD, (message, _) -> answer(GroupCall.read(message)));
       Hub.serve(routes);
     }
     gateways.forEach(gateway -> sizes.add(start(gateway)));
@@ -86,9 +85,9 @@ final class GrowingCluster implements Ledger, AutoCloseable {
         .toList();
   }
 
-  private byte[] answer(byte[] message) {
-    int group = new WireReader(message).readInt();
-    byte[] bytes = Arrays.copyOfRange(message, 4, message.length);
+  private byte[] answer(GroupCall call) {
+    int group = call.group();
+    byte[] bytes = call.request();
     Request request = Request.read(bytes);
     List<Tally> tallies = new ArrayList<>();
     for (Question question : request.questions()) {

@@ -8,12 +8,11 @@ import static reach.plan.Ask.plan;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
@@ -36,6 +35,7 @@ import reach.manifest.Ledger;
 import reach.names.NameTable;
 import reach.names.Names;
 import reach.plan.Ask;
+import reach.question.GroupCall;
 import reach.question.Question;
 import reach.question.Request;
 import reach.question.Segments;
@@ -58,20 +58,22 @@ class SolverTest {
 
   private final Sharding sharding = new Sharding(groups(), groups());
   private final LocalNetwork network = new LocalNetwork();
-  private final List<Store> stores = new ArrayList<>();
+  private final List<Store> stores = new CopyOnWriteArrayList<>();
   private volatile BiFunction<Integer, byte[], byte[]> shardOne = this::honestly;
   private volatile List<Ledger.ActiveSpec> specs =
       List.of(new Ledger.ActiveSpec(1, 0, SketchSpec.DEFAULT));
   private volatile long snapshot;
   private volatile long horizon;
   private List<Member> gateways = List.of();
+  private Path dir;
   private Ledger ledger;
   private Solver solver;
 
   @BeforeEach
   void start(@TempDir Path dir) throws IOException {
+    this.dir = dir;
     for (int group = 0; group < sharding.groups(); group++) {
-      stores.add(RunStore.open(dir.resolve("group-" + group), "test/" + group));
+      stores.add(open(group));
     }
     ledger =
         new Ledger() {
@@ -97,7 +99,7 @@ class SolverTest {
         };
     for (Member node : NODES) {
       Routes routes = routesOf(node.name(), node.rpc());
-      routes.transport.serve("shard.query", this::serve);
+      routes.transport.serve(GroupCall.METHOD, this::serve);
       Hub.serve(routes);
     }
     solver = solverOn("gateway", NAMES);
@@ -216,16 +218,22 @@ class SolverTest {
   void answersStayRightAfterShardsForgetTheSnapshotLastAskedAbout() throws IOException {
     commit();
     assertThat(solver.plan(plan(1).request()).reach()).isEqualTo(300);
-    for (int i = 0; i < 8; i++) {
-      commit();
-      for (Store store : stores) {
-        store.flush();
-        store.compact(snapshot);
-      }
-    }
+    commitAndForget(8);
     horizon = snapshot;
     assertThat(solver.plan(plan(1).request()).segments())
         .containsExactly(new PlanAnswer.Pick("all", 2_700, 2_700));
+  }
+
+  @Test
+  void gatewayThatWasCutOffUntilItsSnapshotExpiredRecoversWithoutANewOne() throws IOException {
+    commit();
+    assertThat(solver.plan(plan(1).request()).reach()).isEqualTo(300);
+    network.pause(new Address("gateway", 1));
+    commitAndForget(8);
+    refusal(plan(1).when(BRIEFLY), Reason.UNAVAILABLE);
+    horizon = snapshot;
+    network.heal();
+    assertThat(solver.plan(plan(1).request()).reach()).isEqualTo(2_700);
   }
 
   @Test
@@ -354,9 +362,10 @@ class SolverTest {
   }
 
   private byte[] serve(byte[] message, Deadline deadline) {
-    int group = ByteBuffer.wrap(message).order(ByteOrder.LITTLE_ENDIAN).getInt();
-    byte[] request = Arrays.copyOfRange(message, 4, message.length);
-    return group == 1 ? shardOne.apply(group, request) : honestly(group, request);
+    GroupCall call = GroupCall.read(message);
+    return call.group() == 1
+        ? shardOne.apply(call.group(), call.request())
+        : honestly(call.group(), call.request());
   }
 
   private byte[] honestly(int group, byte[] request) {
@@ -367,6 +376,25 @@ class SolverTest {
     assertThat(Request.read(request).questions())
         .doesNotContain(new Question.Growth(0, new Segments.All()));
     return honestly(group, request);
+  }
+
+  private void commitAndForget(int snapshots) throws IOException {
+    for (int i = 0; i < snapshots; i++) {
+      commit();
+      for (Store store : stores) {
+        store.flush();
+        store.compact(snapshot);
+      }
+    }
+    // An open store still has its recent growth in memory.
+    for (int group = 0; group < groups(); group++) {
+      stores.get(group).close();
+      stores.set(group, open(group));
+    }
+  }
+
+  private Store open(int group) throws IOException {
+    return RunStore.open(dir.resolve("group-" + group), "test/" + group);
   }
 
   private void commit() {
