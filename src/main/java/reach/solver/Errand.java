@@ -76,15 +76,21 @@ final class Errand {
   byte[] await(Section section, CompletableFuture<byte[]> call) {
     awaited = section;
     try {
-      for (boolean late = false; !Refusals.endsWithin(call, DEADLINE_POLL); ) {
-        if (late) {
-          throw new Refusal(Reason.UNAVAILABLE, "it is no longer waited for");
-        }
-        late = deadline.passed();
+      waitFor(call);
+      // At the deadline a call ends by itself, and says more about why.
+      if (!Refusals.endsWithin(call, DEADLINE_POLL)) {
+        throw new Refusal(Reason.UNAVAILABLE, "it is no longer waited for");
       }
       return Refusals.await(call);
     } catch (Refusal refusal) {
       throw blame(section, refusal);
+    }
+  }
+
+  /// Returns once a call has ended or the deadline has passed.
+  void waitFor(CompletableFuture<?> call) {
+    while (!call.isDone() && !deadline.passed()) {
+      Refusals.endsWithin(call, deadline.atMost(DEADLINE_POLL).remaining());
     }
   }
 

@@ -52,7 +52,7 @@ record HubRoute(List<Section> sections, Hubs hubs, ToIntFunction<Section> hubGro
         group ->
             hubs.call(section, Hub.request(group, Errand.Kind.ANSWERS, empty), errand.deadline),
         (group, call) -> {
-          Refusals.endsWithin(CompletableFuture.anyOf(late, call), errand.deadline.remaining());
+          errand.waitFor(CompletableFuture.anyOf(late, call));
           if (errand.deadline.passed()) {
             errand.await(group, call);
           }

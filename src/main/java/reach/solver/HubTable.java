@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reach.cluster.Member;
 import reach.manifest.Ledger;
 
@@ -24,13 +25,16 @@ final class HubTable {
   private final int place;
   private final List<List<Member>> spares = new ArrayList<>();
 
-  HubTable(List<Section> sections, Ledger ledger, String gateway) {
+  /// @param caller a gateway, or a shard node that is the hub of a region
+  HubTable(List<Section> sections, Ledger ledger, String caller) {
     this.sections = sections;
-    place = Math.max(0, ledger.gateways().stream().map(Member::name).toList().indexOf(gateway));
+    List<Member> nodes = ledger.shardNodes();
+    List<String> callers =
+        Stream.concat(ledger.gateways().stream(), nodes.stream()).map(Member::name).toList();
+    place = Math.max(0, callers.indexOf(caller));
 
     Set<Member> holders = new HashSet<>();
     IntStream.range(0, sections.getLast().end()).forEach(g -> holders.addAll(ledger.replicas(g)));
-    List<Member> nodes = ledger.shardNodes();
     sections.forEach(_ -> spares.add(new ArrayList<>()));
     if (HOLDERS_PER_SPARE * (nodes.size() - holders.size()) >= holders.size()) {
       // By its place among all nodes, so that no spare changes section when another gets a replica.

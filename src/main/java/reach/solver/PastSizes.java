@@ -2,6 +2,7 @@ package reach.solver;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
 import java.time.Duration;
 import java.util.Optional;
 import reach.base.Deadline;
@@ -25,6 +26,7 @@ final class PastSizes {
           .maximumWeight(Runtime.getRuntime().maxMemory() / 8)
           .weigher((Long _, SizeTable table) -> table.bytes())
           .expireAfterAccess(Duration.ofMinutes(10))
+          .scheduler(Scheduler.systemScheduler())
           .build();
 
   PastSizes(StandingSizes standing, Routes routes) {

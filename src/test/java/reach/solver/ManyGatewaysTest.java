@@ -58,6 +58,12 @@ class ManyGatewaysTest {
   }
 
   @Test
+  void hubsOfRegionsTakeTurnsToo() {
+    List<Member> hubs = cluster.shardNodes().subList(0, 2);
+    assertThat(hubs.stream().map(hub -> cluster.routesOf(hub).firstHops())).doesNotHaveDuplicates();
+  }
+
+  @Test
   void bulkLoadIsCountedOnceAndNotOnceForEachGateway() throws InterruptedException {
     cluster.snapshot = 5_000;
     expectTrueSizesFrom(0);
