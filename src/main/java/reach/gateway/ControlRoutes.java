@@ -51,12 +51,12 @@ final class ControlRoutes {
     this.manifest = manifest;
   }
 
-  Reply snapshot() {
-    return Reply.ok(Map.of("snapshot", manifest.head(deadline()).snapshot()));
+  Reply snapshot(Exchange exchange) {
+    return Reply.ok(Map.of("snapshot", manifest.head(deadline(exchange)).snapshot()));
   }
 
-  Reply currentSpec() {
-    Ledger.ActiveSpec active = activeSpec();
+  Reply currentSpec(Exchange exchange) {
+    Ledger.ActiveSpec active = activeSpec(exchange);
     SketchSpec spec = active.spec();
     return Reply.ok(
         new CurrentSpec(
@@ -72,7 +72,7 @@ final class ControlRoutes {
   /// Settings that the request leaves out keep their current values.
   Reply changeSpec(Exchange exchange) throws IOException {
     JsonBody body = read(exchange, SPEC);
-    SketchSpec current = activeSpec().spec();
+    SketchSpec current = activeSpec(exchange).spec();
     var next =
         new SketchSpec(
             body.whole("seed", current.seed()),
@@ -80,12 +80,12 @@ final class ControlRoutes {
             (int) body.whole("degree_cap", current.degreeCap()),
             (int) body.whole("sketch_pairs", current.sketchPairs()),
             SketchSpec.SOLVER_VERSION);
-    return Reply.json(202, Map.of("spec", manifest.activate(next, deadline()).number()));
+    return Reply.json(202, Map.of("spec", manifest.activate(next, deadline(exchange)).number()));
   }
 
-  Reply tokens() {
+  Reply tokens(Exchange exchange) {
     List<ListedToken> tokens =
-        manifest.tokens(deadline()).stream()
+        manifest.tokens(deadline(exchange)).stream()
             .map(token -> new ListedToken(token.name(), Access.nameOf(token.role())))
             .sorted(Comparator.comparing(ListedToken::name))
             .toList();
@@ -102,28 +102,28 @@ final class ControlRoutes {
             .findAny()
             .orElseThrow(
                 () -> new Refusal(Reason.MALFORMED, "role must be planner, producer or operator"));
-    String secret = manifest.createToken(name, known, deadline());
+    String secret = manifest.createToken(name, known, deadline(exchange));
     return Reply.json(201, new IssuedToken(name, role, secret));
   }
 
   Reply revokeToken(Exchange exchange) {
     String name = exchange.context().pathParam("name");
-    manifest.revokeToken(name, deadline());
+    manifest.revokeToken(name, deadline(exchange));
     return Reply.ok(Map.of("revoked", name));
   }
 
   Reply drain(Exchange exchange) {
     String name = exchange.context().pathParam("name");
-    manifest.drain(name, deadline());
+    manifest.drain(name, deadline(exchange));
     return Reply.json(202, Map.of("draining", name));
   }
 
-  Reply status() {
-    return Reply.ok(manifest.status(deadline()));
+  Reply status(Exchange exchange) {
+    return Reply.ok(manifest.status(deadline(exchange)));
   }
 
-  private Ledger.ActiveSpec activeSpec() {
-    Ledger.Head head = manifest.head(deadline());
+  private Ledger.ActiveSpec activeSpec(Exchange exchange) {
+    Ledger.Head head = manifest.head(deadline(exchange));
     return head.specAt(head.snapshot());
   }
 
@@ -131,7 +131,7 @@ final class ControlRoutes {
     return exchange.read(Limits.CONTROL_BYTES, json -> JsonBody.read(json, shape, _ -> {}));
   }
 
-  private static Deadline deadline() {
-    return Deadline.after(TIMEOUT);
+  private static Deadline deadline(Exchange exchange) {
+    return exchange.patience().deadline(TIMEOUT);
   }
 }

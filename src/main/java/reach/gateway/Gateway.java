@@ -49,13 +49,20 @@ public final class Gateway implements AutoCloseable {
     Gauge.builder("reach.names", backend.dictionary(), Dictionary::size).register(meters);
     Gauge.builder("reach.names.bytes", backend.dictionary(), Dictionary::bytesUsed)
         .register(meters);
+    var crowds = new Crowds();
+    Gauge.builder("reach.http.unheard", crowds, Crowds::unheard).register(meters);
     var threads = new HttpThreads(lanes.maxThreads());
     server =
         Javalin.create(
             javalin -> {
-              JettySettings.configure(javalin, config, tls, threads);
+              JettySettings.configure(javalin, config, tls, threads, crowds);
               addRoutes(
-                  new Router(javalin.routes, access, threads, backend.obstacle(), meters),
+                  new Router(
+                      javalin.routes,
+                      access,
+                      patience -> admit(threads, crowds, patience),
+                      backend.obstacle(),
+                      meters),
                   description);
             });
     try {
@@ -102,15 +109,25 @@ public final class Gateway implements AutoCloseable {
 
     var control = new ControlRoutes(backend.manifest());
     Lane lane = lanes.control();
-    router.add(GET, "/v1/snapshot", READ, lane, _ -> control.snapshot());
-    router.add(GET, "/v1/sketch-specs/current", READ, lane, _ -> control.currentSpec());
+    router.add(GET, "/v1/snapshot", READ, lane, control::snapshot);
+    router.add(GET, "/v1/sketch-specs/current", READ, lane, control::currentSpec);
     router.add(POST, "/v1/sketch-specs", OPERATE, lane, control::changeSpec);
-    router.add(GET, "/v1/status", READ, lane, _ -> control.status());
-    router.add(GET, "/v1/tokens", OPERATE, lane, _ -> control.tokens());
+    router.add(GET, "/v1/status", READ, lane, control::status);
+    router.add(GET, "/v1/tokens", OPERATE, lane, control::tokens);
     router.add(POST, "/v1/tokens", OPERATE, lane, control::issueToken);
     router.add(DELETE, "/v1/tokens/{name}", OPERATE, lane, control::revokeToken);
     router.add(POST, "/v1/nodes/{name}/drain", OPERATE, lane, control::drain);
     router.add(GET, "/metrics", READ, lane, _ -> metrics());
+  }
+
+  /// The first step of a plan, count or batch.
+  private void admit(HttpThreads threads, Crowds crowds, Patience patience) {
+    // A new connection that waits for a thread is among both.
+    int coming = Math.max(crowds.unheard(), threads.getQueueSize());
+    if (coming >= lanes.queries().room()) {
+      backend.queries().flooded();
+    }
+    threads.admit(patience);
   }
 
   private Reply readiness() {

@@ -17,6 +17,7 @@ import reach.store.PairBatch;
 /// Serves `POST /v1/batches`.
 final class Ingest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
   private static final Pattern CSV =
       Pattern.compile(
           "text/csv\\s*(;\\s*(charset=\"?(utf-8|us-ascii)\"?|header=present)\\s*){0,2};?",
@@ -42,8 +43,9 @@ final class Ingest {
 
   record Receipt(long snapshot, int pairs) {}
 
+  /// @param commitBy for the new names and the pairs together
   @SuppressWarnings("ArrayRecordComponent") // Handed over once and never compared.
-  private record Sliced(int rows, byte[][] slices) {}
+  private record Sliced(int rows, byte[][] slices, Deadline commitBy) {}
 
   Ingest(NodeConfig config, Backend backend, MeterRegistry meters) {
     this.backend = backend;
@@ -66,7 +68,7 @@ final class Ingest {
     Sliced sliced = read(exchange);
     long bytes = Arrays.stream(sliced.slices).mapToLong(slice -> slice.length).sum();
     exchange.ticket().keep(COPIES_IN_FLIGHT * bytes);
-    Deadline deadline = Deadline.after(TIMEOUT);
+    Deadline deadline = sliced.commitBy.atMost(TIMEOUT);
     long snapshot =
         sliced.rows == 0
             ? backend.manifest().head(deadline).snapshot()
@@ -84,8 +86,9 @@ final class Ingest {
       } finally {
         turn.give();
       }
-      PairBatch pairs = batch.finish(Deadline.after(TIMEOUT));
-      return new Sliced(rows, pairs.slices(sharding));
+      Deadline commitBy = exchange.patience().deadline(TIMEOUT.multipliedBy(2));
+      PairBatch pairs = batch.finish(commitBy.atMost(TIMEOUT));
+      return new Sliced(rows, pairs.slices(sharding), commitBy);
     }
   }
 

@@ -48,7 +48,8 @@ final class JettySettings {
       JavalinConfig javalin,
       NodeConfig config,
       SslContextFactory.@Nullable Server tls,
-      HttpThreads threads) {
+      HttpThreads threads,
+      Crowds crowds) {
     javalin.startup.showJavalinBanner = false;
     javalin.startup.showOldJavalinVersionWarning = false;
     javalin.startup.startupWatcherEnabled = false;
@@ -56,11 +57,11 @@ final class JettySettings {
     javalin.http.compressionStrategy = CompressionStrategy.NONE;
 
     javalin.jetty.threadPool = threads;
-    javalin.jetty.addConnector((server, http) -> connector(server, http, config, tls));
+    javalin.jetty.addConnector((server, http) -> connector(server, http, config, tls, crowds));
     javalin.jetty.modifyServer(
         server -> {
           server.setErrorHandler(JettySettings::sendProblem);
-          server.setHandler(new Uploads());
+          server.setHandler(new Uploads(crowds));
           var limit = new NetworkConnectionLimit(MAX_CONNECTIONS, server);
           limit.setEndPointIdleTimeout(CROWDED_IDLE_TIMEOUT.toMillis());
           server.addBean(limit);
@@ -77,7 +78,8 @@ final class JettySettings {
       Server server,
       HttpConfiguration http,
       NodeConfig config,
-      SslContextFactory.@Nullable Server tls) {
+      SslContextFactory.@Nullable Server tls,
+      Crowds crowds) {
     http.setInputBufferSize(INPUT_BUFFER_BYTES);
     // Otherwise a token that differs only in case from the connection's last is taken for it.
     http.setHeaderCacheCaseSensitive(true);
@@ -88,14 +90,21 @@ final class JettySettings {
     connector.setPort(config.self().http().port());
     connector.setAcceptQueueSize(ACCEPT_QUEUE);
     connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+    connector.addEventListener(crowds);
     return connector;
   }
 
   /// Makes every request an [Upload]. Javalin puts its own handler inside this one.
   private static final class Uploads extends Handler.Wrapper {
+    private final Crowds crowds;
+
+    Uploads(Crowds crowds) {
+      this.crowds = crowds;
+    }
+
     @Override
     public boolean handle(Request request, Response response, Callback done) throws Exception {
-      var upload = new Upload(request);
+      var upload = new Upload(request, crowds.hear(request));
       return super.handle(
           upload, response, Callback.from(() -> upload.discardRest(done), done::failed));
     }

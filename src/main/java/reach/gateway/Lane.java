@@ -78,6 +78,11 @@ final class Lane {
     return requests;
   }
 
+  /// How many more requests it could admit, memory aside.
+  int room() {
+    return maxRequests - requests;
+  }
+
   int waiting() {
     lock.lock();
     try {

@@ -19,7 +19,11 @@ import tools.jackson.core.JacksonException;
 /// a request that must wait has its body read early, if it is short and has fully arrived. Used by
 /// the request's thread.
 final class Patience {
+  /// Well under the usual limits, since such a client has also waited unseen to connect.
+  private static final Duration LIMIT_IN_CROWD = Duration.ofSeconds(20);
+
   private final Context context;
+  private final boolean cameInCrowd;
   private @Nullable Long waitingSince;
   private long waitedMs;
   private boolean admitted;
@@ -28,6 +32,11 @@ final class Patience {
 
   Patience(Context context) {
     this.context = context;
+    Duration unheard = Upload.of(context).waitInCrowd();
+    cameInCrowd = unheard != null;
+    if (unheard != null) {
+      waited(unheard);
+    }
   }
 
   /// The end of a wait that begins now and has a limit of its own.
@@ -46,8 +55,9 @@ final class Patience {
 
   /// Counts a wait that has just ended, and returns when the first one began.
   long waited(Duration time) {
-    if (waitingSince == null) {
-      waitingSince = System.nanoTime() - time.toNanos();
+    long began = System.nanoTime() - time.toNanos();
+    if (waitingSince == null || began - waitingSince < 0) {
+      waitingSince = began;
     }
     return waitingSince;
   }
@@ -68,10 +78,20 @@ final class Patience {
 
   /// The same, less the time that has gone on waiting.
   When left(When when) {
-    if (waitedMs >= when.timeoutMs()) {
+    Duration left = left(Duration.ofMillis(when.timeoutMs()));
+    return new When(when.snapshot(), when.minSnapshot(), (int) left.toMillis());
+  }
+
+  /// For an admitted request that has no `timeout_ms`.
+  Deadline deadline(Duration usual) {
+    return Deadline.after(cameInCrowd ? left(LIMIT_IN_CROWD) : usual);
+  }
+
+  private Duration left(Duration limit) {
+    if (waitedMs >= limit.toMillis()) {
       throw new Refusal(Reason.UNAVAILABLE, "timed out waiting for room in the gateway");
     }
-    return new When(when.snapshot(), when.minSnapshot(), (int) (when.timeoutMs() - waitedMs));
+    return limit.minusMillis(waitedMs);
   }
 
   private void peek() {

@@ -11,6 +11,7 @@ import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -30,7 +31,7 @@ final class Router {
 
   private final RoutesConfig routes;
   private final Access access;
-  private final HttpThreads threads;
+  private final Consumer<Patience> admission;
   private final Supplier<Optional<String>> obstacle;
   private final MeterRegistry meters;
 
@@ -39,16 +40,17 @@ final class Router {
     Reply answer(Exchange exchange) throws IOException;
   }
 
+  /// @param admission may refuse a plan, count or batch before anything is spent on it
   Router(
       RoutesConfig routes,
       Access access,
-      HttpThreads threads,
+      Consumer<Patience> admission,
       Supplier<Optional<String>> obstacle,
       MeterRegistry meters) {
     this.obstacle = obstacle;
     this.routes = routes;
     this.access = access;
-    this.threads = threads;
+    this.admission = admission;
     this.meters = meters;
     routes.exception(HttpResponseException.class, this::refuse);
     routes.exception(Exception.class, this::refuse);
@@ -79,7 +81,7 @@ final class Router {
           Timer.Sample sample = Timer.start(meters);
           var patience = new Patience(context);
           if (method.equals(HandlerType.POST) && right != Access.Right.OPERATE) {
-            threads.admit(patience);
+            admission.accept(patience);
           }
           Lane lane = laneOf.apply(context);
           access.check(context.header("Authorization"), right, lane, patience);

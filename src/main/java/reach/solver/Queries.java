@@ -14,4 +14,7 @@ public interface Queries {
   ReachAnswer reach(ReachRequest request);
 
   SegmentList search(String prefix, int limit);
+
+  /// Says that more callers are coming than the gateway has room for. It never blocks.
+  void flooded();
 }

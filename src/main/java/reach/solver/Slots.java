@@ -3,16 +3,15 @@ package reach.solver;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.solver.Floods.Allowance;
 
 /// Lets a share of the queries work at once, in order of arrival.
 ///
@@ -29,11 +28,25 @@ final class Slots {
   /// A shorter line is never cut, since its pace says little.
   private static final int LONG_LINE = 32;
 
-  /// A place in line.
-  private record Turn(long dueNanos, long arrival, Deadline deadline, Semaphore called) {}
+  /// A place in line. It is called to work, or to be turned away.
+  private static final class Turn {
+    final long dueNanos;
+    final long arrival;
+    final Allowance allowance;
+    final Semaphore called = new Semaphore(0);
+    volatile boolean atWork;
+
+    Turn(long dueNanos, long arrival, Allowance allowance) {
+      this.dueNanos = dueNanos;
+      this.arrival = arrival;
+      this.allowance = allowance;
+    }
+  }
 
   private final NavigableSet<Turn> waiting =
-      new TreeSet<>(Comparator.comparingLong(Turn::dueNanos).thenComparingLong(Turn::arrival));
+      new TreeSet<>(
+          Comparator.<Turn>comparingLong(turn -> turn.dueNanos)
+              .thenComparingLong(turn -> turn.arrival));
   private final Semaphore heavy = new Semaphore(HEAVY, true);
 
   /// The latest times between two queries' ends while others waited.
@@ -42,16 +55,16 @@ final class Slots {
   private long gaps;
   private long lastEndNanos;
   private long arrivals;
-  private final Set<Turn> working = new HashSet<>();
+  private int working;
 
   /// One query's slot. For one thread.
   final class Slot implements AutoCloseable {
-    private final Deadline deadline;
+    private final Allowance allowance;
     private Runnable release = () -> {};
     private boolean isHeavy;
 
-    private Slot(Deadline deadline) {
-      this.deadline = deadline;
+    private Slot(Allowance allowance) {
+      this.allowance = allowance;
     }
 
     void becomeHeavy() {
@@ -65,14 +78,11 @@ final class Slots {
 
     private void await(Semaphore turn) {
       try {
-        if (turn.tryAcquire(deadline.remaining().toNanos(), TimeUnit.NANOSECONDS)) {
-          return;
-        }
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
+        allowance.await(until -> acquired(turn, until));
+      } catch (Refusal refusal) {
+        close();
+        throw refusal;
       }
-      close();
-      throw new Refusal(Reason.UNAVAILABLE, "timed out waiting behind other queries");
     }
 
     @Override
@@ -83,40 +93,51 @@ final class Slots {
   }
 
   /// Waits for a slot, as if it had arrived `headStart` earlier.
-  Slot take(Duration headStart, Deadline deadline) {
-    Turn turn = join(headStart, deadline);
-    Slot slot = new Slot(deadline);
+  Slot take(Duration headStart, Allowance allowance) {
+    Turn turn = join(headStart, allowance);
+    Slot slot = new Slot(allowance);
     slot.release = () -> leave(turn);
     slot.await(turn.called);
-    if (!isWorking(turn)) {
+    if (!turn.atWork) {
       throw new Refusal(
           Reason.OVERLOADED, "too many queries are waiting for this one to end in time");
     }
     return slot;
   }
 
-  private synchronized Turn join(Duration headStart, Deadline deadline) {
-    long now = deadline.clock().nanos();
+  private static Semaphore acquired(Semaphore turn, Deadline until) {
+    try {
+      if (turn.tryAcquire(until.remaining().toNanos(), TimeUnit.NANOSECONDS)) {
+        return turn;
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    throw new Refusal(Reason.UNAVAILABLE, "timed out waiting behind other queries");
+  }
+
+  private synchronized Turn join(Duration headStart, Allowance allowance) {
+    long now = allowance.deadline().clock().nanos();
     if (waiting.isEmpty()) {
       lastEndNanos = now;
     }
-    Turn turn = new Turn(now - headStart.toNanos(), arrivals++, deadline, new Semaphore(0));
+    Turn turn = new Turn(now - headStart.toNanos(), arrivals++, allowance);
     waiting.add(turn);
     admit();
     return turn;
   }
 
-  private synchronized boolean isWorking(Turn turn) {
-    return working.contains(turn);
-  }
-
   private synchronized void leave(Turn turn) {
-    waiting.remove(turn);
-    if (working.remove(turn) && !waiting.isEmpty()) {
-      long now = turn.deadline.clock().nanos();
-      gapNanos[(int) (gaps++ % gapNanos.length)] = now - lastEndNanos;
-      lastEndNanos = now;
-      turnAwayTheHopeless();
+    if (turn.atWork) {
+      working--;
+      if (!waiting.isEmpty()) {
+        long now = turn.allowance.deadline().clock().nanos();
+        gapNanos[(int) (gaps++ % gapNanos.length)] = now - lastEndNanos;
+        lastEndNanos = now;
+        turnAwayTheHopeless();
+      }
+    } else {
+      waiting.remove(turn);
     }
     admit();
   }
@@ -130,10 +151,11 @@ final class Slots {
     long[] sorted = gapNanos.clone();
     Arrays.sort(sorted);
     long pace = 2 * sorted[sorted.length / 2];
-    int ahead = working.size();
+    int ahead = 0;
     for (Iterator<Turn> line = waiting.iterator(); line.hasNext(); ) {
       Turn turn = line.next();
-      if (turn.deadline.remaining().toNanos() < pace * ahead) {
+      if (turn.allowance.startBy().remaining().toNanos() < pace * ahead
+          || turn.allowance.deadline().remaining().toNanos() < pace * (ahead + working)) {
         line.remove();
         turn.called.release();
       } else {
@@ -143,11 +165,12 @@ final class Slots {
   }
 
   private void admit() {
-    int present = working.size() + waiting.size();
+    int present = working + waiting.size();
     int limit = Math.clamp(Math.ceilDiv(present, QUERIES_PER_SLOT), MIN_LIGHT, MAX_LIGHT);
-    while (working.size() < limit && !waiting.isEmpty()) {
+    while (working < limit && !waiting.isEmpty()) {
       Turn turn = waiting.removeFirst();
-      working.add(turn);
+      working++;
+      turn.atWork = true;
       turn.called.release();
     }
   }

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.ReachAnswer;
@@ -12,6 +13,7 @@ import reach.api.ReachRequest;
 import reach.api.SegmentList;
 import reach.api.Target;
 import reach.api.When;
+import reach.base.Clock;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -45,6 +47,7 @@ public final class Solver implements Queries, AutoCloseable {
   private final MeterRegistry meters;
   private final DistributionSummary rounds;
   private final Slots slots = new Slots();
+  private final Floods floods = new Floods(Clock.SYSTEM);
 
   /// @param syncNames brings `names` up to date with every name committed so far
   public Solver(Routes routes, Names names, Consumer<Deadline> syncNames, MeterRegistry meters) {
@@ -86,29 +89,22 @@ public final class Solver implements Queries, AutoCloseable {
     return answer(When.NOW, SEARCH_HEAD_START, () -> new SearchQuery(prefix, limit, names));
   }
 
+  @Override
+  public void flooded() {
+    floods.note();
+  }
+
   private <A> A answer(When when, Duration headStart, Supplier<Query<A>> parse) {
-    Deadline deadline = Deadline.after(Duration.ofMillis(when.timeoutMs()));
+    Floods.Allowance allowance = floods.allow(Duration.ofMillis(when.timeoutMs()));
+    Deadline deadline = allowance.deadline();
     Stages stages = new Stages(meters);
-    Ledger.Head head = ledger.head(deadline);
+    Ledger.Head first = allowance.await(ledger::head);
     stages.ended("snapshot");
-    check(when, head);
+    check(when, first);
     Long pinned = when.snapshot();
-    try {
-      // After an upgrade, the controller soon activates a spec for this solver.
-      while (pinned == null
-          && head.specAt(head.snapshot()).spec().solver() < SketchSpec.SOLVER_VERSION) {
-        deadline.check("a sketch spec for solver version " + SketchSpec.SOLVER_VERSION);
-        Thread.sleep(UPGRADE_POLL);
-        head = ledger.head(deadline);
-      }
-      sizes.want(head);
-      sizes.await(pinned == null ? head.snapshot() : pinned, deadline);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new Refusal(Reason.UNAVAILABLE, "the gateway is stopping");
-    }
+    Ledger.Head head = allowance.await(until -> awaitSizes(first, pinned, until));
     stages.ended("sizes");
-    try (Slots.Slot slot = slots.take(headStart, deadline)) {
+    try (Slots.Slot slot = slots.take(headStart, allowance)) {
       stages.ended("queue");
       Query<A> query = parse.get();
       Surveyed<A> surveyed =
@@ -119,6 +115,26 @@ public final class Solver implements Queries, AutoCloseable {
               : new Surveyed<>(
                   past.survey(pinned, query, slot, deadline), pinned, head.specAt(pinned));
       return run(surveyed, slot, stages, deadline);
+    }
+  }
+
+  /// Returns the state of the log that the query may rely on.
+  private Ledger.Head awaitSizes(Ledger.Head first, @Nullable Long pinned, Deadline deadline) {
+    Ledger.Head head = first;
+    try {
+      // After an upgrade, the controller soon activates a spec for this solver.
+      while (pinned == null
+          && head.specAt(head.snapshot()).spec().solver() < SketchSpec.SOLVER_VERSION) {
+        deadline.check("a sketch spec for solver version " + SketchSpec.SOLVER_VERSION);
+        Thread.sleep(UPGRADE_POLL);
+        head = ledger.head(deadline);
+      }
+      sizes.want(head);
+      sizes.await(pinned == null ? head.snapshot() : pinned, deadline);
+      return head;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new Refusal(Reason.UNAVAILABLE, "the gateway is stopping");
     }
   }
 

@@ -11,6 +11,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
@@ -52,6 +53,18 @@ class HttpsTest extends WithGateway {
 
   @Test
   void servesOnlyHttpsOnTheNodesCertificate() throws Exception {
+    try (var client = HttpClient.newBuilder().sslContext(trusting(dir)).build()) {
+      URI uri = URI.create("https://127.0.0.1:" + server.gateway.port() + "/v1/snapshot");
+      assertThat(
+              client
+                  .send(server.request("/").uri(uri).build(), HttpResponse.BodyHandlers.ofString())
+                  .body())
+          .isEqualTo("{\"snapshot\":0}");
+    }
+    assertThatThrownBy(() -> server.get("/v1/snapshot")).isInstanceOf(UncheckedIOException.class);
+  }
+
+  static SSLContext trusting(Path dir) throws IOException, GeneralSecurityException {
     KeyStore authorities = KeyStore.getInstance("PKCS12");
     authorities.load(null, null);
     try (InputStream pem = Files.newInputStream(dir.resolve("ca.pem"))) {
@@ -62,15 +75,6 @@ class HttpsTest extends WithGateway {
     trust.init(authorities);
     var tls = SSLContext.getInstance("TLS");
     tls.init(null, trust.getTrustManagers(), null);
-
-    try (var client = HttpClient.newBuilder().sslContext(tls).build()) {
-      URI uri = URI.create("https://127.0.0.1:" + server.gateway.port() + "/v1/snapshot");
-      assertThat(
-              client
-                  .send(server.request("/").uri(uri).build(), HttpResponse.BodyHandlers.ofString())
-                  .body())
-          .isEqualTo("{\"snapshot\":0}");
-    }
-    assertThatThrownBy(() -> server.get("/v1/snapshot")).isInstanceOf(UncheckedIOException.class);
+    return tls;
   }
 }

@@ -65,6 +65,7 @@ class OverloadTest extends WithGateway {
               return plans.stream().filter(CompletableFuture::isDone).count() >= 100;
             });
     plans.stream().filter(CompletableFuture::isDone).forEach(plan -> problem(plan.join(), 429));
+    assertThat(server.toldOfFlood).as("the lane has room for them all").isFalse();
     assertThat(server.asked)
         .as("the wait for a thread counts against the timeout")
         .anyMatch(asked -> ((PlanRequest) asked).when().timeoutMs() < 29_500);

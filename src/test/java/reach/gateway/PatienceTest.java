@@ -43,6 +43,28 @@ class PatienceTest extends WithGateway {
   }
 
   @Test
+  void theSolverIsToldWhenTheLaneOverflows() throws IOException {
+    try (Socket socket = plan(TestGateway.TOKEN, 60_000)) {
+      assertThat(answer(socket)).startsWith("HTTP/1.1 200");
+    }
+    assertThat(server.toldOfFlood).isFalse();
+    try (var _ = server.lanes.queries().enter(0, () -> {}, () -> {});
+        Socket socket = plan(TestGateway.TOKEN, 50)) {
+      assertThat(answer(socket)).startsWith("HTTP/1.1 503");
+    }
+    assertThat(server.toldOfFlood).isTrue();
+  }
+
+  @Test
+  void theSolverIsToldWhenMoreHaveConnectedThanTheLaneHolds() throws IOException {
+    try (var _ = server.raw("")) {
+      await().until(() -> server.unheard() == 1);
+      TestGateway.json(server.post("/v1/plans", "{\"k\": 1}"), 200);
+    }
+    assertThat(server.toldOfFlood).isTrue();
+  }
+
+  @Test
   void aTokenCheckEndsAtTheTimeout() throws IOException {
     var released = new CompletableFuture<Void>();
     server.beforeCommand = released::join;

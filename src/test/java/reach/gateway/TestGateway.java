@@ -17,6 +17,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -55,10 +56,14 @@ final class TestGateway implements AutoCloseable, Queries {
   final Dictionary dictionary;
   final Lanes lanes;
   final Gateway gateway;
+  private final PrometheusMeterRegistry meters =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   final AtomicBoolean ready = new AtomicBoolean(true);
   final List<Object> asked = new CopyOnWriteArrayList<>();
   final List<byte[][]> blocks = new CopyOnWriteArrayList<>();
   volatile Optional<String> obstacle = Optional.empty();
+  volatile boolean toldOfFlood;
+  volatile Duration leftToAppend = Duration.ZERO;
   volatile Runnable beforeCommand = () -> {};
   volatile Runnable beforeAnswer = () -> {};
   volatile Runnable beforeAppend = () -> {};
@@ -100,8 +105,7 @@ final class TestGateway implements AutoCloseable, Queries {
     dictionary = Dictionary.open(dir.resolve("names"), catalog);
     var manifest = new ManifestClient(config, catalog, transport);
     var backend = new Backend(this, dictionary, this::append, manifest, ready::get, () -> obstacle);
-    gateway =
-        new Gateway(config, backend, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT), lanes);
+    gateway = new Gateway(config, backend, meters, lanes);
   }
 
   HttpRequest.Builder request(String path) {
@@ -154,6 +158,11 @@ final class TestGateway implements AutoCloseable, Queries {
     return raw(
         "POST %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
             .formatted(path, TOKEN, announced, start));
+  }
+
+  /// The connections that have been accepted and have not made a request.
+  int unheard() {
+    return (int) meters.get("reach.http.unheard").gauge().value();
   }
 
   List<Pair> saved() {
@@ -221,6 +230,11 @@ final class TestGateway implements AutoCloseable, Queries {
   }
 
   @Override
+  public void flooded() {
+    toldOfFlood = true;
+  }
+
+  @Override
   public void close() {
     client.shutdownNow();
     gateway.close();
@@ -233,6 +247,7 @@ final class TestGateway implements AutoCloseable, Queries {
   }
 
   private long append(byte[][] slices, Deadline deadline) {
+    leftToAppend = deadline.remaining();
     beforeAppend.run();
     deadline.check("the log");
     blocks.add(slices);

@@ -10,15 +10,16 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import reach.base.Clock;
-import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 
 class SlotsTest {
   private final Slots slots = new Slots();
+  private final Floods floods = new Floods(Clock.SYSTEM);
 
   @Test
   void queryThatTimesOutInLineGivesUpItsPlace() {
@@ -44,7 +45,7 @@ class SlotsTest {
     Queue<Slots.Slot> working = new ConcurrentLinkedQueue<>();
     for (int i = 0; i < 40; i++) {
       Thread.startVirtualThread(
-          () -> working.add(slots.take(Duration.ZERO, Deadline.after(Duration.ofMinutes(1)))));
+          () -> working.add(slots.take(Duration.ZERO, floods.allow(Duration.ofMinutes(1)))));
     }
     await().until(() -> working.size() == 10);
     for (int done = 0; done < 40; done++) {
@@ -55,16 +56,43 @@ class SlotsTest {
   }
 
   @Test
+  void floodRefusesThoseInAStalledLineAndFreesTheirPlaces() {
+    List<Slots.Slot> held = Stream.generate(this::takeNow).limit(4).toList();
+    Floods.Allowance allowance = floods.allow(Duration.ofMillis(30));
+    floods.note();
+    assertThatThrownBy(() -> slots.take(Duration.ZERO, allowance))
+        .hasFieldOrPropertyWithValue("reason", Reason.OVERLOADED);
+    held.getFirst().close();
+    assertThat(takeNow()).isNotNull();
+  }
+
+  @Test
   void longLineRefusesEarlyThoseThatWouldEndTooLate() {
+    assertThat(servedOf300(200, _ -> {})).isBetween(100, 200);
+  }
+
+  @Test
+  void longLineRefusesNobodyWhoCanEndInTime() {
+    assertThat(servedOf300(660, _ -> {})).isEqualTo(300);
+  }
+
+  @Test
+  void floodKeepsTheLineToAThirdOfTheTimeout() {
+    assertThat(servedOf300(660, Floods::note)).isBetween(110, 220);
+  }
+
+  /// They all come at once, and one ends each minute.
+  private int servedOf300(int timeoutMinutes, Consumer<Floods> onArrival) {
     AtomicLong now = new AtomicLong();
-    Clock clock = now::get;
-    Deadline deadline = Deadline.after(clock, Duration.ofMinutes(200));
+    Floods simulated = new Floods(now::get);
+    Floods.Allowance allowance = simulated.allow(Duration.ofMinutes(timeoutMinutes));
+    onArrival.accept(simulated);
     Queue<Slots.Slot> working = new ConcurrentLinkedQueue<>();
     Queue<Reason> refused = new ConcurrentLinkedQueue<>();
     Runnable query =
         () -> {
           try {
-            working.add(slots.take(Duration.ZERO, deadline));
+            working.add(slots.take(Duration.ZERO, allowance));
           } catch (Refusal refusal) {
             refused.add(refusal.reason());
           }
@@ -81,11 +109,11 @@ class SlotsTest {
       now.addAndGet(Duration.ofMinutes(1).toNanos());
       Optional.ofNullable(working.poll()).ifPresent(Slots.Slot::close);
     }
-    assertThat(served).isBetween(100, 200);
-    assertThat(refused).containsOnly(Reason.OVERLOADED);
+    assertThat(refused).isSubsetOf(Reason.OVERLOADED);
+    return served;
   }
 
   private Slots.Slot takeNow() {
-    return slots.take(Duration.ZERO, Deadline.after(Duration.ZERO));
+    return slots.take(Duration.ZERO, floods.allow(Duration.ZERO));
   }
 }

@@ -290,6 +290,15 @@ class SolverTest {
   }
 
   @Test
+  void floodCutsShortTheWaitForSizes() {
+    snapshot = 1;
+    solver.flooded();
+    refusal(plan(1).when(BRIEFLY), Reason.OVERLOADED).hasMessageContaining("flooded");
+    commit();
+    assertThat(solver.plan(plan(1).request()).reach()).isEqualTo(300);
+  }
+
+  @Test
   void shardUnderAnotherSeedIsRefusedByNameEvenIfItsSketchIsEmpty() {
     commit();
     for (double rate : new double[] {1, 0}) {
