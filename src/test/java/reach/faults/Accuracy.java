@@ -8,7 +8,7 @@ import reach.faults.Arrivals.Arrival;
 import reach.faults.Event.Call;
 import reach.faults.Event.Kind;
 
-/// Holds every plan and count to the model of its snapshot.
+/// Holds every plan, count and search to the model of its snapshot.
 final class Accuracy {
   private static final double MAX_ERROR = 0.02;
   private static final double MIN_QUALITY = 0.95;
@@ -44,7 +44,11 @@ final class Accuracy {
                 while (added < batches.size() && batches.get(added).present() <= call.snapshot()) {
                   model.add(batches.get(added++).batch());
                 }
-                accuracy.judge(call, model);
+                if (call.kind() == Kind.SEARCH) {
+                  accuracy.judgeSearch(call, model);
+                } else {
+                  accuracy.judge(call, model);
+                }
               }
             });
     verdict.note(accuracy.summary());
@@ -94,12 +98,7 @@ final class Accuracy {
     if (body.exact() && !call.reply().gains().equals(model.gains(picks, question.target()))) {
       verdict.broke(Promise.COMPLETENESS, "an exact plan's gains are not true", call);
     }
-    // Sizes come from the solver's standing table, so this shows a wrong loan or step.
-    for (Reply.Pick pick : body.segments()) {
-      if (pick.size() != null && pick.size() != model.size(pick.id())) {
-        verdict.broke(Promise.COMPLETENESS, pick + " has " + model.size(pick.id()), call);
-      }
-    }
+    judgeSizes(call, model);
     long greedy = model.reach(model.greedy(question, included), question.target());
     double quality = greedy == 0 ? 1 : truth / (double) greedy;
     if (quality < MIN_QUALITY) {
@@ -113,6 +112,28 @@ final class Accuracy {
       }
     }
     tallyPlan(quality);
+  }
+
+  private void judgeSearch(Call call, Model model) {
+    String prefix = call.question().candidates().prefixes().getFirst();
+    Reply.Body body = call.reply().body();
+    List<Long> largest = model.largestSizes(prefix, call.question().k());
+    if (body.matches() != model.matches(prefix)) {
+      verdict.broke(Promise.COMPLETENESS, model.matches(prefix) + " segments match", call);
+    } else if (!body.segments().stream().map(Reply.Pick::size).toList().equals(largest)
+        || !call.reply().picks().stream().allMatch(call.question()::mayPick)) {
+      verdict.broke(Promise.COMPLETENESS, "the largest matches have " + largest, call);
+    }
+    judgeSizes(call, model);
+  }
+
+  /// Sizes come from the solver's standing table, so this shows a wrong loan or step.
+  private void judgeSizes(Call call, Model model) {
+    for (Reply.Pick pick : call.reply().body().segments()) {
+      if (pick.size() != null && pick.size() != model.size(pick.id())) {
+        verdict.broke(Promise.COMPLETENESS, pick + " has " + model.size(pick.id()), call);
+      }
+    }
   }
 
   private synchronized void tallyCount(Reply.Body body, long truth, double error) {

@@ -13,6 +13,8 @@ final class Checker {
   /// Statuses that another check explains, or that are always allowed.
   private static final Set<Integer> EXPECTED = Set.of(Reply.SILENCE, 200, 410, 422, 429, 503);
 
+  private static final Set<Kind> JUDGED = Set.of(Kind.ASK, Kind.HASTY, Kind.SEARCH, Kind.AUDIT);
+
   private Checker() {}
 
   static Verdict check(List<Event> events) {
@@ -30,11 +32,14 @@ final class Checker {
     List<Call> answers =
         calls.stream()
             .filter(call -> call.reply().ok())
-            .filter(call -> call.kind() == Kind.ASK || call.kind() == Kind.AUDIT)
+            .filter(call -> JUDGED.contains(call.kind()))
             .toList();
     List<Call> judged = answers.stream().filter(c -> arrivals.settled(c.snapshot())).toList();
     Accuracy.check(start.dataset(), judged, arrivals, verdict);
-    checkRepeats(answers, verdict);
+    List<Call> asked = answers.stream().filter(call -> call.kind() != Kind.SEARCH).toList();
+    verdict.note("searches: " + (answers.size() - asked.size()));
+    checkRepeats(asked, verdict);
+    Tokens.check(only(Event.TokenCall.class, events), verdict);
     checkSpecs(answers, verdict);
     Waits.check(calls, only(Event.Fault.class, events), verdict);
 
@@ -94,6 +99,9 @@ final class Checker {
           && specs.computeIfAbsent(call.snapshot(), _ -> sketch.spec()) != sketch.spec()) {
         verdict.broke(Promise.DETERMINISM, "one snapshot has two specs", call);
       }
+    }
+    if (!List.copyOf(specs.values()).equals(specs.values().stream().sorted().toList())) {
+      verdict.broke(Promise.DETERMINISM, "a later snapshot has an earlier spec");
     }
     verdict.note("specs in answers: " + Set.copyOf(specs.values()).size());
   }

@@ -77,6 +77,10 @@ record Dataset(String prefix, long seed, int households, boolean longTail) {
     return extraPrefix() + batch + "/" + index;
   }
 
+  static int extras(int batch) {
+    return batch >= FIRST_SKEWED ? SKEW_SEGMENTS : batch >= FIRST_BULK ? BULK_SEGMENTS : 0;
+  }
+
   String extraPrefix() {
     return prefix + "batch/extra/";
   }
@@ -128,8 +132,7 @@ record Dataset(String prefix, long seed, int households, boolean longTail) {
     Csv csv = new Csv();
     pairs(batch, (number, household) -> csv.add(segment(number), prefix + household));
     IntStream.of(members(batch)).limit(MARKED).forEach(h -> csv.add(marker(batch), prefix + h));
-    int extras = batch >= FIRST_SKEWED ? SKEW_SEGMENTS : batch >= FIRST_BULK ? BULK_SEGMENTS : 0;
-    for (int i = 0; i < extras; i++) {
+    for (int i = 0; i < extras(batch); i++) {
       String segment = extra(batch, i);
       extraMembers(batch, i).forEach(h -> csv.add(segment, prefix + h));
     }

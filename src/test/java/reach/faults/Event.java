@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(Event.Start.class),
   @JsonSubTypes.Type(Event.Call.class),
+  @JsonSubTypes.Type(Event.TokenCall.class),
   @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.Upgrade.class),
   @JsonSubTypes.Type(Event.Stuck.class),
@@ -39,6 +40,10 @@ sealed interface Event {
     }
   }
 
+  /// @param name the token's name; its secret is not recorded
+  record TokenCall(Step step, String name, String url, long start, long end, int status)
+      implements Event {}
+
   /// Lasts from the injection until the cluster is whole again.
   ///
   /// @param unnoticeable whether it is one node dead or paused, which clients must not notice
@@ -60,6 +65,12 @@ sealed interface Event {
   /// The closing audit finished on this snapshot.
   record End(long snapshot) implements Event {}
 
+  enum Step {
+    ISSUE,
+    USE,
+    REVOKE
+  }
+
   enum Kind {
     /// A batch.
     SEND,
@@ -71,6 +82,10 @@ sealed interface Event {
     PROBE,
     /// A planner's plan or count.
     ASK,
+    /// A plan or count whose `timeout_ms` is [Http#HASTE], so it may be refused at any time.
+    HASTY,
+    /// A search, recorded as a plan whose `k` is the limit and whose candidates are the prefix.
+    SEARCH,
     /// An exact count in the closing audit.
     AUDIT
   }

@@ -20,6 +20,8 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true,
     mixinStandardHelpOptions = true)
 public final class Harness {
+  private static final Duration AFTER_BULK = Duration.ofMinutes(1);
+
   private Harness() {}
 
   public static void main(String[] args) {
@@ -111,7 +113,11 @@ public final class Harness {
       @Option(names = "--ca-file") @Nullable Path ca,
       @Option(names = "--history", required = true) Path file,
       @Option(names = "--flood-every", description = "Seconds of calm before each flood.")
-          @Nullable Integer calm)
+          @Nullable Integer calm,
+      @Option(
+              names = "--then-bulk-load",
+              description = "When the time is up, sends 24 million pairs through the first URL.")
+          boolean bulk)
       throws Exception {
     try (Http http = new Http(token, ca)) {
       load.record(
@@ -124,6 +130,12 @@ public final class Harness {
               Thread.sleep(load.duration());
             } else {
               floodFor(load.duration(), Duration.ofSeconds(calm), workload);
+            }
+            if (bulk) {
+              System.out.println("The bulk load begins. Gateways that sleep now fall far behind.");
+              workload.bulkLoad(urls.getFirst());
+              System.out.println("The bulk load is in. Heal all faults within " + AFTER_BULK);
+              Thread.sleep(AFTER_BULK);
             }
           });
     }

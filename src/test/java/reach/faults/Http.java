@@ -12,6 +12,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -23,6 +24,7 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /// The public HTTP interface, one attempt a call.
 final class Http implements AutoCloseable {
@@ -36,6 +38,11 @@ final class Http implements AutoCloseable {
 
   /// A little over the 30 s after which the service must refuse.
   static final Duration PATIENCE = Duration.ofSeconds(35);
+
+  static final Duration HASTE = Duration.ofSeconds(1);
+
+  /// @param status [Reply#SILENCE] if nothing came back, and then the body says why
+  record Raw(int status, boolean retryAfter, String body) {}
 
   private final HttpClient client;
   private final String token;
@@ -55,6 +62,32 @@ final class Http implements AutoCloseable {
 
   Reply ask(String url, Question question) throws InterruptedException {
     return post(url + question.path(), question);
+  }
+
+  Reply askInHaste(String url, Question question) throws InterruptedException {
+    ObjectNode body = JSON.valueToTree(question);
+    return post(url + question.path(), body.put("timeout_ms", HASTE.toMillis()));
+  }
+
+  Reply search(String url, Question question) throws InterruptedException {
+    String prefix = question.candidates().prefixes().getFirst();
+    String query = "/v1/segments?prefix=" + prefix + "&limit=" + question.k();
+    return call(request(url + query).build(), PATIENCE);
+  }
+
+  Raw issue(String url, String name) throws InterruptedException {
+    String body = JSON.writeValueAsString(Map.of("name", name, "role", "planner"));
+    return exchange(posting(url + "/v1/tokens", "application/json", body), PATIENCE);
+  }
+
+  Raw revoke(String url, String name) throws InterruptedException {
+    return exchange(request(url + "/v1/tokens/" + name).DELETE().build(), PATIENCE);
+  }
+
+  /// Needs nothing from the catalog but the token, so a gateway that is cut off could answer it.
+  Raw metrics(String url, String secret) throws InterruptedException {
+    var request = request(url + "/metrics").setHeader("Authorization", "Bearer " + secret);
+    return exchange(request.build(), PATIENCE);
   }
 
   Reply post(String url, Object body) throws InterruptedException {
@@ -99,27 +132,29 @@ final class Http implements AutoCloseable {
   }
 
   private Reply call(HttpRequest request, Duration patience) throws InterruptedException {
-    var pending = client.sendAsync(request, HttpResponse.BodyHandlers.ofString());
+    Raw raw = exchange(request, patience);
     try {
-      return parse(pending.get(patience.toMillis(), TimeUnit.MILLISECONDS));
-    } catch (ExecutionException e) {
-      return Reply.problem(Reply.SILENCE, String.valueOf(e.getCause()));
-    } catch (TimeoutException e) {
-      return Reply.problem(Reply.SILENCE, "timed out");
-    } finally {
-      pending.cancel(true);
+      return raw.status == Reply.SILENCE
+          ? Reply.problem(Reply.SILENCE, raw.body)
+          : new Reply(raw.status, raw.retryAfter, JSON.readValue(raw.body, Reply.Body.class));
+    } catch (JacksonException e) {
+      // Negated, so that no check takes it for a proper answer or refusal.
+      return Reply.problem(-raw.status, "not JSON: " + raw.body);
     }
   }
 
-  private static Reply parse(HttpResponse<String> response) {
+  private Raw exchange(HttpRequest request, Duration patience) throws InterruptedException {
+    var pending = client.sendAsync(request, HttpResponse.BodyHandlers.ofString());
     try {
-      return new Reply(
-          response.statusCode(),
-          response.headers().firstValue("Retry-After").isPresent(),
-          JSON.readValue(response.body(), Reply.Body.class));
-    } catch (JacksonException e) {
-      // Negated, so that no check takes it for a proper answer or refusal.
-      return Reply.problem(-response.statusCode(), "not JSON: " + response.body());
+      HttpResponse<String> response = pending.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+      boolean retryAfter = response.headers().firstValue("Retry-After").isPresent();
+      return new Raw(response.statusCode(), retryAfter, response.body());
+    } catch (ExecutionException e) {
+      return new Raw(Reply.SILENCE, false, String.valueOf(e.getCause()));
+    } catch (TimeoutException e) {
+      return new Raw(Reply.SILENCE, false, "timed out");
+    } finally {
+      pending.cancel(true);
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.faults.Question.Target;
 
@@ -23,6 +24,7 @@ final class Model {
   private final int words;
   private final List<Members> byNumber = new ArrayList<>();
   private final Map<String, Members> byName = new HashMap<>();
+  private long extras;
 
   Model(Dataset data) {
     this.data = data;
@@ -39,6 +41,24 @@ final class Model {
     Members marker = new Members.Sparse();
     IntStream.of(data.members(batch)).limit(Dataset.MARKED).forEach(marker::add);
     byName.put(data.marker(batch), marker);
+    extras += Dataset.extras(batch);
+  }
+
+  /// The number of segments with this prefix, which must take in all the extra ones or none.
+  long matches(String prefix) {
+    return sizes(prefix).count() + (data.extraPrefix().startsWith(prefix) ? extras : 0);
+  }
+
+  /// Leaves out the extra segments, since none is larger than a marker.
+  List<Long> largestSizes(String prefix, int limit) {
+    return sizes(prefix).sorted(Comparator.reverseOrder()).limit(limit).toList();
+  }
+
+  private Stream<Long> sizes(String prefix) {
+    return byName.keySet().stream()
+        .filter(segment -> segment.startsWith(prefix))
+        .map(this::size)
+        .filter(size -> size > 0);
   }
 
   boolean holds(String segment) {

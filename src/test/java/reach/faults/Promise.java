@@ -15,6 +15,9 @@ enum Promise {
   OVERLOAD_REFUSED,
   /// With one node dead or paused, no live gateway refuses.
   NO_REFUSAL,
-  /// With one node dead or paused, a wait grows by at most 3 s. Only this one depends on speed.
+  /// A new token works at once on every gateway, and a revoked one stops within a second.
+  TOKENS,
+  /// With one node dead or paused, a wait grows by at most 3 s, and a gateway that runs keeps to
+  /// `timeout_ms` whatever else fails. Only this one depends on speed.
   SHORT_WAIT
 }

@@ -74,7 +74,7 @@ class PromisesIT {
   void noticesLostBatch() {
     Call sent = last(call -> call.kind() == Kind.SEND);
     Question count = Question.exactCount(List.of("marker")).pinned(sent.snapshot());
-    var unknown = new Reply.Body(0, 0, 0, 0, 0, false, null, null, null, List.of("marker"));
+    var unknown = new Reply.Body(0, 0, 0, 0, 0, 0, false, null, null, null, List.of("marker"));
     Reply gone = new Reply(422, false, unknown);
     assertThat(with(new Call(Kind.PROBE, "", sent.end(), sent.end(), sent.batch(), count, gone)))
         .contains(Promise.DURABILITY);
@@ -192,6 +192,51 @@ class PromisesIT {
                 new Call(Kind.SEND, "", 0, 0, batch, null, Reply.problem(429, "planted")),
                 new Call(Kind.PROBE, "", 0, found.end(), batch, found.question(), found.reply())))
         .contains(Promise.OVERLOAD_REFUSED);
+  }
+
+  @Test
+  void noticesSegmentWithoutPairsInSearch() {
+    assertThat(lie(call -> call.kind() == Kind.SEARCH, _ -> {})).isSubsetOf(Promise.SHORT_WAIT);
+    assertThat(lie(call -> call.kind() == Kind.SEARCH, body -> add(body, "matches", 1)))
+        .contains(Promise.COMPLETENESS);
+  }
+
+  @Test
+  void noticesSearchThatSkipsTheLargest() {
+    assertThat(
+            lie(call -> call.kind() == Kind.SEARCH, body -> body.withArray("segments").remove(0)))
+        .contains(Promise.COMPLETENESS);
+  }
+
+  @Test
+  void noticesSpecThatComesBack() {
+    Call plan = last(PromisesIT::isPlan);
+    ObjectNode later = Http.JSON.valueToTree(plan);
+    ObjectNode body = later.withObject("/reply/body");
+    add(body, "snapshot", 1);
+    add(body.withObject("/sketch"), "spec", -1);
+    assertThat(with(plan, Http.JSON.treeToValue(later, Event.class))).contains(Promise.DETERMINISM);
+  }
+
+  @Test
+  void noticesTokenThatIsLostOrOutlivesItsRevocation() {
+    var revoked = new Event.TokenCall(Event.Step.REVOKE, "planted", "", 10, 20, 200);
+    assertThat(with(revoked, use(0, 200), use(999_000, 200), use(15, 401)))
+        .doesNotContain(Promise.TOKENS);
+    assertThat(with(revoked, use(0, 401))).contains(Promise.TOKENS);
+    assertThat(with(revoked, use(1_001_000, 200))).contains(Promise.TOKENS);
+  }
+
+  @Test
+  void noticesIgnoredTimeout() {
+    Call late = new Call(Kind.HASTY, "", 0, 5_000_000, -1, null, Reply.problem(503, "planted"));
+    Verdict verdict = new Verdict();
+    Waits.check(List.of(late), List.of(), verdict);
+    assertThat(verdict.broken()).containsExactly(Promise.SHORT_WAIT);
+  }
+
+  private static Event use(long time, int status) {
+    return new Event.TokenCall(Event.Step.USE, "planted", "", time, time + 1, status);
   }
 
   private static boolean isPlan(Call call) {

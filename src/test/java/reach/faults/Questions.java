@@ -18,6 +18,13 @@ record Questions(Dataset data, boolean alone) {
     return question.exactly(random.nextInt(question.k() == null ? 2 : 5) == 0);
   }
 
+  /// A search under `batch/` counts the batches, so it shows a name that came without its pairs.
+  Question search(SplittableRandom random) {
+    List<String> folders = List.of("", "batch/", "small/", "small/1", topic(random));
+    Selection prefix = under(folders.get(random.nextInt(folders.size())));
+    return Question.plan(1 + random.nextInt(20), prefix, null, null, null);
+  }
+
   /// A plan over the long tail, or a part of it that its largest segments serve badly.
   private Question tailPlan(SplittableRandom random) {
     int k = random.nextBoolean() ? 300 : 2 + random.nextInt(150);

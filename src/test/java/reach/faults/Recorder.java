@@ -57,6 +57,14 @@ final class Recorder {
     return record(Kind.ASK, url, -1, question, () -> http.ask(url, question));
   }
 
+  Call askInHaste(String url, Question question) throws InterruptedException {
+    return record(Kind.HASTY, url, -1, question, () -> http.askInHaste(url, question));
+  }
+
+  Call search(String url, Question question) throws InterruptedException {
+    return record(Kind.SEARCH, url, -1, question, () -> http.search(url, question));
+  }
+
   Call send(String url, int batch) throws InterruptedException {
     return send(Kind.SEND, url, batch, Http.PATIENCE);
   }

@@ -13,6 +13,7 @@ record Reply(int status, boolean retryAfter, Body body) {
   record Body(
       long snapshot,
       long pairs,
+      long matches,
       long reach,
       long reachLow,
       long reachHigh,
@@ -28,7 +29,7 @@ record Reply(int status, boolean retryAfter, Body body) {
   record Sketch(int spec, long sampledHouseholds) {}
 
   static Reply problem(int status, String detail) {
-    return new Reply(status, false, new Body(0, 0, 0, 0, 0, false, null, null, detail, null));
+    return new Reply(status, false, new Body(0, 0, 0, 0, 0, 0, false, null, null, detail, null));
   }
 
   boolean ok() {

@@ -1,6 +1,7 @@
 package reach.faults;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -17,7 +18,8 @@ final class Waits {
   private Waits() {}
 
   static void check(List<Call> all, List<Fault> faults, Verdict verdict) {
-    List<Call> calls = all.stream().filter(call -> call.kind() != Kind.HANG_UP).toList();
+    List<Call> calls =
+        all.stream().filter(c -> c.kind() != Kind.HANG_UP && c.kind() != Kind.HASTY).toList();
     List<Call> calm =
         calls.stream().filter(call -> faults.stream().noneMatch(f -> f.overlaps(call))).toList();
     List<Call> asked = calm.stream().filter(c -> c.kind() == Kind.ASK && c.reply().ok()).toList();
@@ -26,6 +28,7 @@ final class Waits {
         "planners' waits outside recorded faults: median %.3f s, p99 %.3f s, longest %.3f s"
             .formatted(percentile(asked, 0.5) / 1e6, usual / 1e6, percentile(asked, 1) / 1e6));
     noteCauses(calls, verdict);
+    checkTimeouts(all, faults, verdict);
     if (!faults.isEmpty()) {
       calm.stream()
           .filter(call -> call.reply().refused())
@@ -83,6 +86,33 @@ final class Waits {
     Reply pending = Reply.problem(200, "still waiting when the next fault began");
     return new Call(
         call.kind(), call.url(), call.start(), end, call.batch(), call.question(), pending);
+  }
+
+  private static void checkTimeouts(List<Call> calls, List<Fault> faults, Verdict verdict) {
+    List<Call> hasty =
+        calls.stream()
+            .filter(call -> call.kind() == Kind.HASTY)
+            .filter(call -> faults.stream().noneMatch(fault -> excuses(fault, call)))
+            .toList();
+    verdict.note(
+        "calls with a timeout of %d ms: %d, %d refused, longest %.2f s"
+            .formatted(
+                Http.HASTE.toMillis(),
+                hasty.size(),
+                hasty.stream().filter(call -> call.reply().refused()).count(),
+                percentile(hasty, 1) / 1e6));
+    hasty.stream()
+        .filter(call -> call.waitMicros() > 1_000 * Http.HASTE.toMillis() + MAX_ADDED_MICROS)
+        .forEach(call -> verdict.broke(Promise.SHORT_WAIT, "outlasted its timeout", call));
+  }
+
+  /// A gateway may have been stopped, and in a flood it can take seconds to accept a call. One that
+  /// is only cut off from its peers has no excuse.
+  private static boolean excuses(Fault fault, Call call) {
+    String name = fault.name().toUpperCase(Locale.ROOT);
+    boolean hit = fault.urls().contains(call.url()) && !name.contains("PARTITION");
+    return fault.overlaps(call)
+        && (hit || name.contains("EVERYWHERE") || name.equals(Mishap.FLOOD.name()));
   }
 
   private static void checkFlood(List<Call> unanswered, Verdict verdict) {

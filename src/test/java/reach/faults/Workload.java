@@ -30,6 +30,7 @@ final class Workload {
   private static final Duration FLOOD = Duration.ofSeconds(5);
   private static final Duration BATCH_PAUSE = Duration.ofMillis(300);
   private static final Duration WATCH_PAUSE = Duration.ofMillis(250);
+  private static final Duration SIDE_PAUSE = Duration.ofSeconds(1);
   private static final Duration AUDIT_LIMIT = Duration.ofMinutes(10);
 
   /// Snapshots can be pinned for an hour.
@@ -52,6 +53,7 @@ final class Workload {
   private final Duration thinking;
   private final Recorder recorder;
   private final Auditor auditor;
+  private final Tokens tokens;
   private final SplittableRandom seeds;
   private final AtomicInteger batches = new AtomicInteger();
   private final AtomicInteger bulkBatches = new AtomicInteger(Dataset.FIRST_BULK);
@@ -73,6 +75,7 @@ final class Workload {
     this.thinking = thinking;
     recorder = new Recorder(http, urls, history, questions.data());
     auditor = new Auditor(questions.data());
+    tokens = new Tokens(http, urls, history, questions.data());
     seeds = new SplittableRandom(questions.data().seed());
   }
 
@@ -91,6 +94,12 @@ final class Workload {
         crew.hire(1, WATCH_PAUSE, (_, _) -> watch(crew));
         crew.hire(AUDITORS, Duration.ZERO, (client, _) -> audit(client));
         crew.hire(1, Duration.ofSeconds(2), (_, random) -> reopenSometimes(random));
+        crew.hire(1, SIDE_PAUSE, (_, random) -> tokens.rotate(random));
+        for (String url : urls) {
+          crew.hire(1, WATCH_PAUSE, (_, random) -> tokens.use(url, random));
+          crew.hire(1, SIDE_PAUSE, (_, random) -> askInHaste(url, random));
+          crew.hire(1, SIDE_PAUSE, (_, random) -> search(url, random));
+        }
         script.play(this);
       }
       finish();
@@ -213,6 +222,16 @@ final class Workload {
         answered.add(call);
       }
     }
+    return true;
+  }
+
+  private boolean askInHaste(String url, SplittableRandom random) throws InterruptedException {
+    recorder.askInHaste(url, questions.draw(random));
+    return true;
+  }
+
+  private boolean search(String url, SplittableRandom random) throws InterruptedException {
+    recorder.search(url, questions.search(random));
     return true;
   }
 
