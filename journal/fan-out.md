@@ -104,3 +104,5 @@ A hub and its caller share a deadline, so a refusal could name only a whole sect
 - An empty request to each group of a late section costs nothing to answer. I first sent those directly. A review pointed out that under overload every gateway
   would then open cold links to all groups, which is the fan-out that hubs remove. They now go through the hubs.
 - A hub first refused a group's mismatched reply itself. The gateway then tried the other hubs until its deadline and lost the cause. The hub now passes such a reply on.
+- The roll call first slept until its deadline. A hub's deadline passes early when its caller gives up, so a region's hub could hold its sums for the six hours
+  that a count may take. Every wait in a hub now polls the deadline.
