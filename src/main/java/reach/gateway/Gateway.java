@@ -123,7 +123,7 @@ public final class Gateway implements AutoCloseable {
   /// The first step of a plan, count or batch.
   private void admit(HttpThreads threads, Crowds crowds, Patience patience) {
     // A new connection that waits for a thread is among both.
-    int coming = Math.max(crowds.unheard(), threads.getQueueSize());
+    int coming = Math.max(crowds.unheard(), threads.queued());
     if (coming >= lanes.queries().room()) {
       backend.queries().flooded();
     }

@@ -47,13 +47,18 @@ final class HttpThreads extends QueuedThreadPool {
   /// The queue keeps its order, so the latest job's wait stands for the caller's.
   void admit(Patience patience) {
     Duration waited = Duration.ofNanos(lastWaitNanos);
-    if (waited.compareTo(NEGLIGIBLE) < 0 || getQueue().isEmpty()) {
+    if (waited.compareTo(NEGLIGIBLE) < 0 || queued() == 0) {
       return;
     }
-    if (waited.compareTo(PATIENCE) > 0 && getQueue().size() >= LONG_QUEUE) {
+    if (waited.compareTo(PATIENCE) > 0 && queued() >= LONG_QUEUE) {
       throw new Refusal(Reason.OVERLOADED, "requests come faster than this gateway can take them");
     }
     patience.waited(waited);
+  }
+
+  /// Jetty's own count leaves out the jobs whose threads are still starting.
+  int queued() {
+    return getQueue().size();
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.eclipse.jetty.server.Connector;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -97,7 +98,9 @@ class CrowdsTest {
       for (int i = 0; i < count; i++) {
         sockets.add(server.raw(""));
       }
-      await().until(() -> server.unheard() == count);
+      Connector listener = server.gateway.server().jettyServer().server().getConnectors()[0];
+      await().until(() -> listener.getConnectedEndPoints().size() == count);
+      assertThat(server.unheard()).isEqualTo(count);
       await().pollDelay(Duration.ofMillis(DELAY_MS)).until(() -> true);
       return secure(sockets.getLast());
     }

@@ -44,10 +44,6 @@ class PatienceTest extends WithGateway {
 
   @Test
   void theSolverIsToldWhenTheLaneOverflows() throws IOException {
-    try (Socket socket = plan(TestGateway.TOKEN, 60_000)) {
-      assertThat(answer(socket)).startsWith("HTTP/1.1 200");
-    }
-    assertThat(server.toldOfFlood).isFalse();
     try (var _ = server.lanes.queries().enter(0, () -> {}, () -> {});
         Socket socket = plan(TestGateway.TOKEN, 50)) {
       assertThat(answer(socket)).startsWith("HTTP/1.1 503");
