@@ -1,7 +1,8 @@
 # Going up in size
 
 The aim was 1,000 machines and 2B pairs. The first attempt got to 281 machines and 1B pairs: three requests for machines were
-refused in half an hour, and about a tenth of those granted later never started. The second, with deputies, got to 1,000. Every figure here is from one
+refused in half an hour, and about a tenth of those granted later never started. The second, with deputies, got to 1,000, and showed two
+faults. The third mended them on 100 and 234 machines, and had no budget left for 1,000. Every figure here is from one
 run; [the current ones](../docs/scale.md) are in the docs.
 
 ## On one machine
@@ -143,7 +144,7 @@ not have helped:
 | 170 on | none | 14% and falling |
 
 Those three were also saturated early on. They spent up to 480 core-s, or 2.4 s for each of 200 gateways. My guess is that their group had merged its runs, so that growth had to be read by
-rows and not from the lengths of lists; I have no profile of them. A profile of another shard node was mostly `GrowthCounter`. I dropped the change. **This is not fixed.** The
+rows and not from the lengths of lists; I have no profile of them. A profile of another shard node was mostly `GrowthCounter`. I dropped the change. The
 work is gateways × groups, and it need not be: a gateway that is far behind should borrow a newer table from a peer, as a starting one does, with only a few
 counting for all. Readiness should also fail while the table is far behind.
 
@@ -159,10 +160,59 @@ ten shard nodes missing. The step that killed the leader also caught its success
 **A second run never started.** I emptied and restarted the nodes under the same configuration while some old ones were still running. The catalog
 refused to found a new history because a node remembered the old one, as it should. There was no time for another try, or for deep data.
 
+## Mending what 1,000 showed
+
+The two cures have their own files: [loans](standing-sizes.md#many-gateways-after-a-bulk-load) for the stall, and [hubs](fan-out.md#hubs) for the calls. These are the steps
+that shaped them. The records of these runs were lost with the machine that held them, so only my notes remain.
+
+| machines | build | what happened | bottleneck, and what followed |
+|---|---|---|---|
+| 30, with 5 gateways | 0.2.0 | 35 plans/s, p99 4.8 s | Gateways. |
+| 100, 60 groups | hubs on replicas | 52 plans/s against 74 flat. 2B deep pairs loaded at 9.5M/s, and the first plans then took up to 31 s. | [A storm of hedges](hedging.md#hubs-multiply-hedges) on cold hubs. Hedges were damped, and hubs moved to spares. |
+| 234, 49 groups, 25 gateways | hubs on spares | 180 to 190 plans/s, p99 1.0 to 1.1 s. With 800 planners, 242 plans/s and 5.7 s. | Gateways, at 103 core-ms a plan where the 1,000 had spent 1,200. |
+| 234, 36 groups, 50 gateways | `4c044b0` | 200 to 211 plans/s, p99 0.7 s | The chain of waits in a plan. |
+| the same, 1B deep | `bc135c2` | 107 plans/s, p99 1.3 s; under faults a time-weighted 2.7 s. The load took 165 s or more, and the first plans 15 to 21 s. | New names, for the load's first two minutes. The catalog's leader was 66% to 97% busy. |
+| the same | `6aa1fe0` | First plans 20 to 25 s: about 11 s to count, and 3.5 s for each level of loans. | [Loans are now passed on undecoded](standing-sizes.md#the-first-plans-on-deep-data). |
+
+After ten of the 108 replica holders were lost there, the first new copy came after 85 s.
+
+**The second run on 1,000 was never made.** I was about to add 744 machines to the 256 that I held when my own machine was shut down. Afterwards about 75 core-hours of the
+allowance were left, and a run on 1,000 takes 650. I had been counting each stretch of work against a fresh allowance, which was wrong. The step of 300 was never run on this build either.
+
+## 100 machines again
+
+So the last 36 core-hours went on the largest run that they could buy: the full 2B pairs of both shapes on 100 machines. The result was so much better than any before, 390 plans/s against
+106, that I did not believe it was the code. Release 0.2.0 then ran on the same machines, with the same data and questions.
+
+| 2B wide pairs, 18 groups | plans/s | median | p99 | longest first plan | load |
+|---|---|---|---|---|---|
+| 0.2.0 | 241 | 307 ms | 808 ms | 5.0 s | 31M/s |
+| `9fb7de0` | 390 | 190 ms | 472 ms | 2.3 s | 31M/s |
+
+**So more than half of the gain was the day:** the hosts withheld 1% of the CPU at the median, where they had withheld up to a third. The code's share is 1.6 times, with no hubs in
+use. It comes from [cheaper shards](plan-cost.md), fewer probes and pings, and damped hedges, which I did not separate. Every comparison above between runs on different days is worth less
+than I thought, including "planning got slower on 1,000 than on 100".
+
+Where a wide plan's time went, from the gateways' metrics, over all phases:
+
+| stage | mean, ms |
+|---|---|
+| reading the snapshot | 32 |
+| waiting for the sizes | 62 |
+| 2.2 rounds at the shards | 101 |
+| solving | 33 |
+
+A median of 100 ms would need the first two gone. Starting the first round on the sizes of a moment ago would hide one, but the shortlist would then depend on timing, and so would
+the answer. I did not build it.
+
+**200 groups on 40 shard nodes** was the nearest that 100 machines could come to the stall: 42 gateways instead of 200, but each shard node with fifteen replicas to count for. The first plans took 8 s and none was
+refused. It also priced a group. The shard nodes spent about 570 core-ms on a plan, against about 100 with 18 groups, ingest included.
+
 ## Wrong guesses
 
 - Fan-out from the log, and log disks. Log nodes stayed under 60% CPU, and the log peaked at 0.85 GB with ten machines down.
 - That more groups would be cheap at the gateway. That held at 60 groups, and not at 200 on a real network.
 - That a wider window would end the stall after a load.
+- That runs on different days could be compared.
 - That a gateway's pings were a large part of its fan-out.
 - That a failing catalog test was my change. `SafeFiles` now deleted the empty folder that the test used as its fault.

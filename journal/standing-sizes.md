@@ -64,3 +64,13 @@ slow, which is the old collapse. So a borrower waits as long as its lender answe
 condition came from a review: a root with a full disk would have kept every starting gateway waiting.
 
 On 100 machines, with 26 gateways, a load then ended with 2 counts and about 40 loans, all done in about 10 s.
+
+### The first plans on deep data
+
+With 40M segments a table is large, and so is each group's growth. On 234 slow machines with 50 gateways, the first plans after a load waited 15 to 21 s. A tree of 200
+gateways would have passed the required 30 s.
+
+| change | reasoning | outcome |
+|---|---|---|
+| Hubs add up the growth twice, by section and then by region, `f0e734a` | The root decodes a sum from every section, each nearly as long as the table. | 20 to 25 s in the next run, so **no gain was shown.** That run had 6 sections. I kept it for 200 groups, where the root would decode 14 sums, and have not measured that. |
+| A loan is passed on before it is decoded, and the tree has five branches instead of four, `9fb7de0` | Each level cost 3.5 s. A gateway decoded its loan, woke its own waiting queries, and only then served its borrowers, all on one core. | 10.5 s with 24 gateways, but on much faster machines, so this does not isolate it either. |
