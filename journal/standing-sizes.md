@@ -67,8 +67,8 @@ On 100 machines, with 26 gateways, a load then ended with 2 counts and about 40 
 
 ### The first plans on deep data
 
-With 40M segments a table is large, and so is each group's growth. On 234 slow machines with 50 gateways, the first plans after a load waited 15 to 21 s. A tree of 200
-gateways would have passed the required 30 s.
+With 40M segments a table is large, and so is each group's growth. On 234 slow machines, the first plans after a load waited 15 to 21 s. A deeper tree and more
+groups might have passed the required 30 s.
 
 | change | reasoning | outcome |
 |---|---|---|
