@@ -58,6 +58,13 @@ A cursor lives for one question, so its first batch was always read singly. The 
 the machine's load differed, and its virtual disk takes as long for a block with 16 readers as with one (153 against 149 µs). So the
 gain rests on the count of single reads, and on real SSDs reading side by side.
 
+## Version 0.3.0
+
+A group's CPU for a plan fell from 21 to 8.4 ms, and the bytes from 10.9 MB out and 5.7 back to 5.8 and 2.3. Only the bytes are all the code's doing. Applying
+a pair fell from 60 to 34 ns in the same run, on code that had hardly changed, so the machine was about 1.8 times faster and the code about 1.4. Disk reads did not change.
+
+The wait for counting afresh is now an estimated one or two minutes, since [one gateway counts through hubs](standing-sizes.md#many-gateways-after-a-bulk-load). That has not been run at this density.
+
 ## Wrong guesses
 
 - That the heap would be the trouble. It is 155 MB for 5B pairs.
