@@ -111,7 +111,75 @@ Its load matters more than the change, so compare only rows with like loads.
 | a limit on its age, which counts against the timeout | about 100 | 554 plans, while the catalog stalled | 6.1 | over 35 |
 
 No upload lost its reply after the first change. Every silent plan was in its run's first flood, on cold JVMs, and had outlasted the client's 35 s.
-So **the flood still fails there,** and these runs do not show that the last change helps. It is kept because 256 requests were still a long queue where threads
-started slowly. Time spent in the accept queue and the TLS handshake still does not count against `timeout_ms`.
+So **the flood still failed there,** and these runs do not show that the last change helps. It is kept because 256 requests were still a long queue where threads
+started slowly. Time spent in the accept queue and the TLS handshake did not count against `timeout_ms` either.
 
 The latest refusals are the solver's, at medians of 6 to 14 s. It turns a query away only once its pace shows that the query would miss its deadline.
+
+## Floods: where the silent calls were
+
+Two cores for the nodes and the harness together reproduced the silence in three runs of three. A build with a trace then noted each request's accept,
+first parse and end, and each stage in the solver. In the first such run, 252 plans got no reply:
+
+| where a flood's plan waited | s | counted against its timeout |
+|---|---|---|
+| From the flood's start until the gateway accepted. The harness's relay has a backlog of 1,024, which overflowed, so SYNs were resent. | median 6.8, at most 14 | no |
+| From the accept until the request was parsed | median 3.8, at most 7.3 | no |
+| For the catalog, which had lost its leader | 15 to 23 | yes |
+| For the sizes, and then in the solver's line | 1 to 11 each | yes |
+
+So the gateway kept to its 30 s, give or take the starved cores, but began them about 10 s late. Two guesses were wrong. The handshake had no
+part, since the local harness speaks plain HTTP. And the solver's 429s were late not because it learnt its pace slowly, but because the queries
+reached its line only after the catalog's stall.
+
+The stall may be the harness's own: Raft's messages pass through relays in the JVM that runs the 4,460 clients. With no relay, and the
+clients on cores of their own, the longest read of the catalog was 1.4 s. I did not separate the two. A gateway must reply in time either way.
+
+| option | outcome |
+|---|---|
+| Time every first request from its accept | Only in a crowd (`Crowds`). Otherwise a browser that connects ahead of need would pay for its idle time. It is not enough alone, as most of the delay comes before the accept. |
+| In a flood, start work within a third of the timeout or be refused | Chosen (`Floods`). It covers the catalog and the sizes as well as the line, and the queries that came before the flood was noticed. |
+| The same in any long line | Not built. 800 planners at 49 plans a second wait 16 s, and can all be served. |
+| Call it a flood when threads start late | Built, and replaced: 800 planners on cold JVMs cause that too. A flood is now more callers than the lane of 1,024 has room for. |
+| Refuse on arrival by the line's pace | Not built. While the catalog stalls, the line is empty and has no pace. |
+| Cheaper handshakes, or priority for them | Not built. Over HTTPS on one-core gateways, the old build's longest call was 23 s. |
+
+Batches had 30 s for their names and 30 s for their pairs, and took up to 31 s. One that comes in a crowd now has 20 s for both.
+
+These are all the runs of `--faults flood --long-tail --think-ms 500 --seed 22`, in order for each number of cores. "Before" is `9fb7de0`, or `536f175` in the last
+row. The "draft" still took late threads for a flood. All but that row had the trace. Other work kept the machine's load between 10 and 230.
+
+| cores | floods | build | calls with no reply | longest call, s | 429s: median, s | 503s | plans and counts answered |
+|---|---|---|---|---|---|---|---|
+| 2 | 1 | before | **252** | over 35 | 14.1 | 9 | 991 |
+| 2 | 1 | draft | 0 | 24.4 | 11.3 | 0 | 949 |
+| 2 | 1 | before | **27** | over 35 | 11.7 | 1 | 1,133 |
+| 2 | 1 | `0915840` | 0 | 27.3 | 14.4 | 262 | 894 |
+| 2 | 1 | before | **76** | over 35 | 14.1 | 110 | 931 |
+| 2 | 1 | `0915840` | 0 | 27.0 | 13.8 | 112 | 794 |
+| 2 | 1 | `5005dd0` | 0 | 30.9 | 17.7 | 521 | 655 |
+| 3 | 1 | before | 0 | 32.8 | 10.5 | 0 | 911 |
+| 3 | 1 | draft | 0 | 15.2 | 8.1 | 0 | 859 |
+| 4 | 1 | before | 0 | 29.3 | 11.9 | 0 | 1,674 |
+| 8 | 14 | `5005dd0` | 0 | 13.9 | 2.6 | 9 | 20,298 |
+| 8 | 11 | before | 0 | 20.4 | 3.9 | 0 | 25,250 |
+
+One flood over HTTPS, with each gateway on one core and no relay, passed on both builds. The longest call fell from 23.4 to 15.8 s, and the 429s' median
+from 9.4 to 5.1 s. The answers fell from 2,009 to 1,748.
+
+**The price is fewer answers during a flood,** a fifth fewer on 8 cores. A shorter line turns more callers away, and their retries take the cores.
+On two cores, up to three fifths of the batches that got a place now end in 503 rather than a late 200, and refusals are no earlier: most of their wait comes before the
+gateway hears them. The margin there is 4 to 11 s, so a still slower machine could use it up.
+
+Ordinary load did not change beyond the noise. The builds ran side by side on four or five cores each, and then swapped cores:
+
+| load | build | median wait, s | p99, s | 429s |
+|---|---|---|---|---|
+| 80 planners for a minute | `536f175` | 0.97, 1.24 | 4.0, 4.4 | 0, 0 |
+| | `0915840` | 0.99, 1.27 | 3.1, 4.1 | 0, 0 |
+| 800 planners, `--faults overload`, four cores | `536f175` | 5.4, 5.6 | 13.0, 15.1 | 454, 239 |
+| | `0915840` | 6.5, 4.7 | 13.3, 17.0 | 236, 314 |
+| the same on five cores | `536f175` | 4.9, 5.1 | 11.1, 12.0 | 113, 13 |
+| | `5005dd0` | 5.2, 5.1 | 11.0, 11.1 | 5, 151 |
+
+The last row leaves out a caller with very short timeouts, which the harness had gained by then.
