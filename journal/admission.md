@@ -144,6 +144,9 @@ clients on cores of their own, the longest read of the catalog was 1.4 s. I did 
 | Refuse on arrival by the line's pace | Not built. While the catalog stalls, the line is empty and has no pace. |
 | Cheaper handshakes, or priority for them | Not built. Over HTTPS on one-core gateways, the old build's longest call was 23 s. |
 
+A review found that a proxy with 256 unused connections counted as a crowd, so an idle gateway refused a batch on one that was 20 s old. The charge now stops at 10 s,
+which is more than any wait to be heard in the traces.
+
 Batches had 30 s for their names and 30 s for their pairs, and took up to 31 s. One that comes in a crowd now has 20 s for both.
 
 These are all the runs of `--faults flood --long-tail --think-ms 500 --seed 22`, in order for each number of cores. "Before" is `9fb7de0`, or `536f175` in the last

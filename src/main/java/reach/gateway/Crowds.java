@@ -8,6 +8,7 @@ import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.SelectorManager;
 import org.eclipse.jetty.server.Request;
 import org.jspecify.annotations.Nullable;
+import reach.base.Clock;
 import reach.base.Deadline;
 
 /// Notices when many clients connect at once, and knows how long each of them waited to be heard.
@@ -22,14 +23,23 @@ final class Crowds implements SelectorManager.AcceptListener {
   /// The last of a crowd are heard when it is no longer one.
   private static final Duration AFTERMATH = Duration.ofSeconds(10);
 
+  /// A pool of unused connections looks like a crowd too, and must keep most of its time.
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
+
   /// When each connection was accepted, until its first request.
   private final Map<SelectableChannel, Long> unheard = new ConcurrentHashMap<>();
 
-  private volatile Deadline dispersed = Deadline.after(Duration.ZERO);
+  private final Clock clock;
+  private volatile Deadline dispersed;
+
+  Crowds(Clock clock) {
+    this.clock = clock;
+    dispersed = Deadline.after(clock, Duration.ZERO);
+  }
 
   @Override
   public void onAccepting(SelectableChannel channel) {
-    unheard.put(channel, System.nanoTime());
+    unheard.put(channel, clock.nanos());
   }
 
   @Override
@@ -47,18 +57,22 @@ final class Crowds implements SelectorManager.AcceptListener {
   }
 
   /// Must be told of every request. If it is the first on a connection that came in a crowd,
-  /// returns the time since that was accepted.
+  /// returns the time since that was accepted, up to a limit.
   @Nullable Duration hear(Request request) {
-    if (unheard() >= SIZE) {
-      dispersed = Deadline.after(AFTERMATH);
-    }
     Object transport = request.getConnectionMetaData().getConnection().getEndPoint();
     while (transport instanceof EndPoint layer) {
       transport = layer.getTransport();
     }
-    Long accepted = transport instanceof SelectableChannel channel ? unheard.remove(channel) : null;
+    return transport instanceof SelectableChannel channel ? hear(channel) : null;
+  }
+
+  @Nullable Duration hear(SelectableChannel channel) {
+    if (unheard() >= SIZE) {
+      dispersed = Deadline.after(clock, AFTERMATH);
+    }
+    Long accepted = unheard.remove(channel);
     return accepted == null || dispersed.passed()
         ? null
-        : Duration.ofNanos(System.nanoTime() - accepted);
+        : Duration.ofNanos(Math.min(clock.nanos() - accepted, LONGEST_WAIT.toNanos()));
   }
 }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import reach.base.Clock;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.FoundingToken;
@@ -49,7 +50,7 @@ public final class Gateway implements AutoCloseable {
     Gauge.builder("reach.names", backend.dictionary(), Dictionary::size).register(meters);
     Gauge.builder("reach.names.bytes", backend.dictionary(), Dictionary::bytesUsed)
         .register(meters);
-    var crowds = new Crowds();
+    var crowds = new Crowds(Clock.SYSTEM);
     Gauge.builder("reach.http.unheard", crowds, Crowds::unheard).register(meters);
     var threads = new HttpThreads(lanes.maxThreads());
     server =

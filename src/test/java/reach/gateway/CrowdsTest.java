@@ -6,10 +6,12 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.channels.SocketChannel;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jetty.server.Connector;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Nested;
@@ -19,6 +21,21 @@ import reach.ops.Authority;
 
 /// In a crowd, a connection's first request is timed from when the connection was accepted.
 class CrowdsTest {
+  @Test
+  void aPoolOfUnusedConnectionsKeepsMostOfItsTime() throws IOException {
+    var nanos = new AtomicLong();
+    var crowds = new Crowds(nanos::get);
+    List<SocketChannel> pool = new ArrayList<>();
+    while (pool.size() < Crowds.SIZE) {
+      try (SocketChannel channel = SocketChannel.open()) {
+        pool.add(channel);
+        crowds.onAccepting(channel);
+      }
+    }
+    nanos.set(Duration.ofSeconds(50).toNanos());
+    assertThat(crowds.hear(pool.getFirst())).isEqualTo(Duration.ofSeconds(10));
+  }
+
   @Nested
   class OverHttp extends Cases {
     @Override
