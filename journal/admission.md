@@ -172,7 +172,7 @@ from 9.4 to 5.1 s. The answers fell from 2,009 to 1,748.
 
 **The price is fewer answers during a flood,** a fifth fewer on 8 cores. A shorter line turns more callers away, and their retries take the cores.
 On two cores, up to three fifths of the batches that got a place now end in 503 rather than a late 200, and refusals are no earlier: most of their wait comes before the
-gateway hears them. The margin there is 4 to 11 s, so a still slower machine could use it up.
+gateway hears them. The margin in these runs is 4 to 11 s, so a still slower machine could use it up.
 
 Ordinary load did not change beyond the noise. The builds ran side by side on four or five cores each, and then swapped cores:
 
@@ -186,3 +186,13 @@ Ordinary load did not change beyond the noise. The builds ran side by side on fo
 | | `5005dd0` | 5.2, 5.1 | 11.0, 11.1 | 5, 151 |
 
 The last row leaves out a caller with very short timeouts, which the harness had gained by then.
+
+`c7f52ba`, which caps the charge at 10 s, then ran once in each of three settings, with the machine's load at 70 to 100. All three passed, **the last by half a second.**
+
+| cores | seed | floods | calls with no reply | longest call, s | 429s: median, s | 503s | plans and counts answered |
+|---|---|---|---|---|---|---|---|
+| 8 | 22 | 12 | 0 | 19.3 | 4.9 | 10 | 19,486 |
+| 8 | 61 | 11 | 0 | 14.8 | 5.0 | 9 | 17,025 |
+| 2 | 22 | 1 | 0 | 34.5 | 19.0 | 442 | 799 |
+
+That run had no trace, so it is not known whether the cap or the machine took the margin.
