@@ -124,7 +124,7 @@ Each run had 8 cores of a busy 32-core machine, and 80 planners resting 500 ms. 
 
 ### On 20 machines
 
-The [run](../docs/guarantees.md#results) found no bug. Its 29 single failures included three kills and two pauses of the leader, which cost
+The run, on `04a3c09` with seed 31, found no bug in 49 faults, 9,000 batches and 48,481 answers. Its 29 single failures included three kills and two pauses of the leader, which cost
 1.3 to 2.2 s. It lasted 22 minutes and not 30, for want of time on the machines.
 
 The first check reported 29 refusals under a paused leader. All were lost connections to a gateway that the next fault had killed: we had
@@ -137,3 +137,54 @@ A new solver retires older snapshots, so the checker has to allow some 410s. A f
 snapshot known when the cluster was whole again, which included some that the new solver had made. Now a 410 must come after the
 old build stopped, name the solver, and be below every snapshot on which the new build answered. The auditor cannot look into a
 retired snapshot, so answers that depend on a batch it had not yet placed stay unjudged, and the checker prints their number.
+
+## Hubs and loans (0.3.0)
+
+The records of the first three runs were lost, so only these notes of them are left.
+
+| commit | run | outcome |
+|---|---|---|
+| `43275e8` | 21 virtual machines, 36 groups with hubs, 31 minutes, 73 faults with two destroyed machines and two power losses on all | Passed: 88,477 answers, 13,275 acknowledged batches, no 429 or 503. The longest wait with one node out was 4.2 s, against a calm p99 of 3.1 s on saturated nodes. Calm waits grew over the half hour. |
+| `de28241` | one machine, 17 minutes | Passed. |
+| not noted | a first flood on cold virtual machines | **20 queries had no reply in 35 s.** No upload was disconnected any more. See [admission](admission.md#floods-where-the-silent-calls-were). |
+| `9fb7de0` | one machine, 72 groups, seed 41, 17 minutes, 37 faults, a load of up to 200 | Passed: 88,094 answers, worst error 0.85%, worst quality 97.2%. The longest wait with one node out was 3.3 s, in the first fault. |
+| `556376a` | the same with seed 43 and the new checks, 18 minutes, 48 faults of all 30 kinds | Passed: 91,184 answers, 1.06%, 97.6%, and 3.1 s, again in the first fault. |
+| `c7f52ba` | [30 minutes on one machine, and 30 on 22](../docs/guarantees.md#results) | Passed. |
+
+None of the last four found a bug. The longest wait of the last on one machine, 3.8 s while a killed node restarted, was 0.5 s inside its limit.
+That run also had 18 refusals under `far_behind`. All came from the gateway that slept, for calls whose 30 s had run out meanwhile.
+
+The 22 machines had seven gateways, the fewest that give the tree of loans a second level, and 72 groups, as hubs on replicas begin past 64. Spare hubs would
+need about 90 shard nodes, since 25 groups keep up to 75 of them busy with replicas. The faults came from a seeded
+draw, with three added on gateways, since the draw had never hit the root of the tree with a kill or a pause.
+
+### Promises that nothing checked
+
+Reading the docs against the checker again left four that no history was held to. Each now has a check, and a planted lie.
+
+| promise | how it is checked |
+|---|---|
+| A search lists the largest matches, and counts them | Against the model. The count of marker segments would show a name that was committed without its pairs. |
+| A token works at once, and stops within a second of its revocation | Every gateway is shown new and old tokens at `/metrics`. Most other routes read the catalog anyway, which would hide a stale list. |
+| A request is refused at its `timeout_ms` | A caller at each gateway allows 1 s. The limit is a generous 3 s more. |
+| A spec governs every later snapshot | Specs must not fall as snapshots rise. |
+
+A rehearsal of the many-machine run, on one machine, reported two calls past their timeout. Both were to gateways that the rehearsal itself had paused, and its
+log had not named them. The log was mended, and the check was not changed. Its `timeout_ms` is judged at a gateway that is cut off, but not at one that was stopped.
+
+### Why calm waits grow
+
+We suspected a leak, files that were not merged, the producers' data, or the pins. A run of 18 minutes with no fault, on 6 nodes and 4 cores with 16 planners, pointed to the pins.
+One question in ten repeats any earlier one on its snapshot, so those pins age with the run.
+
+| | minutes 6 to 8 | minutes 14 to 16 |
+|---|---|---|
+| median plan, and count, pinned over 100 snapshots back | 55 ms, 30 ms | 116 ms, 90 ms |
+| median plan, and count, on the newest snapshot | 26 ms, 11 ms | 36 ms, 17 ms |
+| a shard node's CPU | 34 s | 46 s |
+
+A minute's profile of one shard node had 1,001 samples in minute 4 and 1,287 in minute 17. Taking back the rows that changed after a pin, to count the sizes, went from 75 to 305.
+Counting went from 145 to 256, and sketching from 469 to 396. Shard files stayed between 171 and 207, threads and descriptors stayed level, and 130 MB of heap was live.
+
+So an old pin costs in proportion to the households that changed since, as [storage](../docs/storage.md) says, and `--pin-seconds` bounds that. On saturated nodes
+everything queues behind it. We changed nothing. The machine was busy with other work, and we did not run a control without old pins.
