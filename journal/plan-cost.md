@@ -151,3 +151,9 @@ build it, as it would look best where a whole group fits in it. Writing a repeat
 **The compiler costs as much as the first 10,000 wide plans,** 10 s. `-XX:InlineSmallCode=1000` made that 7 s with plans no slower, in one run of the store alone.
 
 A plan pinned far back on deep data still takes seconds. Only rows say when a pair arrived, so I see no cheap cure short of a new format.
+
+## Where 0.3.0 ended
+
+On one machine a wide plan took 193 to 207 core-ms, where 0.2.0 had taken 230 to 246, and a deep one 237 to 263 against 310. These runs did not alternate, and their seeds differ.
+Exact greedy took 1,287 and 1,405 core-ms on the new seeds, against 935 and 990 on the old. So a plan is now a sixth of exact greedy where it was a quarter and a third, but **over half of that is
+the peer's being slower,** not Reach's being faster. The tenth is still missed, and five of the 32 cores are still idle.
