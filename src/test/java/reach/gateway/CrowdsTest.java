@@ -17,7 +17,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import reach.api.PlanRequest;
-import reach.ops.Authority;
 
 /// In a crowd, a connection's first request is timed from when the connection was accepted.
 class CrowdsTest {
@@ -48,8 +47,7 @@ class CrowdsTest {
   class OverHttps extends Cases {
     @Override
     TestGateway open() throws IOException {
-      Authority.create("test").issue("n0", "127.0.0.1", dir);
-      return new TestGateway(dir, Lanes.forHeap(TestGateway.HEAP_BYTES), true);
+      return TestGateway.overHttps(dir);
     }
 
     @Override

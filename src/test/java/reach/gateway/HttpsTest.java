@@ -26,8 +26,7 @@ import reach.ops.Authority;
 class HttpsTest extends WithGateway {
   @Override
   TestGateway open() throws IOException {
-    Authority.create("test").issue("n0", "127.0.0.1", dir);
-    return new TestGateway(dir, Lanes.forHeap(TestGateway.HEAP_BYTES), true);
+    return TestGateway.overHttps(dir);
   }
 
   @Test

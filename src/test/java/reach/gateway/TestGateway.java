@@ -39,6 +39,7 @@ import reach.manifest.ManifestClient;
 import reach.manifest.ManifestMachine;
 import reach.names.Dictionary;
 import reach.names.MemoryCatalog;
+import reach.ops.Authority;
 import reach.rpc.LocalNetwork;
 import reach.rpc.Transport;
 import reach.sketch.Household;
@@ -75,6 +76,12 @@ final class TestGateway implements AutoCloseable, Queries {
     static Pair of(String segment, String household) {
       return new Pair(segment, Household.of(household));
     }
+  }
+
+  /// Leaves its authority's certificate in `dir`, as `ca.pem`.
+  static TestGateway overHttps(Path dir) throws IOException {
+    Authority.create("test").issue("n0", "127.0.0.1", dir);
+    return new TestGateway(dir, Lanes.forHeap(HEAP_BYTES), true);
   }
 
   TestGateway(Path dir) throws IOException {
