@@ -18,7 +18,11 @@ final class ClusterOptions {
   private static final int DEFAULT_SHARDS = 600;
   private static final int DEFAULT_PIN_SECONDS = 3600;
   private static final int DEFAULT_DEAD_SECONDS = 60;
-  private static final int SHARD_NODES_PER_GROUP = 3;
+
+  /// With more groups than this, gateways call them through hubs.
+  private static final int GROUPS_WITHOUT_HUBS = 24;
+
+  private static final int MAX_USUAL_GROUPS = 200;
 
   @Option(
       names = "--shards",
@@ -31,7 +35,7 @@ final class ClusterOptions {
       paramLabel = "G",
       description =
           "Groups of shards, each stored and asked as one. Default: one for every three shard"
-              + " nodes, and at least 2. Data can spread over at most 3 × G nodes.")
+              + " nodes, or every four in a large cluster; 2 to 200. Data can spread over at most 3 × G nodes.")
   private @Nullable Integer groups;
 
   @Option(
@@ -61,7 +65,7 @@ final class ClusterOptions {
 
   Blueprint found(List<Member> founders, boolean local, boolean https) {
     int shardCount = requireNonNullElse(shards, DEFAULT_SHARDS);
-    int usual = Math.max(2, (int) Blueprint.count(founders, Role.SHARD) / SHARD_NODES_PER_GROUP);
+    int usual = groupsFor((int) Blueprint.count(founders, Role.SHARD));
     return new Blueprint(
         Blueprint.VERSION,
         UUID.randomUUID().toString(),
@@ -73,6 +77,13 @@ final class ClusterOptions {
         javaOptions,
         founders,
         List.of());
+  }
+
+  /// One replica for each shard node. A large cluster leaves a quarter of them spare, to be hubs
+  /// and relays, and to take over from lost nodes.
+  private static int groupsFor(int shardNodes) {
+    int withoutSpares = Math.min(shardNodes / 3, GROUPS_WITHOUT_HUBS);
+    return Math.clamp(Math.max(withoutSpares, shardNodes / 4), 2, MAX_USUAL_GROUPS);
   }
 
   /// Refuses an option that an existing cluster would have to ignore.

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -35,7 +36,8 @@ public final class ConfigureCommand implements Callable<Integer> {
       names = "--hosts",
       paramLabel = "FILE",
       required = true,
-      description = "One node a line: host[:port] role,role... [failure domain].")
+      description =
+          "One node a line: host[:port] [role,role... [failure domain]]. Roles that are left out, or given as auto, are chosen for you.")
   private Path hosts;
 
   @Option(names = "--dir", paramLabel = "D", required = true, description = "The cluster's folder.")
@@ -73,7 +75,7 @@ public final class ConfigureCommand implements Callable<Integer> {
       Blueprint blueprint =
           ClusterFolder.holdsCluster(dir)
               ? grown(folder.blueprint(), listed, https)
-              : options.found(listed, /* local= */ false, https);
+              : options.found(SuggestedRoles.fill(listed, List.of()), /* local= */ false, https);
       folder.build(blueprint);
       if (reissueDays != null) {
         folder.reissue(blueprint, Duration.ofDays(reissueDays));
@@ -85,12 +87,13 @@ public final class ConfigureCommand implements Callable<Integer> {
   }
 
   /// Nodes that are no longer listed keep their folders: `drain` is what removes a node.
-  private Blueprint grown(Blueprint existing, List<Member> listed, boolean https) {
+  private Blueprint grown(Blueprint existing, List<Member> lines, boolean https) {
     require(!existing.local(), dir + " was made by `up`; add nodes with `up --nodes`");
     options.checkUnchanged(existing);
     require(
         existing.https() || !https,
         "this cluster serves plain HTTP; pass --plain-http to keep it so beyond loopback");
+    List<Member> listed = SuggestedRoles.fill(lines, existing.members());
     Map<String, Member> known =
         existing.members().stream().collect(Collectors.toMap(Member::name, member -> member));
     for (Member member : listed) {
@@ -112,10 +115,14 @@ public final class ConfigureCommand implements Callable<Integer> {
         .getOut()
         .printf(
             "Configured %d nodes, with %d shards in %d groups.%n"
+                + "Roles: %s. cluster.json gives each node's.%n"
                 + "Copy each folder in %s to its machine, and run `reach node FOLDER` there.%n",
             blueprint.members().size(),
             blueprint.sharding().shards(),
             blueprint.sharding().groups(),
+            Arrays.stream(Role.values())
+                .map(role -> Blueprint.count(blueprint.members(), role) + " " + role.label())
+                .collect(Collectors.joining(", ")),
             folder.dir().resolve("nodes"));
   }
 

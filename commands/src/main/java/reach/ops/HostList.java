@@ -23,12 +23,17 @@ import reach.cluster.Role;
 ///
 ///     # host[:port]  roles          failure domain (default: the host)
 ///     10.0.1.5       catalog,log    rack-a
+///     10.0.1.6       auto           rack-a
+///     10.0.1.7
 ///
-/// A node is named after its host, with `-PORT` added if the line gives a port.
+/// A node is named after its host, with `-PORT` added if the line gives a port. A line with `auto`, or
+/// only a host, gives a member with no roles, for [SuggestedRoles] to fill.
 final class HostList {
   /// With a port, the longest host just fits the 255 bytes of a folder's name.
   private static final Pattern ADDRESS =
       Pattern.compile("([A-Za-z0-9](?:[A-Za-z0-9.-]{0,247}[A-Za-z0-9])?)(?::([0-9]{1,5}))?");
+
+  private static final String AUTO = "auto";
 
   private HostList() {}
 
@@ -58,7 +63,7 @@ final class HostList {
 
   private static Member parse(String line, int defaultPort) {
     String[] fields = line.split("\\s+", -1);
-    require(fields.length == 2 || fields.length == 3, "expected: host[:port] roles [domain]");
+    require(fields.length <= 3, "expected: host[:port] [roles [domain]]");
     Matcher address = ADDRESS.matcher(fields[0]);
     require(
         address.matches() && isHost(address.group(1)),
@@ -69,7 +74,7 @@ final class HostList {
     require(port >= 1 && port <= 65_536 - Member.PORTS, "a port must be 1 to 65533, got " + port);
     return new Member(
         portText == null ? host : host + "-" + port,
-        Arrays.stream(fields[1].split(",", -1)).map(HostList::role).toList(),
+        roles(fields.length == 1 ? AUTO : fields[1]),
         fields.length == 3 ? fields[2] : host,
         host,
         port);
@@ -81,6 +86,12 @@ final class HostList {
         && Arrays.stream(text.split("\\.", -1)).allMatch(label -> label.length() <= 63);
   }
 
+  private static List<Role> roles(String text) {
+    return text.equalsIgnoreCase(AUTO)
+        ? List.of()
+        : Arrays.stream(text.split(",", -1)).map(HostList::role).toList();
+  }
+
   private static Role role(String text) {
     return Arrays.stream(Role.values())
         .filter(role -> role.label().equalsIgnoreCase(text))
@@ -89,6 +100,8 @@ final class HostList {
             () ->
                 new Refusal(
                     Reason.MALFORMED,
-                    "'" + text + "' is not a role; the roles are catalog, log, shard and gateway"));
+                    "'"
+                        + text
+                        + "' is not a role; the roles are catalog, log, shard and gateway, or auto alone"));
   }
 }

@@ -103,6 +103,17 @@ class ConfigureTest {
   }
 
   @Test
+  void plainListGetsRolesAndKeepsThemWhenItGrows() throws IOException {
+    assertThat(configure("a\nb\nc").succeeded().toString()).contains("3 catalog", "2 gateway");
+    List<Member> founders = NodeFile.load(node("a")).founders();
+
+    configure("d\nc\nb\na").succeeded();
+
+    assertThat(NodeFile.load(node("d")).founders()).isEqualTo(founders);
+    assertThat(NodeFile.load(node("d")).self().roles()).containsExactly(Role.LOG, Role.SHARD);
+  }
+
+  @Test
   void aLongHostNameGetsItsCertificate() throws Exception {
     String host = ("h".repeat(60) + ".").repeat(3) + "example";
     configure(HOSTS + host + " shard").succeeded();
@@ -141,7 +152,7 @@ class ConfigureTest {
       delimiter = '|',
       quoteCharacter = '`',
       value = {
-        "b.example | line 4: expected",
+        "b.example shard rack 2 | line 4: expected",
         "b.example solver | line 4: 'solver' is not a role",
         "../b shard | line 4: ../b is not a host name",
         "node1.2dc shard | line 4: node1.2dc is not a host name",

@@ -1,0 +1,76 @@
+package reach.ops;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import reach.cluster.Member;
+import reach.cluster.Role;
+
+/// Chooses roles for the hosts whose lines give none, in the shares that `docs/scale.md` measures.
+final class SuggestedRoles {
+  /// Up to this many nodes, a tenth are log nodes and a quarter gateways.
+  private static final int SMALL_CLUSTER = 100;
+
+  /// Every gateway follows every change and fills sketches of its own, and every log node follows
+  /// the catalog. So both roles get a smaller share of further nodes.
+  private static final int FURTHER_NODES_PER_LOG = 18;
+
+  private static final int FURTHER_NODES_PER_GATEWAY = 12;
+
+  private SuggestedRoles() {}
+
+  /// The list, with roles for every member. A node of the cluster keeps the roles that it has, and
+  /// the others fill whatever the whole list is short of.
+  ///
+  /// @param existing the cluster's members, or none if the list founds it
+  static List<Member> fill(List<Member> listed, List<Member> existing) {
+    Map<String, List<Role>> roles =
+        existing.stream()
+            .collect(Collectors.toMap(Member::name, Member::roles, (a, _) -> a, HashMap::new));
+    listed.stream().filter(m -> !m.roles().isEmpty()).forEach(m -> roles.put(m.name(), m.roles()));
+    List<Role> taken =
+        listed.stream().flatMap(m -> roles.getOrDefault(m.name(), List.of()).stream()).toList();
+    List<Member> open =
+        acrossDomains(listed.stream().filter(m -> !roles.containsKey(m.name())).toList());
+
+    RoleCounts wanted = countsFor(listed.size()).less(taken);
+    boolean votersChosen = !existing.isEmpty() || taken.contains(Role.CATALOG);
+    List<List<Role>> dealt = (votersChosen ? wanted.withoutCatalog() : wanted).dealTo(open.size());
+    for (int i = 0; i < open.size(); i++) {
+      roles.put(open.get(i).name(), dealt.get(i));
+    }
+    return listed.stream()
+        .map(
+            m ->
+                new Member(
+                    m.name(),
+                    roles.getOrDefault(m.name(), m.roles()),
+                    m.domain(),
+                    m.host(),
+                    m.port()))
+        .toList();
+  }
+
+  private static RoleCounts countsFor(int nodes) {
+    int first = Math.min(nodes, SMALL_CLUSTER);
+    int further = nodes - first;
+    int gateways = Math.min(first / 4, (first - 11) / 2);
+    return RoleCounts.of(
+        nodes,
+        Math.round(first / 10f) + further / FURTHER_NODES_PER_LOG,
+        gateways + further / FURTHER_NODES_PER_GATEWAY);
+  }
+
+  /// One host from each failure domain in turn, so that each role is spread over them all.
+  private static List<Member> acrossDomains(List<Member> hosts) {
+    Map<String, Integer> seen = new HashMap<>();
+    Map<Member, Integer> rank = new HashMap<>();
+    hosts.forEach(host -> rank.put(host, seen.merge(host.domain(), 1, Integer::sum)));
+    List<Member> order = new ArrayList<>(hosts);
+    order.sort(Comparator.comparing(host -> rank.getOrDefault(host, 0)));
+    return order;
+  }
+}

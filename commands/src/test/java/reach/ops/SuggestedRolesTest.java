@@ -1,0 +1,63 @@
+package reach.ops;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reach.cluster.Member;
+import reach.cluster.Role;
+
+class SuggestedRolesTest {
+  @ParameterizedTest
+  @CsvSource({"98, 10, 24, 59, 19", "297, 20, 41, 231, 57", "996, 59, 99, 833, 200"})
+  void theMeasuredLayoutsAreSuggested(int hosts, int logs, int gateways, int shards, int groups) {
+    List<Member> members = SuggestedRoles.fill(hosts(hosts, 1), List.of());
+
+    assertThat(Blueprint.count(members, Role.LOG)).isEqualTo(logs);
+    assertThat(Blueprint.count(members, Role.GATEWAY)).isEqualTo(gateways);
+    assertThat(Blueprint.count(members, Role.SHARD)).isEqualTo(shards);
+    assertThat(new ClusterOptions().found(members, false, true).sharding().groups())
+        .isEqualTo(groups);
+  }
+
+  @Test
+  void fromFifteenHostsUpEachHasOneRole() {
+    for (int hosts = 15; hosts <= 200; hosts++) {
+      assertThat(SuggestedRoles.fill(hosts(hosts, 1), List.of()))
+          .allMatch(member -> member.roles().size() == 1);
+    }
+  }
+
+  @Test
+  void everyRoleIsSpreadOverRacksThatAreListedOneAfterAnother() {
+    List<Member> members = SuggestedRoles.fill(hosts(40, 10), List.of());
+
+    for (Role role : Role.values()) {
+      assertThat(members.stream().filter(m -> m.has(role)).map(Member::domain).distinct())
+          .hasSize(4);
+    }
+  }
+
+  @Test
+  void givenRolesStayAndCountTowardsTheShares() {
+    List<Member> listed = new ArrayList<>(hosts(19, 1));
+    Member given = new Member("big", List.of(Role.CATALOG, Role.LOG), "big", "big", 7400);
+    listed.add(given);
+
+    List<Member> members = SuggestedRoles.fill(listed, List.of());
+
+    assertThat(members).contains(given).noneMatch(member -> member.roles().isEmpty());
+    assertThat(Blueprint.count(members, Role.CATALOG)).isEqualTo(1);
+    assertThat(Blueprint.count(members, Role.LOG)).isEqualTo(4);
+  }
+
+  private static List<Member> hosts(int count, int perRack) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> new Member("h" + i, List.of(), "rack" + i / perRack, "h" + i, 7400))
+        .toList();
+  }
+}
