@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import reach.admission.AdmissionQueue;
 import reach.admission.HeapShares;
@@ -21,9 +22,13 @@ import reach.plan.WorkLimit;
 /// it moves to the queue for large queries, where it cannot hold up small ones. A query never waits
 /// while it holds memory: if there is no room to grow or move, it drops everything, waits for the
 /// larger reservation in its original place, and runs again.
+///
+/// Running again wastes work, and a queue that holds many ordinary plans starves them. So the
+/// limits are above what nearly all plans need, and up to half of the places for plans may be kept
+/// by those that are only slow. See journal/plan-cost.md.
 final class QueryScheduler {
   static final long FIRST_BYTES = 16L << 20;
-  static final long SMALL_BYTES = 64L << 20;
+  static final long SMALL_BYTES = 160L << 20;
   private static final Duration SMALL_CPU_TIME = Duration.ofSeconds(1);
 
   /// In a queue this long, every query would start just before its deadline, and none would end. So
@@ -47,6 +52,9 @@ final class QueryScheduler {
   final AdmissionQueue counts;
   final AdmissionQueue plans;
   final AdmissionQueue large;
+
+  /// A permit for each slow plan that may stay among the small ones.
+  private final Semaphore slowPlans = new Semaphore(PLANS_AT_ONCE / 2);
 
   QueryScheduler(long heapBytes, MeterRegistry meters) {
     MemoryPool pool = HeapShares.REQUESTS;
@@ -82,6 +90,10 @@ final class QueryScheduler {
     private long wantedBytes = FIRST_BYTES;
     private boolean metLongQueue;
     private long startCpuNanos;
+    private boolean staysThoughSlow;
+
+    /// What this run began with, and keeps to its end.
+    private long leastBytes;
 
     @SuppressWarnings("NullAway.Init") // Set before each run.
     private AdmissionQueue.Reservation reservation;
@@ -95,6 +107,7 @@ final class QueryScheduler {
     <A> A run(Function<WorkLimit, A> work) {
       while (true) {
         reservation = queue.reserve(this, wantedBytes);
+        leastBytes = wantedBytes;
         try {
           return Offload.call(
               () -> {
@@ -108,6 +121,7 @@ final class QueryScheduler {
           wantedBytes = Math.clamp(2 * reservation.bytes(), wantedBytes, most);
         } finally {
           reservation.close();
+          stopStaying();
         }
       }
     }
@@ -137,11 +151,14 @@ final class QueryScheduler {
                 .formatted(Math.ceilDiv(total, 1 << 20), MAX_BYTES >> 20));
       }
       wantedBytes = Math.max(wantedBytes, total);
-      if (total > SMALL_BYTES) {
-        becomeLarge();
+      if (total > SMALL_BYTES && !moveToLarge()) {
+        throw noRoomAmongLarge();
       }
       if (!reservation.tryGrowTo(total)) {
         throw new NoRoom();
+      }
+      if (queue.equals(plans) && total < reservation.bytes()) {
+        reservation.shrinkTo(Math.max(total, leastBytes));
       }
     }
 
@@ -150,17 +167,40 @@ final class QueryScheduler {
     @Override
     public void checkpoint() {
       deadline.check("the query to end");
-      if (THREADS.getCurrentThreadCpuTime() - startCpuNanos > SMALL_CPU_TIME.toNanos()) {
-        becomeLarge();
+      long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
+      if (cpuNanos > SMALL_CPU_TIME.toNanos() && !moveToLarge() && !staysThoughSlow) {
+        staysThoughSlow = queue.equals(plans) && slowPlans.tryAcquire();
+        if (!staysThoughSlow) {
+          throw noRoomAmongLarge();
+        }
       }
     }
 
-    private void becomeLarge() {
+    /// Says whether it is among the large queries now.
+    private boolean moveToLarge() {
       if (!queue.equals(large)) {
-        queue = large;
-        var moved = large.tryReserve(this, wantedBytes).orElseThrow(NoRoom::new);
-        reservation.close();
-        reservation = moved;
+        large
+            .tryReserve(this, wantedBytes)
+            .ifPresent(
+                moved -> {
+                  reservation.close();
+                  stopStaying();
+                  reservation = moved;
+                  queue = large;
+                });
+      }
+      return queue.equals(large);
+    }
+
+    private NoRoom noRoomAmongLarge() {
+      queue = large;
+      return new NoRoom();
+    }
+
+    private void stopStaying() {
+      if (staysThoughSlow) {
+        staysThoughSlow = false;
+        slowPlans.release();
       }
     }
   }

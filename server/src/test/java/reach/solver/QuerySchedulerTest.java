@@ -78,6 +78,40 @@ class QuerySchedulerTest {
   }
 
   @Test
+  void slowPlansKeepAtMostHalfOfThePlacesWhileLargeOnesFillTheirQueue() {
+    var _ = start(limit -> holdUntilReleased(limit, WorkLimit.MAX_BYTES));
+    await().until(() -> scheduler.large.admitted() == 1);
+    var runs = new AtomicLong();
+    int half = QueryScheduler.PLANS_AT_ONCE / 2;
+    List<CompletableFuture<Boolean>> slow =
+        start(
+            half + 1,
+            limit -> {
+              runs.incrementAndGet();
+              while (!released.isDone()) {
+                limit.checkpoint();
+              }
+            });
+    await().atMost(Duration.ofMinutes(2)).until(() -> scheduler.large.waiting() == 1);
+    assertThat(scheduler.plans.admitted()).isEqualTo(half);
+    assertThat(start(_ -> {}).join()).isTrue();
+    release();
+    assertThat(slow).allMatch(CompletableFuture::join);
+    assertThat(runs).hasValue(half + 2);
+  }
+
+  @Test
+  void aPlanGivesBackMemoryThatItNoLongerHolds() {
+    var _ =
+        start(
+            limit -> {
+              limit.holdBytes(QueryScheduler.SMALL_BYTES);
+              holdUntilReleased(limit, 2 * QueryScheduler.FIRST_BYTES);
+            });
+    await().until(() -> scheduler.plans.heldBytes() == 2 * QueryScheduler.FIRST_BYTES);
+  }
+
+  @Test
   void searchesAndCountsPassPlans() {
     List<CompletableFuture<Boolean>> plans = start(80, _ -> released.join());
     await().until(() -> scheduler.plans.admitted() + scheduler.plans.waiting() == 80);
