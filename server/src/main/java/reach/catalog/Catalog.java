@@ -1,6 +1,5 @@
 package reach.catalog;
 
-import java.time.Duration;
 import java.util.List;
 import reach.base.Deadline;
 
@@ -24,9 +23,6 @@ public interface Catalog {
 
   /// A length of the name log that includes every entry committed before this call.
   long nameLogLength(Deadline deadline);
-
-  /// How long one attempt at the catalog may take. It outlasts several elections.
-  Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
 
   int MAX_NAME_ENTRY_BYTES = 1 << 20;
 }

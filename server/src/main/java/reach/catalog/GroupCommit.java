@@ -11,6 +11,7 @@ import java.util.function.BiFunction;
 import reach.base.Deadline;
 import reach.runtime.Coalescer;
 import reach.runtime.SystemScheduler;
+import reach.runtime.Timing;
 
 /// Commits the commands of all waiting callers at once.
 ///
@@ -42,7 +43,7 @@ public final class GroupCommit {
         }
       }
     }
-    CommitResult all = commit.apply(distinct, Deadline.after(Catalog.ATTEMPT_TIMEOUT));
+    CommitResult all = commit.apply(distinct, Deadline.after(Timing.ATTEMPT_TIMEOUT));
     var receipts = new ArrayList<CommitResult>();
     for (List<byte[]> commands : callers) {
       List<byte[]> results =

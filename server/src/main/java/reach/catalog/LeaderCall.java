@@ -15,6 +15,7 @@ import reach.cluster.Member;
 import reach.runtime.Hedger;
 import reach.runtime.Hedger.Reply;
 import reach.runtime.Hedger.Verdict;
+import reach.runtime.Timing;
 
 /// One request to the voters, begun at the one most likely to serve it.
 final class LeaderCall {
@@ -24,7 +25,6 @@ final class LeaderCall {
 
   private static final Duration MAX_DELAY = Duration.ofMillis(900);
   private static final Duration RELAY_AFTER = Duration.ofSeconds(1);
-  private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(5);
 
   private final List<Member> voters;
   private final Hedger hedger;
@@ -100,9 +100,9 @@ final class LeaderCall {
     if (!nextRelay.passed() || !relay.isDone()) {
       return;
     }
-    relayGap = Collections.min(List.of(relayGap.multipliedBy(2), RELAY_TIMEOUT));
+    relayGap = Collections.min(List.of(relayGap.multipliedBy(2), Timing.ATTEMPT_TIMEOUT));
     nextRelay = relayTime();
-    Deadline deadline = call.deadline().atMost(RELAY_TIMEOUT);
+    Deadline deadline = call.deadline().atMost(Timing.ATTEMPT_TIMEOUT);
     relay = hedger.transport().call(follower, CatalogProtocol.RELAY, call.request(), deadline);
     var _ =
         relay.thenAccept(

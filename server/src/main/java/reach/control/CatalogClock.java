@@ -7,12 +7,12 @@ import reach.manifest.Command;
 import reach.manifest.ManifestClient;
 import reach.manifest.Progress;
 import reach.runtime.Host;
+import reach.runtime.Timing;
 
 /// Advances the catalog's time by what this node's monotonic clock measured. No wall clock is read,
 /// and a step is capped, so a jump cannot expire a pin or end a block's commit window much too
 /// early.
 final class CatalogClock {
-  private static final long MAX_STEP_MILLIS = 5_000;
   private static final Duration RECENT = Duration.ofSeconds(3);
 
   private record Seen(long snapshot, Deadline recentUntil) {}
@@ -31,7 +31,7 @@ final class CatalogClock {
   /// Commits a tick, which is also a linearizable read.
   Progress tick(Deadline deadline) {
     long elapsed = (host.scheduler().clock().nanos() - seenAtNanos) / 1_000_000;
-    long to = seenMillis + Math.min(elapsed, MAX_STEP_MILLIS);
+    long to = seenMillis + Math.min(elapsed, Timing.MAX_HEARTBEAT_GAP.toMillis());
     var tick = new Command.Tick(seenMillis, to, host.config().pinSeconds());
     Progress progress = manifest.submit(tick, deadline).progress();
     seenMillis = progress.timeMillis();

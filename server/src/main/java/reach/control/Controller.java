@@ -19,6 +19,7 @@ import reach.runtime.Deputies;
 import reach.runtime.Host;
 import reach.runtime.LongPoll;
 import reach.runtime.Loop;
+import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
 /// Runs on each of the catalog's voters. On the leader it repairs the cluster, and answers log
@@ -26,7 +27,6 @@ import reach.runtime.Versioned;
 public final class Controller implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofMillis(400);
   private static final Duration STANDBY_PERIOD = Duration.ofMillis(100);
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final Host host;
   private final ManifestClient manifest;
@@ -103,15 +103,13 @@ public final class Controller implements AutoCloseable {
   private Duration step() {
     List<Member> nodes = manifest.layout().members();
     if (isLeader.getAsBoolean()) {
-      round.get(host.scheduler().after(TIMEOUT));
+      round.get(host.scheduler().after(Timing.STEP_TIMEOUT));
       return PERIOD.plusMillis(nodes.size() / 2);
     }
     // A voter that takes over must not have to open its connections just then.
     List<Member> called = deputies.isEmpty() ? nodes : deputies;
     Member next = called.get(Math.floorMod(greeted++, called.size()));
-    var _ =
-        host.transport()
-            .call(next.rpc(), Transport.PING, new byte[0], host.scheduler().after(PERIOD));
+    var _ = host.transport().ping(next.rpc(), host.scheduler().after(PERIOD));
     return STANDBY_PERIOD;
   }
 

@@ -11,6 +11,7 @@ import reach.manifest.BootNumber;
 import reach.manifest.ManifestClient;
 import reach.runtime.Host;
 import reach.runtime.Loop;
+import reach.runtime.Timing;
 import reach.runtime.Versioned;
 import reach.shard.ShardNode;
 import reach.shard.ShardReport;
@@ -18,8 +19,6 @@ import reach.shard.ShardReport;
 /// The controller's counterpart on every node. It joins the cluster, keeps the node's boot number
 /// and layout current, and answers heartbeats.
 public final class NodeAgent implements AutoCloseable {
-  private static final Duration PERIOD = Duration.ofMillis(500);
-  private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(5);
 
   private final Host host;
   private final ManifestClient manifest;
@@ -107,9 +106,9 @@ public final class NodeAgent implements AutoCloseable {
       log.ifPresent(LogNode::auditSoon);
     }
     if (manifest.layoutIsOld()) {
-      manifest.head(host.scheduler().after(VIEW_TIMEOUT));
+      manifest.head(host.scheduler().after(Timing.ATTEMPT_TIMEOUT));
     }
-    return PERIOD;
+    return Timing.UPKEEP_PERIOD;
   }
 
   private Heartbeat.Report answer(Heartbeat heartbeat) {

@@ -20,17 +20,14 @@ import reach.manifest.ManifestReader;
 import reach.manifest.Progress;
 import reach.runtime.Broadcast;
 import reach.runtime.Host;
+import reach.runtime.Timing;
 import reach.sketch.SketchSpec;
 
 /// The leader's work, one round at a time: tick, poll every node, and commit what follows.
 final class Reconciler {
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
-  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SILENT_AFTER = Duration.ofMillis(500);
   private static final Duration MIN_SPACING = Duration.ofMillis(50);
-
-  /// After a gap this long, earlier rounds say nothing about who has been absent.
-  private static final Duration MAX_GAP = Duration.ofSeconds(5);
 
   /// What one round leaves for the next round's heartbeats.
   private record PreviousRound(
@@ -86,7 +83,7 @@ final class Reconciler {
             Heartbeat.Report.class);
     var observation = new Observation(state, answers, time.recentSnapshot());
     notBefore = host.scheduler().after(MIN_SPACING.plusMillis(nodes.size() / 2));
-    continuousUntil = host.scheduler().after(MAX_GAP);
+    continuousUntil = host.scheduler().after(Timing.MAX_HEARTBEAT_GAP);
 
     List<Member> logs = nodes.stream().filter(node -> node.has(Role.LOG)).toList();
     Set<String> silent = silentLogs.update(logs, answers::containsKey);
@@ -129,7 +126,7 @@ final class Reconciler {
 
   /// This voter's state, once it is known to hold all that was committed before the round.
   private ManifestMachine.State currentState() {
-    Progress committed = time.tick(host.scheduler().after(COMMAND_TIMEOUT));
+    Progress committed = time.tick(host.scheduler().after(Timing.BRIEF_TIMEOUT));
     ManifestMachine.State state = machine.state();
     if (!state.progress().includes(committed)
         || state.layout().view().version() < manifest.layout().view().version()) {
@@ -180,7 +177,7 @@ final class Reconciler {
   /// Says whether the command took effect. If not, the next round decides again.
   private boolean commit(Command command) {
     try {
-      manifest.submit(command, host.scheduler().after(COMMAND_TIMEOUT));
+      manifest.submit(command, host.scheduler().after(Timing.BRIEF_TIMEOUT));
       return true;
     } catch (Refusal refusal) {
       LOG.debug("Not committed: {}", refusal.detail());

@@ -10,15 +10,14 @@ import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Layout;
-import reach.rpc.Transport;
 import reach.runtime.Host;
+import reach.runtime.Timing;
 
 /// The drained nodes that have stopped answering. Rounds leave them out, because one that drops
 /// packets would make every round wait out its timeout.
 ///
 /// They are pinged now and then, without waiting, so that one that returns is polled again.
 final class RetiredNodes {
-  private static final Duration PING_PERIOD = Duration.ofSeconds(5);
 
   private final Host host;
   private final Set<String> retired = new HashSet<>();
@@ -37,7 +36,7 @@ final class RetiredNodes {
   List<Member> toPoll(Layout layout) {
     retired.removeIf(name -> returned.remove(name) || !layout.isDraining(name));
     if (nextPing.passed()) {
-      nextPing = host.scheduler().after(PING_PERIOD);
+      nextPing = host.scheduler().after(Timing.IDLE_PERIOD);
       layout.members().stream().filter(this::isRetired).forEach(this::ping);
     }
     return layout.members().stream().filter(node -> !isRetired(node)).toList();
@@ -55,9 +54,6 @@ final class RetiredNodes {
   }
 
   private void ping(Member node) {
-    var _ =
-        host.transport()
-            .call(node.rpc(), Transport.PING, new byte[0], nextPing)
-            .thenRun(() -> returned.add(node.name()));
+    var _ = host.transport().ping(node.rpc(), nextPing).thenRun(() -> returned.add(node.name()));
   }
 }

@@ -13,10 +13,10 @@ import reach.base.Refusal;
 import reach.cluster.FoundingToken;
 import reach.manifest.ManifestClient;
 import reach.manifest.Token;
+import reach.runtime.Timing;
 
 /// Checks bearer tokens. The founding token is an operator's, and works even without the catalog.
 final class Access {
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /// A healthy catalog answers within this, so most requests never have their body read early.
   private static final Duration FIRST_TRY = Duration.ofMillis(100);
@@ -65,7 +65,7 @@ final class Access {
     }
     Token token =
         (right == Right.MONITOR
-                ? manifest.authenticateMonitor(secret, deadline.get().atMost(TIMEOUT))
+                ? manifest.authenticateMonitor(secret, deadline.get().atMost(Timing.LONG_TIMEOUT))
                 : find(secret, deadline))
             .orElseThrow(
                 () -> new Refusal(Reason.UNAUTHENTICATED, "the token is wrong or revoked"));
@@ -79,7 +79,7 @@ final class Access {
     try {
       return manifest.authenticate(secret, Deadline.after(FIRST_TRY));
     } catch (Refusal _) {
-      return manifest.authenticate(secret, deadline.get().atMost(TIMEOUT));
+      return manifest.authenticate(secret, deadline.get().atMost(Timing.LONG_TIMEOUT));
     }
   }
 }

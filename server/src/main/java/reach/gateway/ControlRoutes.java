@@ -1,14 +1,12 @@
 package reach.gateway;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import reach.api.When;
-import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.gateway.JsonBody.Fields;
@@ -22,7 +20,6 @@ import reach.sketch.SketchSpec;
 
 /// Serves the endpoints that the catalog answers: snapshots, specs, tokens and nodes.
 final class ControlRoutes {
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Shape SETTING = new Whole(0, Integer.MAX_VALUE);
 
   static final Fields SPEC =
@@ -83,7 +80,7 @@ final class ControlRoutes {
                 (int) body.whole("sketch_pairs", current.sketchPairs()),
                 SketchSpec.SOLVER_VERSION);
     return Reply.json(
-        202, Map.of("spec", manifest.changeSpec(change, deadline(exchange)).number()));
+        202, Map.of("spec", manifest.changeSpec(change, exchange.deadline()).number()));
   }
 
   Reply tokens(Exchange exchange) {
@@ -105,30 +102,30 @@ final class ControlRoutes {
             .findAny()
             .orElseThrow(
                 () -> new Refusal(Reason.MALFORMED, "role must be planner, producer or operator"));
-    String secret = manifest.createToken(name, known, deadline(exchange));
+    String secret = manifest.createToken(name, known, exchange.deadline());
     return Reply.json(201, new IssuedToken(name, role, secret));
   }
 
   Reply revokeToken(Exchange exchange) {
     String name = exchange.context().pathParam("name");
-    manifest.revokeToken(name, deadline(exchange));
+    manifest.revokeToken(name, exchange.deadline());
     return Reply.ok(Map.of("revoked", name));
   }
 
   Reply drain(Exchange exchange) {
     String name = exchange.context().pathParam("name");
-    manifest.drain(name, deadline(exchange));
+    manifest.drain(name, exchange.deadline());
     return Reply.json(202, Map.of("draining", name));
   }
 
   Reply undrain(Exchange exchange) {
     String name = exchange.context().pathParam("name");
-    manifest.undrain(name, deadline(exchange));
+    manifest.undrain(name, exchange.deadline());
     return Reply.ok(Map.of("undrained", name));
   }
 
   Reply status(Exchange exchange) {
-    return Reply.ok(manifest.status(deadline(exchange)));
+    return Reply.ok(manifest.status(exchange.deadline()));
   }
 
   private ManifestReader.ActiveSpec activeSpec(Exchange exchange) {
@@ -138,9 +135,5 @@ final class ControlRoutes {
 
   private static JsonBody read(Exchange exchange, Fields shape) throws IOException {
     return exchange.read(Limits.CONTROL_BYTES, json -> JsonBody.read(json, shape, _ -> {}));
-  }
-
-  private static Deadline deadline(Exchange exchange) {
-    return exchange.deadline(TIMEOUT);
   }
 }

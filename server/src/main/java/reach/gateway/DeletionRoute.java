@@ -2,7 +2,6 @@ package reach.gateway;
 
 import static reach.base.Checks.require;
 
-import java.time.Duration;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 import reach.base.Deadline;
@@ -22,8 +21,6 @@ record DeletionRoute(Backend backend, Sharding sharding) {
   static final Fields DELETION =
       new Fields(Map.of("segments", new Ids(1, 0), "prefixes", new Ids(1, 0)));
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
-
   Reply delete(Exchange exchange) {
     var idempotency = new Idempotency(exchange.context());
     JsonBody body =
@@ -35,7 +32,7 @@ record DeletionRoute(Backend backend, Sharding sharding) {
         !body.ids("segments").isEmpty() || !body.ids("prefixes").isEmpty(),
         "name what to delete in segments or prefixes");
     var request = new ChangeRequest(idempotency.key(), null);
-    Deadline deadline = exchange.deadline(TIMEOUT);
+    Deadline deadline = exchange.deadline();
     long first = backend.manifest().judge(request, deadline).verdicts().getFirst().firstSnapshot();
     if (first > 0) {
       return Idempotency.reply(new Saved(first, true));

@@ -2,7 +2,6 @@ package reach.gateway;
 
 import static reach.base.Checks.require;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import reach.api.Erasure;
@@ -18,8 +17,6 @@ import reach.sketch.Sharding;
 /// Erases households, and tells when their pairs have left every disk.
 final class ErasureRoutes {
   static final Fields ERASURE = new Fields(Map.of("households", new JsonBody.Ids(1, 0)));
-
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final Backend backend;
   private final Sharding sharding;
@@ -48,15 +45,14 @@ final class ErasureRoutes {
             .append(
                 BlockParts.of(ErasureSlices.of(households, sharding)),
                 new ChangeRequest(idempotency.key(), new ChangeRequest.Erase()),
-                exchange.deadline(TIMEOUT));
+                exchange.deadline());
     return Idempotency.reply(saved, new Erasure(ids.idOf(saved.snapshot()), saved.snapshot()));
   }
 
   Reply status(Exchange exchange) {
     String id = exchange.context().pathParam("id");
     long snapshot = ids.snapshotOf(id);
-    Outcome purged =
-        backend.manifest().submit(new Command.ReadPurged(), exchange.deadline(TIMEOUT));
+    Outcome purged = backend.manifest().submit(new Command.ReadPurged(), exchange.deadline());
     if (snapshot > purged.progress().snapshot()) {
       throw ids.notFound(id);
     }

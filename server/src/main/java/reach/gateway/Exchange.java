@@ -30,6 +30,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Words;
 import reach.io.Gzip;
+import reach.runtime.Timing;
 import tools.jackson.core.JacksonException;
 
 /// A request, from its arrival to its answer. All bytes to and from the client pass through here,
@@ -154,11 +155,10 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
 
   /// For a step of a request that has no `timeout_ms`. In an overload all its steps and waits share
   /// one limit, from which only the upload is exempt.
-  Deadline deadline(Duration usual) {
+  Deadline deadline() {
     long limitNanos = arrivalNanos + lag.totalNanos() + LIMIT_IN_OVERLOAD.toNanos();
-    return new RequestClock(
-            this::metOverload, cutOff, System.nanoTime() + usual.toNanos(), limitNanos)
-        .deadline();
+    long endNanos = System.nanoTime() + Timing.STEP_TIMEOUT.toNanos();
+    return new RequestClock(this::metOverload, cutOff, endNanos, limitNanos).deadline();
   }
 
   /// Runs a query until its timeout has passed or its client has gone. The body must have been

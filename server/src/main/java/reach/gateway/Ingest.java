@@ -8,7 +8,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
@@ -30,7 +29,6 @@ import reach.sketch.Sharding;
 
 /// Serves `POST /v1/batches`.
 final class Ingest {
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private static final Pattern CSV =
       Pattern.compile(
@@ -85,7 +83,7 @@ final class Ingest {
     var idempotency = new Idempotency(exchange.context());
     Sliced sliced = exchange.parse(expectedBytes(length), () -> read(exchange, idempotency));
     exchange.reservation().shrinkTo(COPIES_IN_FLIGHT * sliced.parts.bytes());
-    Deadline deadline = exchange.deadline(TIMEOUT);
+    Deadline deadline = exchange.deadline();
     var request = new ChangeRequest(idempotency.key(), sliced.stage);
     Saved saved =
         sliced.rows == 0 && request.equals(ChangeRequest.PLAIN)
@@ -122,7 +120,7 @@ final class Ingest {
       if (!manySegments) {
         guard.check();
       }
-      PairBatch pairs = batch.finish(exchange.deadline(TIMEOUT));
+      PairBatch pairs = batch.finish(exchange.deadline());
       return load == LIVE
           ? new Sliced(rows, BlockParts.of(pairs.slices(sharding)), null)
           : staged(pairs, load);

@@ -36,7 +36,10 @@ final class JettySettings {
 
   private static final int ACCEPT_QUEUE = 4096;
   private static final int INPUT_BUFFER_BYTES = 64 << 10;
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+
+  /// How long a connection is kept that brings nothing of use.
+  static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+
   static final Duration CROWDED_IDLE_TIMEOUT = Duration.ofSeconds(2);
   private static final Map<String, String> SECURITY_HEADERS =
       Map.of(

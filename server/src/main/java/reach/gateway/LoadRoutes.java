@@ -5,7 +5,6 @@ import static reach.base.Checks.require;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -29,8 +28,6 @@ import reach.sketch.Sharding;
 final class LoadRoutes {
   static final Fields OPENING = new Fields(Map.of("mode", new JsonBody.Text()));
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
-
   private final Backend backend;
   private final Sharding sharding;
   private final ChangeIds ids;
@@ -49,14 +46,14 @@ final class LoadRoutes {
             json -> JsonBody.read(idempotency.digesting(json), OPENING, _ -> {}));
     require(body.text("mode").equals("replace"), "mode must be \"replace\"");
     var request = new ChangeRequest(idempotency.key(), new ChangeRequest.OpenLoad());
-    Saved saved = append(request, exchange.deadline(TIMEOUT));
+    Saved saved = append(request, exchange.deadline());
     return Idempotency.reply(
         saved,
         new OpenLoad(ids.idOf(saved.snapshot()), saved.snapshot(), ChangeSize.maxPairs(sharding)));
   }
 
   Reply measure(Exchange exchange) {
-    Deadline deadline = exchange.deadline(TIMEOUT);
+    Deadline deadline = exchange.deadline();
     var commit = new ChangeRequest(null, new CloseLoad(load(exchange), Fate.COMMITTED));
     LoadContents contents = requireNonNull(backend.manifest().judge(commit, deadline).load());
     ChangeSize size = sizeOf(contents, deadline);
@@ -66,7 +63,7 @@ final class LoadRoutes {
   Reply commit(Exchange exchange) throws IOException {
     long load = load(exchange);
     var request = new ChangeRequest(keyOf(exchange), new CloseLoad(load, Fate.COMMITTED));
-    Deadline deadline = exchange.deadline(TIMEOUT);
+    Deadline deadline = exchange.deadline();
     Outcome judged = backend.manifest().judge(request, deadline);
     if (judged.verdicts().getFirst().firstSnapshot() > 0) {
       return Idempotency.reply(new Saved(judged.verdicts().getFirst().firstSnapshot(), true));
@@ -78,7 +75,7 @@ final class LoadRoutes {
   Reply abandon(Exchange exchange) throws IOException {
     long load = load(exchange);
     var request = new ChangeRequest(keyOf(exchange), new CloseLoad(load, Fate.ABANDONED));
-    return Idempotency.reply(append(request, exchange.deadline(TIMEOUT), new Change.Abandon(load)));
+    return Idempotency.reply(append(request, exchange.deadline(), new Change.Abandon(load)));
   }
 
   /// Every old pair may go, and every row may be new.

@@ -2,7 +2,6 @@ package reach.gateway;
 
 import io.javalin.http.Context;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Objects;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.http.HttpHeader;
@@ -19,7 +18,6 @@ import reach.base.Deadline;
 /// under them takes the answer with it. So the answer goes out first, and what is left of the body
 /// is then read off. That holds no thread, so it can be done for every connection at once.
 final class Upload extends Request.Wrapper {
-  private static final Duration DISCARD_TIME = Duration.ofSeconds(60);
 
   private volatile boolean abandoned;
 
@@ -73,7 +71,7 @@ final class Upload extends Request.Wrapper {
 
   /// For when the answer has been sent.
   void discardRest(Callback done) {
-    Deadline deadline = Deadline.after(DISCARD_TIME);
+    Deadline deadline = Deadline.after(JettySettings.IDLE_TIMEOUT);
     Runnable discard = () -> discard(deadline, done);
     synchronized (this) {
       if (demanded) {

@@ -17,15 +17,13 @@ import reach.manifest.Block;
 import reach.manifest.BlockId;
 import reach.manifest.ManifestClient;
 import reach.runtime.Host;
+import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
 /// Keeps a log node's files in step with the manifest: it deletes garbage, checks what remains, and
 /// copies what is missing or damaged from the other holders. One thread calls [#step].
 final class BlockAuditor {
   private static final Logger LOG = LoggerFactory.getLogger(BlockAuditor.class);
-  private static final Duration PERIOD = Duration.ofSeconds(1);
-  private static final Duration SOON = Duration.ofMillis(100);
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration REPAIR_TURN = Duration.ofSeconds(5);
   private static final long SCRUB_BYTES_PER_STEP = 4 << 20;
   private static final long REPAIR_BYTES_PER_MILLI = 64 << 10;
@@ -69,7 +67,7 @@ final class BlockAuditor {
     Audit.Request inventory = files.inventory(host.name());
     byte[] reply =
         manifest.askLeader(
-            Audit.METHOD, Versioned.write(inventory), host.scheduler().after(TIMEOUT));
+            Audit.METHOD, Versioned.write(inventory), host.scheduler().after(Timing.LONG_TIMEOUT));
     Audit audit = Versioned.read(reply, Audit.class);
     for (BlockId garbage : audit.garbage()) {
       files.delete(garbage);
@@ -77,7 +75,7 @@ final class BlockAuditor {
     if (publish(audit) == 0) {
       oldestMillis =
           files.oldestMillis(manifest.progress().timeMillis() - BlockId.COMMIT_WINDOW_MILLIS);
-      return PERIOD.plusMillis(present.size() / BLOCKS_PER_MILLI_OF_REST);
+      return Timing.CHECK_PERIOD.plusMillis(present.size() / BLOCKS_PER_MILLI_OF_REST);
     }
     oldestMillis = 0;
     Deadline turn = host.scheduler().after(REPAIR_TURN);
@@ -87,7 +85,7 @@ final class BlockAuditor {
         attempt(() -> copy(block));
       }
     }
-    return publish(audit) < before ? SOON : PERIOD;
+    return publish(audit) < before ? Timing.RETRY_PERIOD : Timing.CHECK_PERIOD;
   }
 
   /// A block in a newer format stops the node, which must neither count it as a copy nor replace
@@ -126,7 +124,7 @@ final class BlockAuditor {
   private void copy(Block block) throws IOException {
     int groups = host.config().sharding().groups();
     var all = new SliceRead(List.of(block), 0, groups);
-    BlockParts parts = fetcher.read(all, host.scheduler().after(TIMEOUT)).getFirst();
+    BlockParts parts = fetcher.read(all, host.scheduler().after(Timing.LONG_TIMEOUT)).getFirst();
     byte[] bytes = BlockFormat.encode(block.id(), parts);
     check(BlockFormat.header(bytes, groups).checksum() == block.checksum(), "a copy differs");
     files.repair(bytes);

@@ -24,6 +24,7 @@ import reach.manifest.Outcome;
 import reach.runtime.Hedger;
 import reach.runtime.Host;
 import reach.runtime.Retry;
+import reach.runtime.Timing;
 
 /// Takes one block through the three steps before an acknowledgement: it is synced on three log
 /// nodes, committed in the catalog, and that commit is marked on three log nodes.
@@ -109,7 +110,7 @@ final class BlockCommitter {
     Layout layout = manifest.layout();
     int copies = layout.copies(Role.LOG);
     Duration delay = LogNode.hedgeDelay(block.length);
-    var call = new Hedger.Call(LogNode.PUT, block, delay, LogNode.MAX_HEDGE_DELAY, deadline);
+    var call = new Hedger.Call(LogNode.PUT, block, delay, Timing.MAX_HEDGE_DELAY, deadline);
     List<Member> holders = host.hedger().callQuorum(candidates(layout), copies, call);
     invariant(Set.copyOf(holders).size() >= copies, "a block has too few copies to commit");
     return holders.stream().map(Member::name).toList();

@@ -8,6 +8,7 @@ import reach.manifest.Block;
 import reach.manifest.ManifestClient;
 import reach.runtime.Hedger;
 import reach.runtime.Host;
+import reach.runtime.Timing;
 
 /// Reads blocks from the other log nodes that hold them.
 final class BlockFetcher {
@@ -37,7 +38,7 @@ final class BlockFetcher {
                     SliceRead.METHOD,
                     read.toBytes(),
                     hedgeDelay,
-                    LogNode.MAX_HEDGE_DELAY,
+                    Timing.MAX_HEDGE_DELAY,
                     deadline)));
   }
 }

@@ -24,6 +24,7 @@ import reach.manifest.Outcome;
 import reach.manifest.Verdict;
 import reach.runtime.Coalescer;
 import reach.runtime.Host;
+import reach.runtime.Retry;
 
 /// Gathers a gateway's concurrent changes into blocks, and acknowledges each when its block is
 /// durable and committed.
@@ -41,8 +42,6 @@ public final class BlockWriter {
   /// Each gateway rests this long per gateway between small blocks, and 120 ms at most. So up to 40
   /// gateways commit about 330 of them a second at most, and each further one adds 8.
   private static final int PACE_MILLIS_PER_GATEWAY = 3;
-
-  private static final Duration HOLD_BACK = Duration.ofMillis(20);
 
   /// What a request counts for beside its parts, and what each byte of a load's segments does. Both
   /// travel in the block's commit, which these keep under the catalog's limit on a command.
@@ -98,7 +97,7 @@ public final class BlockWriter {
 
   private Duration delay(Duration sinceLastBlock, boolean full) {
     if (manifest.backedUp()) {
-      return HOLD_BACK;
+      return Retry.SOON;
     }
     long gateways = manifest.layout().ring(Role.GATEWAY).size();
     long paceMillis = full ? 0 : Math.clamp(PACE_MILLIS_PER_GATEWAY * gateways, 10, 120);

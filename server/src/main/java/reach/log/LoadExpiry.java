@@ -8,6 +8,7 @@ import reach.manifest.ChangeRequest;
 import reach.manifest.ManifestClient;
 import reach.runtime.Host;
 import reach.runtime.Loop;
+import reach.runtime.Timing;
 
 /// Abandons the loads that have been left open, so that the stores drop their pairs.
 ///
@@ -15,7 +16,6 @@ import reach.runtime.Loop;
 /// that a commit later in the log needs.
 public final class LoadExpiry implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(30);
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final Host host;
   private final BlockCommitter committer;
@@ -43,7 +43,7 @@ public final class LoadExpiry implements AutoCloseable {
       committer.commit(
           BlockParts.sharing(host.config().sharding().groups(), new Change.Abandon(load)),
           List.of(new ChangeRequest(null, expire)),
-          host.scheduler().after(TIMEOUT));
+          host.scheduler().after(Timing.LONG_TIMEOUT));
     }
     return PERIOD;
   }

@@ -8,6 +8,7 @@ import reach.manifest.ManifestClient;
 import reach.runtime.Host;
 import reach.runtime.Loop;
 import reach.runtime.SystemDisk;
+import reach.runtime.Timing;
 import reach.runtime.Versioned;
 import reach.runtime.Workers;
 
@@ -16,11 +17,6 @@ import reach.runtime.Workers;
 public final class LogNode implements AutoCloseable {
   static final String PUT = "log.put";
 
-  /// The longest delay before a hedge while all log nodes are slow: half of the 3 s that a paused
-  /// node may cost, since a read can meet it at two hops.
-  static final Duration MAX_HEDGE_DELAY = Duration.ofMillis(1_500);
-
-  private static final Duration BASE_HEDGE_DELAY = Duration.ofMillis(120);
   private static final int SLOWEST_BYTES_PER_MILLI = 25_000;
 
   /// What a log node tells the controller.
@@ -77,7 +73,7 @@ public final class LogNode implements AutoCloseable {
 
   /// How long a healthy log node may take to move this many bytes.
   static Duration hedgeDelay(long bytes) {
-    return BASE_HEDGE_DELAY.plusMillis(bytes / SLOWEST_BYTES_PER_MILLI);
+    return Timing.DISK_HEDGE_DELAY.plusMillis(bytes / SLOWEST_BYTES_PER_MILLI);
   }
 
   private byte[] put(byte[] block) throws IOException {

@@ -13,13 +13,12 @@ import reach.manifest.BlockPage;
 import reach.manifest.ManifestClient;
 import reach.runtime.LongPoll;
 import reach.runtime.Scheduler;
+import reach.runtime.Timing;
 import reach.runtime.Watermark;
 
 /// A log node's cache of the newest committed blocks, which its [TailFollower] extends.
 final class TailCache {
   private static final int MAX_CACHED = 4 * BlockPage.MAX_BLOCKS;
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration RECHECK_SPACING = Duration.ofMillis(500);
 
   private final Scheduler scheduler;
   private final ManifestClient manifest;
@@ -68,7 +67,7 @@ final class TailCache {
   private synchronized boolean takeRecheck() {
     boolean due = nextRecheck.passed();
     if (due) {
-      nextRecheck = scheduler.after(RECHECK_SPACING);
+      nextRecheck = scheduler.after(Timing.UPKEEP_PERIOD);
     }
     return due;
   }
@@ -122,6 +121,6 @@ final class TailCache {
   }
 
   private BlockPage fetch(long after) {
-    return manifest.page(after, scheduler.after(TIMEOUT));
+    return manifest.page(after, scheduler.after(Timing.QUICK_TIMEOUT));
   }
 }

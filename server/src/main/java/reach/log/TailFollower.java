@@ -12,15 +12,12 @@ import reach.runtime.Deputies;
 import reach.runtime.Host;
 import reach.runtime.LongPoll;
 import reach.runtime.Loop;
+import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
 /// Keeps a log node's [TailCache] current by long polls. Deputies poll the catalog's leader, and
 /// other log nodes poll deputies, if the cluster has any.
 final class TailFollower implements AutoCloseable {
-  private static final Duration HEDGE_DELAY = Duration.ofMillis(150);
-
-  /// Longer, so that a deputy finds a new leader before it is hedged itself.
-  private static final Duration DEPUTY_HEDGE_DELAY = Duration.ofMillis(250);
 
   /// Polls begin this far apart for each node that polls the leader, which so gets 2,500 a second
   /// at most.
@@ -70,13 +67,13 @@ final class TailFollower implements AutoCloseable {
   private BlockPage poll(long after) {
     if (!ownDeputies.isEmpty()) {
       try {
-        return poll(ownDeputies, BlockPage.DEPUTY_POLL_METHOD, DEPUTY_HEDGE_DELAY, after);
+        return poll(ownDeputies, BlockPage.DEPUTY_POLL_METHOD, Timing.RELAY_HEDGE_DELAY, after);
       } catch (Refusal _) {
         // A look-up goes to the voters themselves once the deputies have failed for long enough.
         return manifest.page(after, host.scheduler().after(LongPoll.HOLD));
       }
     }
-    return poll(manifest.leaderFirst(), BlockPage.POLL_METHOD, HEDGE_DELAY, after);
+    return poll(manifest.leaderFirst(), BlockPage.POLL_METHOD, Timing.LEADER_HEDGE_DELAY, after);
   }
 
   private BlockPage poll(List<Member> servers, String method, Duration delay, long after) {

@@ -1,9 +1,9 @@
 package reach.manifest;
 
 import java.util.concurrent.atomic.AtomicLong;
-import reach.catalog.Catalog;
 import reach.runtime.Coalescer;
 import reach.runtime.Host;
+import reach.runtime.Timing;
 
 /// The fencing token under which a node reports what data it holds. The catalog gives the node a
 /// new one at each start, and whenever the node gives up a copy. From then on it acts on no report
@@ -24,7 +24,7 @@ public final class BootNumber {
             "a boot number",
             () -> {
               long given =
-                  manifest.submit(boot, host.scheduler().after(Catalog.ATTEMPT_TIMEOUT)).number();
+                  manifest.submit(boot, host.scheduler().after(Timing.ATTEMPT_TIMEOUT)).number();
               return number.accumulateAndGet(given, Math::max);
             });
   }
@@ -37,6 +37,6 @@ public final class BootNumber {
 
   /// Voids every claim made so far. The client's layout and progress are then current too.
   public void renew() {
-    renewal.get(host.scheduler().after(Catalog.ATTEMPT_TIMEOUT.multipliedBy(2)));
+    renewal.get(host.scheduler().after(Timing.LONG_TIMEOUT));
   }
 }

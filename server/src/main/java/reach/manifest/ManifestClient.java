@@ -29,6 +29,7 @@ import reach.runtime.DeputyCalls;
 import reach.runtime.Hedger;
 import reach.runtime.Retry;
 import reach.runtime.Scheduler;
+import reach.runtime.Timing;
 import reach.runtime.Versioned;
 import reach.runtime.Watermark;
 import reach.sketch.SketchSpec;
@@ -38,16 +39,9 @@ import reach.sketch.SketchSpec;
 public final class ManifestClient implements ManifestReader {
   private static final Logger LOG = LoggerFactory.getLogger(ManifestClient.class);
   private static final Duration TOKENS_TRUSTED = Duration.ofSeconds(1);
-  private static final Duration BULLETIN_TRUSTED = Duration.ofSeconds(5);
-
-  /// How long to wait for something that the caller can do without. It outlasts an election.
-  private static final Duration BRIEF_WAIT = Duration.ofSeconds(2);
 
   /// The leader's round of heartbeats takes longer in a larger cluster.
   private static final int SILENCE_MILLIS_PER_NODE = 10;
-
-  private static final Duration LEADER_HEDGE_DELAY = Duration.ofMillis(150);
-  private static final Duration DEPUTY_HEDGE_DELAY = Duration.ofMillis(250);
 
   private final Catalog catalog;
   private final Transport transport;
@@ -97,7 +91,7 @@ public final class ManifestClient implements ManifestReader {
 
   private Head readHead() {
     Deadline expiry = scheduler.after(TOKENS_TRUSTED);
-    Outcome outcome = submit(new Command.Read(), scheduler.after(Catalog.ATTEMPT_TIMEOUT));
+    Outcome outcome = submit(new Command.Read(), scheduler.after(Timing.ATTEMPT_TIMEOUT));
     tokensExpiry = expiry;
     return new Head(outcome.progress().snapshot(), outcome.progress().horizon(), outcome.specs());
   }
@@ -177,7 +171,7 @@ public final class ManifestClient implements ManifestReader {
 
   private boolean catalogAnswers(Deadline deadline) {
     try {
-      head(deadline.atMost(BRIEF_WAIT));
+      head(deadline.atMost(Timing.BRIEF_TIMEOUT));
       return true;
     } catch (Refusal _) {
       return false;
@@ -217,7 +211,9 @@ public final class ManifestClient implements ManifestReader {
     // even if the voters stop before it can fetch the new ones.
     try {
       askLeader(
-          ClusterStatus.METHOD, Versioned.write(new Command.Read()), deadline.atMost(BRIEF_WAIT));
+          ClusterStatus.METHOD,
+          Versioned.write(new Command.Read()),
+          deadline.atMost(Timing.BRIEF_TIMEOUT));
     } catch (Refusal refusal) {
       LOG.info("not every node has been told of a revocation yet: {}", refusal.detail());
     }
@@ -275,12 +271,14 @@ public final class ManifestClient implements ManifestReader {
   /// Finds out whether this node is cut off from the catalog, and returns when to look again. An
   /// election, a slow leader or one that is reached only through a follower is not that.
   public Duration checkQuorum() {
-    Deadline deadline = scheduler.after(Catalog.ATTEMPT_TIMEOUT);
-    if (leaderSilence().compareTo(BRIEF_WAIT.dividedBy(2)) > 0 && !catalogAnswers(deadline)) {
+    Deadline deadline = scheduler.after(Timing.ATTEMPT_TIMEOUT);
+    if (leaderSilence().compareTo(Timing.BRIEF_TIMEOUT.dividedBy(2)) > 0
+        && !catalogAnswers(deadline)) {
       Set<String> silent = pingVoters(deadline).keySet();
       synchronized (this) {
         boolean lost =
-            silent.size() > voters.size() / 2 && leaderSilence().compareTo(BRIEF_WAIT) > 0;
+            silent.size() > voters.size() / 2
+                && leaderSilence().compareTo(Timing.BRIEF_TIMEOUT) > 0;
         lostQuorum =
             lost
                 ? Optional.of(
@@ -300,11 +298,8 @@ public final class ManifestClient implements ManifestReader {
 
   /// The voters that do not answer, with the cause for each.
   private Map<String, Refusal> pingVoters(Deadline deadline) {
-    Deadline brief = deadline.atMost(BRIEF_WAIT);
-    var pings =
-        voters.stream()
-            .map(voter -> transport.call(voter.rpc(), Transport.PING, new byte[0], brief))
-            .toList();
+    Deadline brief = deadline.atMost(Timing.BRIEF_TIMEOUT);
+    var pings = voters.stream().map(voter -> transport.ping(voter.rpc(), brief)).toList();
     var silent = new LinkedHashMap<String, Refusal>();
     for (int i = 0; i < voters.size(); i++) {
       try {
@@ -354,7 +349,7 @@ public final class ManifestClient implements ManifestReader {
   public BlockPage page(long after, Deadline deadline) {
     byte[] request = Versioned.write(new BlockPage.Request(after));
     return deputies.ask(
-        new Hedger.Call(BlockPage.DEPUTY_METHOD, request, DEPUTY_HEDGE_DELAY, deadline),
+        new Hedger.Call(BlockPage.DEPUTY_METHOD, request, Timing.RELAY_HEDGE_DELAY, deadline),
         BlockPage::fromBytes,
         () -> pageFromLeader(after, deadline));
   }
@@ -406,13 +401,13 @@ public final class ManifestClient implements ManifestReader {
         known.ringFrom(Role.LOG, place, Math.max(1, gateways.size())).stream()
             .sorted(Comparator.comparing(log -> log.has(Role.CATALOG)))
             .toList();
-    marker.write(silentLast(logs), known.copies(Role.LOG), deadline.atMost(BRIEF_WAIT));
+    marker.write(silentLast(logs), known.copies(Role.LOG), deadline.atMost(Timing.BRIEF_TIMEOUT));
   }
 
   /// Calls a method that only the catalog's leader answers. It refuses if every voter does.
   public byte[] askLeader(String method, byte[] request, Deadline deadline) {
     return hedger.callOne(
-        leaderFirst(), new Hedger.Call(method, request, LEADER_HEDGE_DELAY, deadline));
+        leaderFirst(), new Hedger.Call(method, request, Timing.LEADER_HEDGE_DELAY, deadline));
   }
 
   /// The voters, with the last known leader first.
@@ -427,7 +422,7 @@ public final class ManifestClient implements ManifestReader {
   public void hear(Bulletin news) {
     learn(news.progress(), Optional.empty());
     bulletin = news;
-    bulletinExpiry = scheduler.after(BULLETIN_TRUSTED);
+    bulletinExpiry = scheduler.after(Timing.MAX_HEARTBEAT_GAP);
   }
 
   private synchronized void learn(Progress seen, Optional<View> view) {
@@ -446,7 +441,7 @@ public final class ManifestClient implements ManifestReader {
   /// False once the leader has been silent for longer than an election or a slow round explains.
   public boolean hearsLeader() {
     long extraMillis = (long) SILENCE_MILLIS_PER_NODE * layout.members().size();
-    return leaderSilence().compareTo(BULLETIN_TRUSTED.plusMillis(extraMillis)) < 0;
+    return leaderSilence().compareTo(Timing.MAX_HEARTBEAT_GAP.plusMillis(extraMillis)) < 0;
   }
 
   /// Why a batch must not be acknowledged now, as the leader last said.
@@ -458,7 +453,7 @@ public final class ManifestClient implements ManifestReader {
   /// leader's first rounds after a start, and then refuses with the cause.
   public void awaitServable(Deadline deadline) {
     retrying(
-        deadline.atMost(BULLETIN_TRUSTED),
+        deadline.atMost(Timing.MAX_HEARTBEAT_GAP),
         Reason.UNAVAILABLE,
         () -> {
           String cause = bulletin.unservable();

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
@@ -15,6 +14,7 @@ import reach.catalog.Catalog;
 import reach.plan.Names;
 import reach.runtime.Coalescer;
 import reach.runtime.SystemScheduler;
+import reach.runtime.Timing;
 
 /// A gateway's copy of the cluster's segment names. It follows the name log in the background, so
 /// it may lag until [#sync] is called.
@@ -22,8 +22,6 @@ public final class Dictionary implements Names, AutoCloseable {
   /// The most segments that a cluster holds. Replay ignores later names, so every gateway of a
   /// cluster must agree on this.
   public static final int MAX_NAMES = 100_000_000;
-
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
 
   private final Arena arena = Arena.ofShared();
   private final ScratchFile text;
@@ -46,7 +44,7 @@ public final class Dictionary implements Names, AutoCloseable {
         Coalescer.sharing(
             new SystemScheduler(),
             "the name log",
-            () -> catalog.nameLogLength(Deadline.after(READ_TIMEOUT)));
+            () -> catalog.nameLogLength(Deadline.after(Timing.STEP_TIMEOUT)));
     follower.start();
   }
 

@@ -12,12 +12,12 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.Catalog;
+import reach.runtime.Timing;
 
 /// The one thread that replays the name log into a table. It never skips an entry: one that cannot
 /// be read is tried again, and those who wait for it are told why.
 final class Follower {
   private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration IDLE_PAUSE = Duration.ofMillis(200);
   private static final Duration LAG_PAUSE = Duration.ofMillis(1);
 
@@ -86,7 +86,7 @@ final class Follower {
   }
 
   private boolean replay() {
-    List<byte[]> entries = catalog.readNames(applied, Deadline.after(READ_TIMEOUT));
+    List<byte[]> entries = catalog.readNames(applied, Deadline.after(Timing.LONG_TIMEOUT));
     for (byte[] entry : entries) {
       table.addAll(NameEntry.decode(entry));
       advance(applied + 1);

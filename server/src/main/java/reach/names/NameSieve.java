@@ -10,6 +10,7 @@ import java.util.function.ToLongBiFunction;
 import reach.base.Deadline;
 import reach.runtime.Coalescer;
 import reach.runtime.Scheduler;
+import reach.runtime.Timing;
 
 /// Joins entries on their way to the name log, and leaves out the names that it has lately passed
 /// on. Gateways that load at once meet the same new names, and every one of them would otherwise
@@ -20,7 +21,6 @@ import reach.runtime.Scheduler;
 public final class NameSieve {
   private static final int NAMES_PER_GENERATION = 3_000_000;
   private static final Duration GENERATION = Duration.ofSeconds(30);
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final Scheduler scheduler;
   private final ToLongBiFunction<byte[], Deadline> append;
@@ -75,7 +75,7 @@ public final class NameSieve {
   }
 
   private void passOn(NameList fresh, LongOpenHashSet hashes) {
-    long length = append.applyAsLong(NameEntry.encode(fresh), scheduler.after(TIMEOUT));
+    long length = append.applyAsLong(NameEntry.encode(fresh), scheduler.after(Timing.LONG_TIMEOUT));
     logLength = Math.max(logLength, length);
     young.addAll(hashes);
     fresh.clear();

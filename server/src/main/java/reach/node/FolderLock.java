@@ -13,10 +13,10 @@ import java.util.concurrent.locks.LockSupport;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.runtime.Timing;
 
 /// Keeps other processes out of a folder. The system releases it if its holder dies.
 public final class FolderLock implements Closeable {
-  private static final Duration POLL = Duration.ofMillis(50);
 
   private final FileChannel file;
 
@@ -33,7 +33,7 @@ public final class FolderLock implements Closeable {
         if (deadline.passed()) {
           throw new Refusal(Reason.CONFLICT, folder + " is in use by another process");
         }
-        LockSupport.parkNanos(POLL.toNanos());
+        LockSupport.parkNanos(Timing.URGENT_PERIOD.toNanos());
       }
       return new FolderLock(file);
     } catch (IOException | RuntimeException e) {

@@ -17,11 +17,11 @@ import java.util.function.Supplier;
 import reach.api.Bearer;
 import reach.base.Deadline;
 import reach.base.Refusal;
-import reach.catalog.Catalog;
 import reach.cluster.Credentials;
 import reach.cluster.FoundingToken;
 import reach.cluster.NodeConfig;
 import reach.manifest.ManifestClient;
+import reach.runtime.Timing;
 
 /// `/healthz`, `/readyz` and `/metrics` on a node that is not a gateway. The JDK's server starts in
 /// a fraction of the time and memory of the gateway's.
@@ -80,7 +80,7 @@ final class ProbeServer implements AutoCloseable {
         token ->
             founding.is(token)
                 || manifest
-                    .authenticateMonitor(token, Deadline.after(Catalog.ATTEMPT_TIMEOUT))
+                    .authenticateMonitor(token, Deadline.after(Timing.ATTEMPT_TIMEOUT))
                     .isPresent();
     return new ProbeServer(config, validToken, unready, obstacle, meters);
   }

@@ -1,25 +1,24 @@
 package reach.node;
 
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
 import reach.base.Refusal;
-import reach.catalog.Catalog;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.ManifestClient;
 import reach.names.Dictionary;
 import reach.rpc.Transport;
+import reach.runtime.Retry;
+import reach.runtime.Timing;
 import reach.solver.Routes;
 
 /// What a gateway does before it reports ready: it reads every name, and connects to the log and
 /// shard nodes that it will call, so that the first requests pay for neither.
 final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-  private static final Duration RETRY = Duration.ofMillis(200);
 
   private final Thread thread;
   private volatile boolean done;
@@ -43,26 +42,26 @@ final class WarmUp implements AutoCloseable {
   private void run(Dictionary names, ManifestClient manifest, Routes routes, Transport transport) {
     try {
       while (!catchUp(names, manifest)) {
-        Thread.sleep(RETRY);
+        Thread.sleep(Retry.LATER);
       }
     } catch (InterruptedException _) {
       return;
     }
     // A peer that is down is no reason to stay unready, so failures are ignored.
-    Deadline deadline = Deadline.after(Catalog.ATTEMPT_TIMEOUT);
+    Deadline deadline = Deadline.after(Timing.ATTEMPT_TIMEOUT);
     CompletableFuture<?>[] pings =
         Stream.concat(
                 manifest.layout().ring(Role.LOG).stream().map(Member::rpc),
                 routes.firstHops().stream())
-            .map(peer -> transport.call(peer, Transport.PING, new byte[0], deadline))
+            .map(peer -> transport.ping(peer, deadline))
             .toArray(CompletableFuture[]::new);
     done = CompletableFuture.allOf(pings).handle((_, _) -> true).join();
   }
 
   private static boolean catchUp(Dictionary names, ManifestClient manifest) {
     try {
-      manifest.head(Deadline.after(Catalog.ATTEMPT_TIMEOUT));
-      names.sync(Deadline.after(Catalog.ATTEMPT_TIMEOUT));
+      manifest.head(Deadline.after(Timing.ATTEMPT_TIMEOUT));
+      names.sync(Deadline.after(Timing.ATTEMPT_TIMEOUT));
       return true;
     } catch (Refusal refusal) {
       LOG.info("not ready yet, with {} names read: {}", names.size(), refusal.detail());

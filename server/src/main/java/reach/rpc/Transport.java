@@ -18,6 +18,10 @@ public interface Transport {
   /// Cancelling it drops the reply. Its callbacks may run on an I/O thread, so they must not block.
   CompletableFuture<byte[]> call(Address to, String method, byte[] request, Deadline deadline);
 
+  default CompletableFuture<byte[]> ping(Address to, Deadline deadline) {
+    return call(to, PING, new byte[0], deadline);
+  }
+
   /// Registers the one handler of a method. Until then, calls to it are refused as `UNAVAILABLE`.
   void serve(String method, Handler handler);
 

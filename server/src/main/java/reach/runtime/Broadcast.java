@@ -25,13 +25,11 @@ public final class Broadcast {
   private static final int VERSION = 1;
   private static final int FEW = 32;
   private static final int DEPUTIES_TRIED = 2;
-  private static final long MAX_TRUST_MILLIS = 20_000;
 
   /// Calls go out in small bursts, so that the caller's other work fits between.
   private static final int BURST = 25;
 
   private static final Duration BETWEEN_BURSTS = Duration.ofMillis(15);
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final int TIMEOUT_MILLIS_PER_NODE = 2;
   private static final Duration RELAY_GRACE = Duration.ofMillis(700);
 
@@ -41,8 +39,7 @@ public final class Broadcast {
   private final Host host;
   private final Deputies deputies;
 
-  /// How long deputies may fail before the caller asks all their nodes itself. The cause may be
-  /// only overload, which opening a thousand connections would make worse.
+  /// How long deputies may fail before the caller asks all their nodes itself.
   private final Duration trust;
 
   /// The deputies whose latest relay failed, and until when they are trusted all the same.
@@ -53,7 +50,9 @@ public final class Broadcast {
     this.host = host;
     deputies = new Deputies(host.config());
     // Nodes behind dead deputies must be reached well before they are given up.
-    trust = Duration.ofMillis(Math.min(MAX_TRUST_MILLIS, 1_000L * host.config().deadSeconds() / 3));
+    trust =
+        Duration.ofMillis(
+            Math.min(Deputies.TRUST.toMillis(), 1_000L * host.config().deadSeconds() / 3));
   }
 
   /// The answers that came in time, by node. Both ways, the messages are [Versioned].
@@ -184,7 +183,7 @@ public final class Broadcast {
   }
 
   private static Duration timeout(int nodes) {
-    return TIMEOUT.plusMillis((long) TIMEOUT_MILLIS_PER_NODE * nodes);
+    return Timing.QUICK_TIMEOUT.plusMillis((long) TIMEOUT_MILLIS_PER_NODE * nodes);
   }
 
   private static WireWriter writer() {

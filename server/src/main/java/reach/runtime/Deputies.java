@@ -18,6 +18,10 @@ public final class Deputies {
   /// The smallest cluster that has deputies.
   public static final int MIN_NODES = 48;
 
+  /// How long deputies may fail before nodes and voters call each other directly. The cause may be
+  /// only overload, which opening a thousand connections would make worse.
+  static final Duration TRUST = Duration.ofSeconds(20);
+
   private static final int NODES_PER_DEPUTY = 64;
   private static final int PER_NODE = 3;
   private static final int MAX_DEPUTIES = 12;

@@ -18,10 +18,8 @@ import reach.cluster.NodeConfig;
 /// Deputies also fail while they are overloaded or the catalog has no leader, which are the worst
 /// moments for a thousand nodes to connect to the voters. So a node is slow to give up on them.
 public final class DeputyCalls {
-  /// How long deputies may fail while none answers a ping, and while one does.
+  /// How long deputies may fail while none answers a ping.
   private static final Duration SILENT_TRUST = Duration.ofSeconds(3);
-
-  private static final Duration TRUST = Duration.ofSeconds(20);
 
   /// Until the first answer they get this many times as long, since the cluster may be starting.
   private static final int STARTING_FACTOR = 10;
@@ -86,7 +84,8 @@ public final class DeputyCalls {
 
   private synchronized boolean isTrusted(String method) {
     long now = scheduler.clock().nanos();
-    Duration trust = deputies.stream().allMatch(hedger::isUnreachable) ? SILENT_TRUST : TRUST;
+    Duration trust =
+        deputies.stream().allMatch(hedger::isUnreachable) ? SILENT_TRUST : Deputies.TRUST;
     long waited = now - waitingSince.computeIfAbsent(method, _ -> now);
     return waited < trust.toNanos() * (everAnswered ? 1 : STARTING_FACTOR);
   }

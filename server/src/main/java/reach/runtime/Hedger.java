@@ -3,10 +3,7 @@ package reach.runtime;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -179,10 +176,8 @@ public final class Hedger {
   /// The candidates in their order, except that those which lately failed this method come later,
   /// and those which cannot be reached come last.
   public List<Member> healthyFirst(String method, List<Member> candidates) {
-    // Ranks are read once, since they can change during a sort.
-    Map<Member, Integer> ranks = new HashMap<>();
-    candidates.forEach(node -> ranks.put(node, QuorumPolicy.rank(health.peer(method, node.rpc()))));
-    return candidates.stream().sorted(Comparator.comparing(n -> ranks.getOrDefault(n, 0))).toList();
+    return Peer.healthyFirst(
+        candidates, node -> health.peer(method, node.rpc()), Liveness::isUnreachable);
   }
 
   /// Whether a replica has lately been neither slow, silent nor refusing.

@@ -1,6 +1,5 @@
 package reach.runtime;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import reach.base.Deadline;
@@ -14,9 +13,6 @@ record LeaderPolicy(
     List<Peer> candidates, long delayNanos, Function<Hedger.Reply, Hedger.Verdict> judge)
     implements HedgePolicy {
 
-  /// A request that was lost on its way to the leader is sent again after this long.
-  private static final Duration ATTEMPT = Duration.ofSeconds(5);
-
   @Override
   public long nanosUntilOverdue(Progress progress) {
     return pauseNanos(0, progress.ageNanos()) + delayNanos - progress.idleNanos();
@@ -24,7 +20,7 @@ record LeaderPolicy(
 
   @Override
   public Deadline attemptDeadline(Deadline ofCall) {
-    return ofCall.atMost(ATTEMPT);
+    return ofCall.atMost(Timing.ATTEMPT_TIMEOUT);
   }
 
   @Override

@@ -7,7 +7,6 @@ import reach.rpc.Transport;
 /// Whether one node answers pings. Its I/O thread answers them however busy its workers are, which
 /// tells a paused or cut-off node from one that is working on a heavy request.
 final class Liveness {
-  private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
   private static final long UNANSWERED = Long.MAX_VALUE / 2;
 
   /// The usual round trip of a ping, over all nodes.
@@ -41,7 +40,7 @@ final class Liveness {
     this.transport = transport;
     this.scheduler = scheduler;
     this.usual = usual;
-    pingedAt = now() - PING_TIMEOUT.toNanos();
+    pingedAt = now() - Timing.BRIEF_TIMEOUT.toNanos();
     heardAt = pingedAt;
   }
 
@@ -67,6 +66,11 @@ final class Liveness {
     heardAt = now();
   }
 
+  /// For pings that decide nothing in the present call, and only spare later ones a wait.
+  void pingRarely() {
+    ping(Timing.CHECK_PERIOD.toNanos());
+  }
+
   /// Sends a ping, unless one is open or was sent within `gapNanos`. All calls share the answer.
   void ping(long gapNanos) {
     synchronized (this) {
@@ -78,7 +82,7 @@ final class Liveness {
     }
     var _ =
         transport
-            .call(address, Transport.PING, new byte[0], scheduler.after(PING_TIMEOUT))
+            .ping(address, scheduler.after(Timing.BRIEF_TIMEOUT))
             .whenComplete((_, failure) -> pingEnded(failure == null));
   }
 

@@ -21,10 +21,6 @@ public record LongPoll(
 
   static final Duration TIMEOUT = HOLD.plusSeconds(4);
 
-  /// The most that the delay grows to while all servers are slow: half of the 3 s that a paused
-  /// node may cost.
-  static final Duration MAX_DELAY = Duration.ofMillis(1_500);
-
   /// How long a server may wait for something to send. It must not answer a request that is due
   /// with nothing, since that reply would end the caller's hedges.
   public static Deadline holdUntil(long after, long wanted, Deadline deadline) {

@@ -1,7 +1,5 @@
 package reach.runtime;
 
-import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import reach.base.Refusal;
@@ -11,7 +9,6 @@ import reach.runtime.HedgedCall.Attempt;
 /// For a [LongPoll]. It keeps to the first healthy server, which has the reply cached for all who
 /// prefer it, and asks one more for each delay that a reply is overdue.
 final class LongPollPolicy implements HedgePolicy {
-  private static final long PING_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final HealthTable health;
   private final Supplier<List<Address>> servers;
@@ -49,37 +46,23 @@ final class LongPollPolicy implements HedgePolicy {
     if (due) {
       waited = Math.max(waited, Math.min(age, progress.now() - dueAt));
     }
-    long wait = latency.stretch(poll.delay(), LongPoll.MAX_DELAY).toNanos() - waited;
+    long wait = latency.stretch(poll.delay(), Timing.MAX_HEDGE_DELAY).toNanos() - waited;
     if (wait <= 0) {
-      latest.peer().liveness.ping(PING_GAP_NANOS);
+      latest.peer().liveness.pingRarely();
     }
     return wait;
   }
 
   @Override
   public Peer choose(List<Peer> free, Progress progress) {
-    // Ranks are read once, since they can change between comparisons.
-    record Ranked(Peer peer, int rank) {}
-    return free.stream()
-        .map(peer -> new Ranked(peer, rank(peer)))
-        .min(Comparator.comparingInt(Ranked::rank))
-        .orElseThrow()
-        .peer();
-  }
-
-  private static int rank(Peer peer) {
-    if (peer.liveness.isSilent()) {
-      peer.liveness.ping(PING_GAP_NANOS);
-      return 2;
-    }
-    return peer.isPenalised() ? 1 : 0;
+    return Peer.healthyFirst(free, peer -> peer, Liveness::isSilent).getFirst();
   }
 
   @Override
   public void answered(long tookNanos) {
     if (due) {
       long late = Math.min(tookNanos, health.scheduler.clock().nanos() - dueAt);
-      latency.record(Math.min(late, LongPoll.MAX_DELAY.toNanos()));
+      latency.record(Math.min(late, Timing.MAX_HEDGE_DELAY.toNanos()));
     }
   }
 

@@ -13,10 +13,7 @@ import reach.base.Refusal;
 /// It is never interrupted, because an interrupt closes whichever file the thread is using.
 public final class Loop implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Loop.class);
-  private static final Duration RETRY = Duration.ofMillis(100);
   private static final int RETRY_MILLIS_PER_NODE = 40;
-  private static final Duration QUIET = Duration.ofSeconds(10);
-  private static final Duration CLOSING = Duration.ofSeconds(2);
 
   /// One turn of a loop.
   @FunctionalInterface
@@ -77,15 +74,15 @@ public final class Loop implements AutoCloseable {
 
   private Duration retry() {
     return spreadMillis == 0
-        ? RETRY
-        : RETRY.plusMillis(Math.floorMod(scheduler.randomLong(), spreadMillis));
+        ? Timing.RETRY_PERIOD
+        : Timing.RETRY_PERIOD.plusMillis(Math.floorMod(scheduler.randomLong(), spreadMillis));
   }
 
   private void report(Exception failure) {
     if (closed || !quietUntil.passed()) {
       return;
     }
-    quietUntil = scheduler.after(QUIET);
+    quietUntil = scheduler.after(Timing.LOG_PERIOD);
     if (failure instanceof Refusal || failure instanceof IOException) {
       LOG.info("{} will try again: {}", name, failure.toString());
     } else {
@@ -103,6 +100,6 @@ public final class Loop implements AutoCloseable {
   @Override
   public void close() {
     stop();
-    scheduler.await(ended, CLOSING);
+    scheduler.await(ended, Timing.BRIEF_TIMEOUT);
   }
 }

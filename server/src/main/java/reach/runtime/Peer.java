@@ -1,6 +1,12 @@
 package reach.runtime;
 
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import reach.base.Clock;
 import reach.cluster.Address;
 
@@ -25,6 +31,24 @@ final class Peer {
     this.clock = clock;
     penalisedUntil = clock.nanos();
     answeredAt = penalisedUntil - LAST_PENALTY_NANOS;
+  }
+
+  /// The nodes in their order, but with the penalised later, and those that seem gone last. Those
+  /// are pinged, so that their return is noticed.
+  static <T> List<T> healthyFirst(
+      List<T> nodes, Function<T, Peer> peerOf, Predicate<Liveness> gone) {
+    // Ranks are read once, since they can change during a sort.
+    Map<T, Integer> ranks = new HashMap<>();
+    for (T node : nodes) {
+      Peer peer = peerOf.apply(node);
+      if (gone.test(peer.liveness)) {
+        peer.liveness.pingRarely();
+        ranks.put(node, 2);
+      } else if (peer.isPenalised()) {
+        ranks.put(node, 1);
+      }
+    }
+    return nodes.stream().sorted(Comparator.comparing(n -> ranks.getOrDefault(n, 0))).toList();
   }
 
   /// The calls outstanding, each weighted by its age: an old call means a heavy request or a slow

@@ -1,6 +1,5 @@
 package reach.runtime;
 
-import java.time.Duration;
 import java.util.List;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -9,8 +8,6 @@ import reach.runtime.HedgedCall.Attempt;
 /// For calls whose cost the caller knows. It asks nodes in the order given, and one more for each
 /// that refuses or takes longer than the call's delay. It gives up when too few are left.
 final class QuorumPolicy implements HedgePolicy {
-  /// Pings decide nothing in this call, and only spare later ones a wait. So they are rare.
-  private static final long PING_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final List<Peer> candidates;
   private final int needed;
@@ -22,16 +19,6 @@ final class QuorumPolicy implements HedgePolicy {
     this.needed = needed;
     this.call = call;
     this.latency = latency;
-  }
-
-  /// 0 for a healthy node, and more for a worse one. An unreachable one is pinged, so that its
-  /// return is noticed.
-  static int rank(Peer peer) {
-    if (peer.liveness.isUnreachable()) {
-      peer.liveness.ping(PING_GAP_NANOS);
-      return 2;
-    }
-    return peer.isPenalised() ? 1 : 0;
   }
 
   @Override
@@ -51,7 +38,7 @@ final class QuorumPolicy implements HedgePolicy {
     long waited = progress.now() - oldest.startedAt();
     long wait = latency.stretch(call.delay(), call.maxDelay()).toNanos() - waited;
     if (wait <= 0) {
-      oldest.peer().liveness.ping(PING_GAP_NANOS);
+      oldest.peer().liveness.pingRarely();
     }
     return wait;
   }
@@ -70,7 +57,7 @@ final class QuorumPolicy implements HedgePolicy {
   @Override
   public boolean refused(Peer peer, Refusal refusal) {
     peer.penalise();
-    peer.liveness.ping(PING_GAP_NANOS);
+    peer.liveness.pingRarely();
     return refusal.reason() == Reason.UNAVAILABLE;
   }
 }

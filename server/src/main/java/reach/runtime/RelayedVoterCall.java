@@ -14,9 +14,7 @@ import reach.base.Deadline;
 /// a refusal goes to all that wait.
 public final class RelayedVoterCall {
   private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RELAY_SPACING = Duration.ofMillis(300);
-  private static final Duration RELAY_HEDGE_DELAY = Duration.ofMillis(1_500);
 
   private final Host host;
   private final String method;
@@ -35,13 +33,13 @@ public final class RelayedVoterCall {
 
   /// The first reply from any voter.
   public byte[] ask(byte[] request) {
-    Deadline deadline = host.scheduler().after(TIMEOUT);
-    var call = new Hedger.Call(relayed, request, RELAY_HEDGE_DELAY, deadline);
+    Deadline deadline = host.scheduler().after(Timing.ATTEMPT_TIMEOUT);
+    var call = new Hedger.Call(relayed, request, Timing.MAX_HEDGE_DELAY, deadline);
     return deputies.ask(call, Function.identity(), () -> askVoters(request, deadline));
   }
 
   private List<byte[]> passOn(List<byte[]> requests) {
-    Deadline deadline = host.scheduler().after(TIMEOUT);
+    Deadline deadline = host.scheduler().after(Timing.ATTEMPT_TIMEOUT);
     var replies = new HashMap<ByteBuffer, byte[]>();
     return requests.stream()
         .map(each -> replies.computeIfAbsent(ByteBuffer.wrap(each), _ -> askVoters(each, deadline)))

@@ -13,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
 import reach.runtime.Host;
+import reach.runtime.Timing;
 import reach.store.migration.Conversion;
 
 /// A node's replicas that wait to be converted from 0.3.0's format. They are converted one at a
@@ -20,8 +21,6 @@ import reach.store.migration.Conversion;
 /// thread but the [ReplicaManager]'s.
 final class Conversions {
   private static final Logger LOG = LoggerFactory.getLogger(Conversions.class);
-  private static final Duration RETRY = Duration.ofSeconds(5);
-  private static final Duration LOG_PERIOD = Duration.ofSeconds(10);
 
   /// What the node reports.
   ///
@@ -101,7 +100,7 @@ final class Conversions {
       return more ? Optional.empty() : Optional.of(conversion.result());
     } catch (IOException | UncheckedIOException failure) {
       String cause = String.valueOf(failure.getMessage());
-      obstacles.put(group, new Obstacle(cause, host.scheduler().after(RETRY)));
+      obstacles.put(group, new Obstacle(cause, host.scheduler().after(Timing.IDLE_PERIOD)));
       conversion.close();
       return Optional.empty();
     } finally {
@@ -118,7 +117,7 @@ final class Conversions {
     String description = describe();
     state = new State(claims.toList(), List.copyOf(obstacles.keySet()), Optional.of(description));
     if (current >= 0 && nextLog.passed()) {
-      nextLog = host.scheduler().after(LOG_PERIOD);
+      nextLog = host.scheduler().after(Timing.LOG_PERIOD);
       LOG.info("This node is {}", description);
     }
   }

@@ -16,6 +16,7 @@ import reach.manifest.Layout;
 import reach.manifest.Progress;
 import reach.runtime.LongPoll;
 import reach.runtime.Loop;
+import reach.runtime.Retry;
 import reach.runtime.Scheduler;
 import reach.runtime.Signal;
 import reach.store.Store;
@@ -27,7 +28,6 @@ import reach.store.Store;
 final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final Duration POLL = Duration.ofMillis(200);
-  private static final Duration CONGESTED = Duration.ofMillis(20);
   private static final Duration FLUSH_AFTER = Duration.ofSeconds(5);
 
   /// Polls begin this far apart for each replica on a node, which so makes 1,000 a second at most.
@@ -126,7 +126,7 @@ final class Replica {
     }
     if (store.use(Store::congested)) {
       flusher.wake();
-      return CONGESTED;
+      return Retry.SOON;
     }
     if (applied >= target) {
       caughtUpUntil = scheduler.after(LongPoll.HOLD.plus(FAR_BEHIND));

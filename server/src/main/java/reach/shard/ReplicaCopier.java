@@ -11,6 +11,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.runtime.Host;
+import reach.runtime.Timing;
 import reach.runtime.Versioned;
 import reach.store.Store;
 
@@ -18,8 +19,6 @@ import reach.store.Store;
 /// interrupted copy starts again.
 final class ReplicaCopier {
   private static final long BYTES_PER_MILLI = 80_000;
-  private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(5);
 
   private final Host host;
   private final StoreOpener opener;
@@ -39,7 +38,7 @@ final class ReplicaCopier {
             source,
             ReplicaSource.ACQUIRE,
             new ReplicaSource.Acquire(group, atLeast),
-            OFFER_TIMEOUT);
+            Timing.BRIEF_TIMEOUT);
     ReplicaSource.Offer offer = Versioned.read(reply, ReplicaSource.Offer.class);
     boolean damaged = false;
     try {
@@ -60,7 +59,7 @@ final class ReplicaCopier {
               source,
               ReplicaSource.RELEASE,
               new ReplicaSource.Release(offer.lease(), group, damaged),
-              host.scheduler().after(OFFER_TIMEOUT));
+              host.scheduler().after(Timing.BRIEF_TIMEOUT));
     }
   }
 
@@ -74,7 +73,7 @@ final class ReplicaCopier {
       int length = (int) Math.min(ReplicaSource.CHUNK_BYTES, file.bytes() - offset);
       Deadline pace = host.scheduler().after(Duration.ofMillis(length / BYTES_PER_MILLI));
       var read = new ReplicaSource.Read(offer.lease(), index, offset, length);
-      host.disk().append(target, ask(source, ReplicaSource.READ, read, CHUNK_TIMEOUT));
+      host.disk().append(target, ask(source, ReplicaSource.READ, read, Timing.ATTEMPT_TIMEOUT));
       offset += length;
       host.scheduler().pause(pace.remaining());
     } while (offset < file.bytes());

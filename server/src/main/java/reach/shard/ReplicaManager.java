@@ -39,7 +39,9 @@ import reach.runtime.Host;
 /// | placed elsewhere | on disk | it is deleted, if the controller allows |
 final class ReplicaManager {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
-  private static final Duration PERIOD = Duration.ofMillis(250);
+
+  /// Between steps of the shard role's upkeep.
+  static final Duration PERIOD = Duration.ofMillis(250);
 
   private final ShardContext node;
   private final Host host;

@@ -23,6 +23,7 @@ import reach.question.GroupCall;
 import reach.runtime.Host;
 import reach.runtime.Loop;
 import reach.runtime.SystemDisk;
+import reach.runtime.Timing;
 import reach.store.Store;
 import reach.stream.StepServer;
 import reach.stream.StreamRoutes;
@@ -31,8 +32,6 @@ import reach.stream.StreamRoutes;
 public final class ShardNode implements AutoCloseable {
   private static final int MAX_QUERY_THREADS = 8;
   private static final int COMPACTORS = 3;
-  private static final Duration REST = Duration.ofMillis(250);
-  private static final Duration CLOSING = Duration.ofSeconds(2);
 
   private final Host host;
   private final ManifestClient manifest;
@@ -142,7 +141,7 @@ public final class ShardNode implements AutoCloseable {
     for (Replica replica : replicas.working()) {
       merged |= replica.compact();
     }
-    return merged ? Duration.ZERO : REST.multipliedBy(4);
+    return merged ? Duration.ZERO : ReplicaManager.PERIOD.multipliedBy(4);
   }
 
   private Duration scrub() throws IOException {
@@ -150,7 +149,7 @@ public final class ShardNode implements AutoCloseable {
     for (Replica replica : replicas.working()) {
       replica.scrubIfDue();
     }
-    return REST;
+    return ReplicaManager.PERIOD;
   }
 
   private long lag() {
@@ -192,6 +191,7 @@ public final class ShardNode implements AutoCloseable {
     loops.forEach(Loop::stop);
     List<Replica> retired = replicas.close();
     loops.forEach(Loop::close);
-    retired.forEach(replica -> host.scheduler().await(replica.store().closed(), CLOSING));
+    retired.forEach(
+        replica -> host.scheduler().await(replica.store().closed(), Timing.BRIEF_TIMEOUT));
   }
 }

@@ -28,13 +28,13 @@ import reach.plan.Shards;
 import reach.plan.SizeQuery;
 import reach.plan.SourceCache;
 import reach.plan.WorkLimit;
+import reach.runtime.Timing;
 import reach.sketch.SketchSpec;
 import reach.standing.SizeReader;
 import reach.standing.StandingSketches;
 
 /// Answers queries from the shards, a few at a time, as [QueryScheduler] admits them.
 public final class Solver implements Queries, AutoCloseable {
-  private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
   /// A query with the sizes read, and the snapshot that they were of.
   ///
@@ -192,7 +192,7 @@ public final class Solver implements Queries, AutoCloseable {
 
   private static void pause() {
     try {
-      Thread.sleep(RETRY_PAUSE);
+      Thread.sleep(Timing.RETRY_PERIOD);
     } catch (InterruptedException _) {
       throw givenUp();
     }

@@ -24,13 +24,12 @@ import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.catalog.LogPosition;
 import reach.catalog.recovery.RecoveryBounds;
+import reach.runtime.Retry;
 
 /// Keeps one run of Ratis within its [RecoveryBounds]. Until it has them, no Raft message passes in
 /// or out, as a recovering replica in Viewstamped Replication takes part in neither requests nor
 /// view changes.
 final class RaftMessageFilter {
-  /// A leader repeats its notice without a pause for as long as a checkpoint is being fetched.
-  private static final Duration NOTICE_PAUSE = Duration.ofMillis(20);
 
   private final RaftGroupId group;
   private final AppendSerializer appends = new AppendSerializer();
@@ -134,7 +133,8 @@ final class RaftMessageFilter {
   InstallSnapshotReplyProto installSnapshot(RaftServer server, InstallSnapshotRequestProto request)
       throws IOException {
     joined();
-    LockSupport.parkNanos(NOTICE_PAUSE.toNanos());
+    // A leader repeats its notice without a pause for as long as a checkpoint is being fetched.
+    LockSupport.parkNanos(Retry.SOON.toNanos());
     return appends.install(server, request);
   }
 

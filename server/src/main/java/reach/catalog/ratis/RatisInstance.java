@@ -43,11 +43,12 @@ import reach.catalog.recovery.VoterReport;
 import reach.catalog.storage.Checkpoint;
 import reach.catalog.storage.NameLog;
 import reach.cluster.NodeConfig;
+import reach.runtime.Timing;
 
 /// One run of a Ratis server on a checked disk. After any failure it is closed, never reused.
 public final class RatisInstance implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(RatisInstance.class);
-  private static final long ADMIN_TIMEOUT_MILLIS = 10_000;
+  private static final long ADMIN_TIMEOUT_MILLIS = Timing.LONG_TIMEOUT.toMillis();
   private static final long NO_COPY = -1;
 
   private final NodeConfig config;
@@ -315,7 +316,7 @@ public final class RatisInstance implements Closeable {
     caughtUp = false;
     server.close();
     // If Ratis began to close itself, that call returned at once, and it may still be writing.
-    Deadline deadline = Deadline.after(Duration.ofMillis(ADMIN_TIMEOUT_MILLIS));
+    Deadline deadline = Deadline.after(Timing.LONG_TIMEOUT);
     while (info().getLifeCycleState() != LifeCycle.State.CLOSED && !deadline.passed()) {
       LockSupport.parkNanos(MILLISECONDS.toNanos(10));
     }

@@ -23,6 +23,7 @@ import reach.cluster.Member;
 import reach.rpc.Transport;
 import reach.runtime.Host;
 import reach.runtime.Loop;
+import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
 /// Measures a voter's [Latency] once a second, and keeps a slow voter from leading.
@@ -36,7 +37,7 @@ public final class LatencyMonitor implements AutoCloseable {
   private static final Duration ABSTENTION = Duration.ofSeconds(3);
 
   /// Also the latency of anything that fails or does not answer.
-  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration PERIOD = Timing.CHECK_PERIOD;
 
   private static final int GATEWAYS_ASKED = 8;
 

@@ -1,7 +1,6 @@
 package reach.catalog.voter;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,18 +16,17 @@ import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.rpc.Refusals;
 import reach.rpc.Transport;
+import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
 /// What one voter asks of the others, outside Raft.
 record OtherVoters(NodeConfig config, Transport transport) {
-  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
 
   /// The reports of the other voters that answer in time.
   ///
   /// @param fenceTerm a term that each moves to first, or 0
   List<VoterReport> poll(long fenceTerm) {
-    Deadline deadline = Deadline.after(POLL_TIMEOUT);
+    Deadline deadline = Deadline.after(Timing.QUICK_TIMEOUT);
     byte[] request = CatalogProtocol.encodeNumber(fenceTerm);
     List<CompletableFuture<byte[]>> calls =
         config.voters().stream()
@@ -49,7 +47,7 @@ record OtherVoters(NodeConfig config, Transport transport) {
   /// Gets a voter's checkpoint, and adds the names that it counts and `names` lacks.
   Optional<Checkpoint> fetch(String voter, NameLog names) throws IOException {
     byte[] file =
-        call(voter, CatalogProtocol.CHECKPOINT, new byte[0], Deadline.after(FETCH_TIMEOUT));
+        call(voter, CatalogProtocol.CHECKPOINT, new byte[0], Deadline.after(Timing.LONG_TIMEOUT));
     if (file.length == 0) {
       return Optional.empty();
     }
@@ -58,7 +56,8 @@ record OtherVoters(NodeConfig config, Transport transport) {
       byte[] request = CatalogProtocol.encodeNumber(next);
       List<byte[]> entries =
           CatalogProtocol.decodeList(
-              call(voter, CatalogProtocol.COPY_NAMES, request, Deadline.after(FETCH_TIMEOUT)));
+              call(
+                  voter, CatalogProtocol.COPY_NAMES, request, Deadline.after(Timing.LONG_TIMEOUT)));
       if (entries.isEmpty()) {
         throw new Refusal(Reason.UNAVAILABLE, voter + " no longer has name entry " + next);
       }

@@ -21,6 +21,7 @@ import reach.catalog.recovery.RecoveryBounds;
 import reach.catalog.recovery.RecoveryProtocol;
 import reach.catalog.recovery.VoterReport;
 import reach.cluster.NodeConfig;
+import reach.runtime.Timing;
 
 /// Takes a voter through its states, and starts it over after any fault of its disk or of Ratis.
 ///
@@ -33,10 +34,7 @@ import reach.cluster.NodeConfig;
 /// catches: starting over would only meet it again.
 final class Supervisor implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
-  private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration RESTART_PAUSE = Duration.ofMillis(500);
-  private static final Duration SCRUB_PERIOD = Duration.ofSeconds(5);
-  private static final Duration WARNING_PERIOD = Duration.ofSeconds(15);
 
   private final OtherVoters others;
   private final NodeConfig config;
@@ -104,7 +102,7 @@ final class Supervisor implements Runnable {
     Deadline waitForAll = Deadline.after(settings.waitForAll());
     while (config.voters().size() == 1 && bounds.isEmpty()) {
       bounds = recovery.attempt(poll(disk::report), !waitForAll.passed(), disk.acceptsLoss());
-      if (bounds.isEmpty() && !rest(TICK)) {
+      if (bounds.isEmpty() && !rest(Timing.URGENT_PERIOD)) {
         return;
       }
     }
@@ -141,7 +139,7 @@ final class Supervisor implements Runnable {
       }
       ratis.noteIfCaughtUp();
       maintain(ratis);
-    } while (!ratis.isCaughtUp() && rest(TICK));
+    } while (!ratis.isCaughtUp() && rest(Timing.URGENT_PERIOD));
   }
 
   private RecoveryProtocol.Poll poll(Reporter self) {
@@ -156,12 +154,12 @@ final class Supervisor implements Runnable {
     recovering = null;
     ratis.warmUpElections();
     String leader = "";
-    Deadline scrub = Deadline.after(SCRUB_PERIOD);
-    while (rest(TICK)) {
+    Deadline scrub = Deadline.after(Timing.IDLE_PERIOD);
+    while (rest(Timing.URGENT_PERIOD)) {
       maintain(ratis);
       if (scrub.passed()) {
         ratis.scrub();
-        scrub = Deadline.after(SCRUB_PERIOD);
+        scrub = Deadline.after(Timing.IDLE_PERIOD);
       }
       String now = ratis.leader();
       if (!now.isEmpty() && !now.equals(leader)) {
@@ -181,7 +179,7 @@ final class Supervisor implements Runnable {
 
   private void warn(String message) {
     if (quietUntil.passed()) {
-      quietUntil = Deadline.after(WARNING_PERIOD);
+      quietUntil = Deadline.after(Timing.LOG_PERIOD);
       LOG.warn("the catalog's voter {} {}", config.self().name(), message);
     }
   }

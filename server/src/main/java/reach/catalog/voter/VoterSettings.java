@@ -1,6 +1,7 @@
 package reach.catalog.voter;
 
 import java.time.Duration;
+import reach.runtime.Timing;
 
 /// Settings that no promise depends on.
 ///
@@ -10,5 +11,5 @@ import java.time.Duration;
 ///   but one
 public record VoterSettings(long checkpointEntries, long checkpointBytes, Duration waitForAll) {
   public static final VoterSettings DEFAULT =
-      new VoterSettings(20_000, 64 << 20, Duration.ofSeconds(3));
+      new VoterSettings(20_000, 64 << 20, Timing.WAIT_FOR_ALL);
 }

@@ -13,6 +13,7 @@ import reach.cluster.Role;
 import reach.manifest.Layout;
 import reach.runtime.Broadcast;
 import reach.runtime.Host;
+import reach.runtime.Timing;
 
 /// Reads the nodes' commit marks for a voter that begins a new era. Used by one thread.
 ///
@@ -22,8 +23,6 @@ import reach.runtime.Host;
 final class CommitMarkQuery implements CommitMarks {
   /// A [Request] in, a [Reply] out. Answered by every node, whatever its incarnation.
   static final String METHOD = "history.read-mark";
-
-  private static final Duration WAIT_FOR_ALL = Duration.ofSeconds(3);
 
   /// The longer wait that applies while only voters' machines have answered. Those may all have
   /// been restored together.
@@ -84,7 +83,7 @@ final class CommitMarkQuery implements CommitMarks {
     // The recovery protocol has already waited for the voters.
     List<Member> late = silent.stream().filter(node -> !node.has(Role.CATALOG)).toList();
     boolean outsider = members().stream().anyMatch(this::hasAnsweredFromOutside);
-    Duration wait = outsider ? WAIT_FOR_ALL : WAIT_FOR_ANY_OUTSIDER;
+    Duration wait = outsider ? Timing.WAIT_FOR_ALL : WAIT_FOR_ANY_OUTSIDER;
     var until = new Deadline(host.scheduler().clock(), begunNanos + wait.toNanos());
     return until.passed() ? List.of() : late;
   }

@@ -9,12 +9,12 @@ import reach.manifest.View;
 import reach.rpc.Transport;
 import reach.runtime.Host;
 import reach.runtime.Loop;
+import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
 /// Saves a node's [CommitMark] and [Membership], and answers the [CommitMarkWriter]s and
 /// [CommitMarkQuery]s of other nodes.
 final class CommitMarkService implements AutoCloseable {
-  private static final Duration SAVE_PERIOD = Duration.ofMillis(500);
 
   private final Host host;
   private final RecoveryFiles files;
@@ -63,7 +63,7 @@ final class CommitMarkService implements AutoCloseable {
       files.write(Membership.of(view));
       membership = Membership.of(view);
     }
-    return SAVE_PERIOD;
+    return Timing.UPKEEP_PERIOD;
   }
 
   @Override

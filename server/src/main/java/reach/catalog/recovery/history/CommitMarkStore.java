@@ -2,7 +2,6 @@ package reach.catalog.recovery.history;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -11,11 +10,11 @@ import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
 import reach.runtime.Coalescer;
 import reach.runtime.Host;
+import reach.runtime.Timing;
 
 /// Keeps one node's [CommitMark]. The node learns of commits from every reply, and moves to another
 /// [Era] only if all that it has seen is still in the catalog's log. Safe to share between threads.
 final class CommitMarkStore {
-  private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(30);
 
   private final Host host;
   private final RecoveryFiles files;
@@ -86,7 +85,7 @@ final class CommitMarkStore {
   }
 
   void save() {
-    save(host.scheduler().after(SAVE_TIMEOUT));
+    save(host.scheduler().after(Timing.STEP_TIMEOUT));
   }
 
   private void save(Deadline deadline) {

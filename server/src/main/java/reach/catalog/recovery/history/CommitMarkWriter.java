@@ -1,20 +1,18 @@
 package reach.catalog.recovery.history;
 
-import java.time.Duration;
 import java.util.List;
 import reach.base.Deadline;
 import reach.cluster.Member;
 import reach.manifest.CommitMarker;
 import reach.runtime.Hedger;
 import reach.runtime.Host;
+import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
 /// Sends this node's [CommitMark] to log nodes, which sync it. Safe to share between threads.
 final class CommitMarkWriter implements CommitMarker {
   /// A [reach.catalog.LogPosition] in, and nothing out once it is on the log node's disk.
   static final String METHOD = "history.write-mark";
-
-  private static final Duration HEDGE_DELAY = Duration.ofMillis(120);
 
   private final CommitMarkStore marks;
   private final Hedger hedger;
@@ -30,6 +28,7 @@ final class CommitMarkWriter implements CommitMarker {
   @Override
   public void write(List<Member> candidates, int copies, Deadline deadline) {
     byte[] seen = Versioned.write(marks.mark().seen());
-    hedger.callQuorum(candidates, copies, new Hedger.Call(METHOD, seen, HEDGE_DELAY, deadline));
+    hedger.callQuorum(
+        candidates, copies, new Hedger.Call(METHOD, seen, Timing.DISK_HEDGE_DELAY, deadline));
   }
 }

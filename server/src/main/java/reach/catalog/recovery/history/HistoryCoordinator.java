@@ -10,7 +10,6 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.catalog.Catalog;
 import reach.catalog.voter.Voter;
 import reach.cluster.Member;
 import reach.manifest.Command;
@@ -22,13 +21,13 @@ import reach.rpc.Transport;
 import reach.runtime.Broadcast;
 import reach.runtime.Host;
 import reach.runtime.Loop;
+import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
 /// A voter's part in histories. On the leader it founds the first one, commits [PendingForks], and
 /// tells nodes the current incarnation. On every voter it keeps clients away from a state that is
 /// not of their history.
 public final class HistoryCoordinator implements AutoCloseable {
-  private static final Duration PERIOD = Duration.ofMillis(500);
 
   /// One founder in this many may be silent, so that a dead machine cannot stop a large cluster
   /// from forming.
@@ -127,13 +126,13 @@ public final class HistoryCoordinator implements AutoCloseable {
       foundIfAllAreBlank();
     }
     if (!voter.ready()) {
-      return IncarnationTracker.STARTING_PERIOD;
+      return Timing.URGENT_PERIOD;
     }
     announceEra();
     makeWayIfLeftBehind();
     return machine.history().isEmpty() && survivor == null
-        ? IncarnationTracker.STARTING_PERIOD
-        : PERIOD;
+        ? Timing.URGENT_PERIOD
+        : Timing.UPKEEP_PERIOD;
   }
 
   /// A node cannot work in a new era until it has polled the leader, which it otherwise does
@@ -171,7 +170,7 @@ public final class HistoryCoordinator implements AutoCloseable {
             _ -> new Command.Read(),
             IncarnationTracker.Followed.class);
     if (voters.containsValue(new IncarnationTracker.Followed(current.get()))) {
-      voter.abstainFor(Catalog.ATTEMPT_TIMEOUT);
+      voter.abstainFor(Timing.ATTEMPT_TIMEOUT);
       if (leads() && forks.isEmpty()) {
         voter.stepDown();
       }
@@ -210,7 +209,7 @@ public final class HistoryCoordinator implements AutoCloseable {
 
   private boolean commit(Command command) {
     byte[] entry = Versioned.write(new Envelope(Long.MAX_VALUE, command));
-    return voter.offer(entry, host.scheduler().after(Catalog.ATTEMPT_TIMEOUT));
+    return voter.offer(entry, host.scheduler().after(Timing.ATTEMPT_TIMEOUT));
   }
 
   @Override

@@ -22,6 +22,7 @@ import reach.rpc.Transport;
 import reach.runtime.Host;
 import reach.runtime.Loop;
 import reach.runtime.RelayedVoterCall;
+import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
 /// Keeps one node in step with the catalog's [reach.cluster.Incarnation], by polling the leader.
@@ -36,11 +37,7 @@ public final class IncarnationTracker implements AutoCloseable {
   /// As [#FOLLOWED], and has the node poll the leader now.
   static final String WAKE = "history.wake";
 
-  /// The time between polls while a cluster or a voter starts, when everything waits for them.
-  static final Duration STARTING_PERIOD = Duration.ofMillis(50);
-
   private static final Logger LOG = LoggerFactory.getLogger(IncarnationTracker.class);
-  private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final int SETTLED_MILLIS_PER_NODE = 50;
   private static final int TROUBLED_MILLIS_PER_NODE = 10;
   private static final String SEE = " See docs/catalog.md, \"Histories\".";
@@ -181,10 +178,10 @@ public final class IncarnationTracker implements AutoCloseable {
       Reply reply = Versioned.read(voters.ask(Versioned.write(request)), Reply.class);
       excluded = !accept(reply, mark.seen());
       if (excluded) {
-        return request.claim() == null ? Duration.ZERO : PERIOD;
+        return request.claim() == null ? Duration.ZERO : Timing.CHECK_PERIOD;
       }
       if (followed.isDone() && obstacle.isEmpty()) {
-        return spread(PERIOD, SETTLED_MILLIS_PER_NODE);
+        return spread(Timing.CHECK_PERIOD, SETTLED_MILLIS_PER_NODE);
       }
     } catch (Refusal noLeader) {
       LOG.debug("no answer from the leader: {}", noLeader.detail());
@@ -192,8 +189,8 @@ public final class IncarnationTracker implements AutoCloseable {
       report(Optional.empty());
     }
     return followed.isDone()
-        ? spread(PERIOD, TROUBLED_MILLIS_PER_NODE)
-        : spread(STARTING_PERIOD, 1);
+        ? spread(Timing.CHECK_PERIOD, TROUBLED_MILLIS_PER_NODE)
+        : spread(Timing.URGENT_PERIOD, 1);
   }
 
   /// Nodes poll less often in a larger cluster, which bounds the leader's load.
