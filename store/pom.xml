@@ -3,11 +3,14 @@
   <modelVersion>4.0.0</modelVersion>
   <parent><groupId>reach</groupId><artifactId>reach</artifactId><version>0.4.0</version></parent>
   <artifactId>reach-store</artifactId>
-  <description>One replica's pairs on disk, and its answers to the planner's questions.</description>
+  <description>One replica's pairs on disk, its answers to the planner's questions, and its backups.</description>
 
   <dependencies>
     <dependency><groupId>reach</groupId><artifactId>reach-method</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.apache.commons</groupId><artifactId>commons-compress</artifactId></dependency>
     <dependency><groupId>com.github.ben-manes.caffeine</groupId><artifactId>caffeine</artifactId></dependency>
+    <dependency><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId></dependency>
+    <dependency><groupId>software.amazon.awssdk</groupId><artifactId>s3</artifactId></dependency>
+    <dependency><groupId>software.amazon.awssdk</groupId><artifactId>url-connection-client</artifactId></dependency>
   </dependencies>
 </project>

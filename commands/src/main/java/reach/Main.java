@@ -21,12 +21,14 @@ import reach.cli.EraseCommand;
 import reach.cli.LoadCommand;
 import reach.cli.PlanCommand;
 import reach.generate.GenerateCommand;
+import reach.ops.BackupCommand;
 import reach.ops.CheckCommand;
 import reach.ops.ConfigureCommand;
 import reach.ops.DemoCommand;
 import reach.ops.DownCommand;
 import reach.ops.DrainCommand;
 import reach.ops.NodeCommand;
+import reach.ops.RestoreCommand;
 import reach.ops.RolloutCommand;
 import reach.ops.StatusCommand;
 import reach.ops.TokenCommand;
@@ -58,6 +60,8 @@ import reach.ops.UpCommand;
       UndrainCommand.class,
       ConfigureCommand.class,
       NodeCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       CheckCommand.class,
       GenerateCommand.class,
       CommandLine.HelpCommand.class,

@@ -7,6 +7,7 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import reach.Main;
@@ -30,10 +31,15 @@ record Outcome(int exit, String out, String err) {
   /// Runs a program in a folder, and reads both its streams to their end. So it never returns if a
   /// node has kept hold of one.
   static Outcome ofProcess(Path folder, Object... command) throws Exception {
-    Process process =
-        new ProcessBuilder(Stream.of(command).map(String::valueOf).toList())
-            .directory(folder.toFile())
-            .start();
+    return ofProcess(Map.of(), folder, command);
+  }
+
+  /// The same, with more environment variables.
+  static Outcome ofProcess(Map<String, String> environment, Path folder, Object... command)
+      throws Exception {
+    var builder = new ProcessBuilder(Stream.of(command).map(String::valueOf).toList());
+    builder.environment().putAll(environment);
+    Process process = builder.directory(folder.toFile()).start();
     FutureTask<String> err = new FutureTask<>(() -> text(process.getErrorStream()));
     Thread.ofPlatform().daemon().start(err);
     String out = text(process.getInputStream());

@@ -13,9 +13,13 @@ public final class ErasureSlices {
 
   /// One slice for each group.
   public static byte[][] of(List<String> householdIds, Sharding sharding) {
+    return ofFingerprints(householdIds.stream().map(Household::of).toList(), sharding);
+  }
+
+  /// The same, for households whose IDs are not known.
+  public static byte[][] ofFingerprints(List<Household> households, Sharding sharding) {
     byte[][] slices = new byte[sharding.groups()][0];
-    householdIds.stream()
-        .map(Household::of)
+    households.stream()
         .collect(groupingBy(household -> sharding.groupOf(household.placement())))
         .forEach((group, own) -> slices[group] = SliceFormat.write(erase(own)));
     return slices;

@@ -77,8 +77,7 @@ final class GroupMoves {
             .findFirst()
             .or(() -> holders.stream().filter(layout::isDraining).findFirst())
             .orElse(null);
-    boolean hasSource =
-        !observation.copies(group).isEmpty() || observation.progress().truncated() == 0;
+    boolean hasSource = !observation.copies(group).isEmpty() || observation.progress().logIsWhole();
     if (hasSource && (outgoing != null || holders.size() < layout.copies(Role.SHARD))) {
       bestTarget(group, outgoing)
           .ifPresent(target -> move(group, new Placement(holders, target.name(), outgoing)));

@@ -57,8 +57,8 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
 
   /// The newest snapshot from which some replica of the group can follow the log.
   private OptionalLong bestStart(int group) {
-    // An empty replica is at snapshot 0, which will do until the log is first truncated.
-    long best = 0;
+    // An empty replica will do until the log is first truncated.
+    long best = observation.progress().logIsWhole() ? observation.progress().truncated() : 0;
     for (String node : observation.layout().placement(group).keepers()) {
       if (shownBefore && observation.shard(node).isEmpty()) {
         return OptionalLong.of(observation.progress().snapshot());

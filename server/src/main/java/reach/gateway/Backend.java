@@ -2,6 +2,8 @@ package reach.gateway;
 
 import java.util.Optional;
 import java.util.function.Supplier;
+import reach.backup.JobStatus;
+import reach.backup.Order;
 import reach.base.Deadline;
 import reach.log.BlockParts;
 import reach.log.Saved;
@@ -19,10 +21,17 @@ public record Backend(
     Queries queries,
     Dictionary dictionary,
     Blocks blocks,
+    Backups backups,
     ManifestClient manifest,
     Supplier<Optional<String>> unready,
     Supplier<Optional<String>> obstacle,
     Supplier<Optional<String>> history) {
+
+  /// As [reach.backup.Coordinator#poll].
+  @FunctionalInterface
+  public interface Backups {
+    JobStatus poll(Order order, Deadline deadline);
+  }
 
   /// As [reach.log.BlockWriter#append].
   @FunctionalInterface

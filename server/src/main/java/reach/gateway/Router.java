@@ -71,6 +71,7 @@ final class Router {
             .tag("route", method + " " + path)
             .serviceLevelObjectives(WAIT_BUCKETS)
             .register(meters);
+    Action guarded = new RestoreGate(backend.manifest()).guard(path, action);
     Handler handler =
         context -> {
           Timer.Sample sample = Timer.start(meters);
@@ -92,7 +93,7 @@ final class Router {
             if (path.startsWith("/v1/")) {
               backend.obstacle().get().ifPresent(Router::unavailable);
             }
-            exchange.send(answer(exchange, action));
+            exchange.send(answer(exchange, guarded));
           } catch (Refusal refusal) {
             if (refusal.reason().retryable()) {
               lostQuorum.get().ifPresent(Router::unavailable);

@@ -119,9 +119,11 @@ final class BlockCommitter {
   /// The log nodes in ring order from this gateway's place. One from each failure domain comes
   /// first, and slow or silent nodes come last.
   private List<Member> candidates(Layout layout) {
-    List<Member> gateways = layout.ring(Role.GATEWAY);
-    int place = Math.max(0, gateways.indexOf(host.config().self()));
-    var ring = layout.ringFrom(Role.LOG, place, Math.max(1, gateways.size()));
+    Member self = host.config().self();
+    // Shard nodes write blocks during a restore.
+    List<Member> writers = layout.ring(self.has(Role.GATEWAY) ? Role.GATEWAY : Role.SHARD);
+    var ring =
+        layout.ringFrom(Role.LOG, Math.max(0, writers.indexOf(self)), Math.max(1, writers.size()));
     var spread = new ArrayList<Member>();
     var others = new ArrayList<Member>();
     for (Member log : host.hedger().healthyFirst(LogNode.PUT, manifest.silentLast(ring))) {

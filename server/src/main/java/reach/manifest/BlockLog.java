@@ -100,12 +100,20 @@ final class BlockLog {
 
   void truncate(long through) {
     require(through <= snapshot(), "cannot truncate past the newest snapshot");
-    if (through > truncated) {
+    // A log that begins at an origin is taken to be whole.
+    if (through > truncated && !Restore.isOrigin(through)) {
       var dropped = blocks.subList(0, (int) (through - truncated));
       dropped.forEach(block -> live.remove(block.id()));
       dropped.clear();
       truncated = through;
     }
+  }
+
+  /// Drops every block, and goes on from the origin of a [Restore].
+  void restartAt(long origin) {
+    blocks.clear();
+    live.clear();
+    truncated = origin;
   }
 
   void addHolder(long snapshot, String node) {

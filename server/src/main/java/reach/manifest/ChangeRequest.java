@@ -29,6 +29,9 @@ public record ChangeRequest(@Nullable IdempotencyKey key, @Nullable Effect effec
   /// Erases households, whose pairs must then be purged.
   public record Erase() implements Effect {}
 
+  /// Adds a part of a backup, for the [Restore] with this origin.
+  public record Restored(long origin) implements Effect {}
+
   /// How a load ends.
   public enum Fate {
     COMMITTED,

@@ -77,6 +77,21 @@ public sealed interface Command {
   /// Ends the present history at the newest snapshot, and begins this one. A repeat does nothing.
   record Fork(String history) implements Command {}
 
+  /// Begins to fill an empty cluster from a backup, or drops an unfinished restore of another
+  /// backup for this one. It names the view that it was decided on, so that a late repeat cannot
+  /// undo a later choice.
+  ///
+  /// @param snapshot the backup's
+  record BeginRestore(
+      long viewVersion, String backup, long snapshot, int specNumber, SketchSpec spec)
+      implements Command {}
+
+  /// Notes that all the pairs of one of the backup's groups are committed.
+  record AdvanceRestore(long origin, int group) implements Command {}
+
+  /// Opens a restored cluster to requests. No earlier snapshot can be pinned, as each lacks pairs.
+  record FinishRestore(long origin) implements Command {}
+
   /// A group's next placement.
   record Move(int group, Placement placement) {}
 

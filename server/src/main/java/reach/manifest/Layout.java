@@ -44,7 +44,8 @@ public final class Layout {
   /// never change for a given configuration.
   public static Layout first(NodeConfig config) {
     var unplaced =
-        new Layout(config.founders(), new View(0, List.of(), List.of(), List.of(), List.of()));
+        new Layout(
+            config.founders(), new View(0, List.of(), List.of(), List.of(), List.of(), null));
     var placements = new ArrayList<Placement>();
     List<Member> ring = unplaced.ring(Role.SHARD);
     // By load and then by place in the ring, which is the order of preference.
@@ -70,7 +71,7 @@ public final class Layout {
       free.addAll(chosen);
       placements.add(Placement.settled(chosen.stream().map(at -> ring.get(at).name()).toList()));
     }
-    return unplaced.with(new View(0, List.of(), List.of(), placements, List.of()));
+    return unplaced.with(new View(0, List.of(), List.of(), placements, List.of(), null));
   }
 
   public Layout with(View changed) {

@@ -192,6 +192,13 @@ public final class ManifestMachine implements StateMachine {
           change(ViewChanges.addToken(layout.view(), decidedOn, token));
       case Command.RevokeToken(Token token) ->
           change(ViewChanges.revokeToken(layout.view(), token));
+      case Command.BeginRestore begin -> beginRestore(begin);
+      case Command.AdvanceRestore(long origin, int group) ->
+          change(layout.view().withRestore(restoreAt(origin).withLoaded(group)));
+      case Command.FinishRestore(long origin) -> {
+        change(layout.view().withRestore(restoreAt(origin).finishedAt(log.snapshot())));
+        timeline = timeline.from(log.snapshot(), newestSpec());
+      }
       case Command.Found(String id, var spec) -> found(id, spec);
       case Command.Fork(String id) -> history = found(id, null).fork(id, log.snapshot());
     }
@@ -206,6 +213,7 @@ public final class ManifestMachine implements StateMachine {
     if (earlier.isPresent() && earlier.getAsLong() != BlockLog.REJECTED) {
       return Result.of(earlier.getAsLong());
     }
+    Restore.admit(layout.view().restore(), asked);
     List<Verdict> verdicts = requests.judge(asked, now);
     if (earlier.isPresent() || !verdicts.stream().allMatch(Verdict.NEW::equals)) {
       log.reject(block);
@@ -247,6 +255,33 @@ public final class ManifestMachine implements StateMachine {
     }
     timeline = timeline.with(new ActiveSpec(number, log.snapshot() + 1, spec));
     return log.appendEmpty();
+  }
+
+  private void beginRestore(Command.BeginRestore begin) {
+    Restore known = layout.view().restore();
+    boolean underWay = known != null && !known.whole();
+    if (known != null
+        && known.backup().equals(begin.backup())
+        && (underWay || known.wholeAt() == log.snapshot())) {
+      return;
+    }
+    // Each rollout makes a snapshot, and those alone leave a cluster empty.
+    if (!underWay && log.snapshot() >= newestSpec().number()) {
+      throw new Refusal(
+          Reason.CONFLICT, "the cluster is not empty; a backup is restored into a new one");
+    }
+    if (begin.viewVersion() != layout.view().version()) {
+      throw new Refusal(Reason.STALE, "another restore may have begun");
+    }
+    Restore restore = Restore.begun(begin.backup(), Math.max(begin.snapshot(), log.snapshot()));
+    long origin = restore.origin();
+    log.restartAt(origin);
+    timeline = timeline.from(origin, new ActiveSpec(begin.specNumber(), origin, begin.spec()));
+    change(layout.view().withRestore(restore));
+  }
+
+  private Restore restoreAt(long origin) {
+    return Restore.requireUnderWay(layout.view().restore(), origin);
   }
 
   private void expectEpoch(long decidedOn) {

@@ -11,6 +11,11 @@ package reach.manifest;
 public record Progress(long snapshot, long horizon, long truncated, long timeMillis, long epoch) {
   static final Progress START = new Progress(0, 0, 0, 0, 0);
 
+  /// Whether the log has every change since the cluster was empty, so that a replica needs no copy.
+  public boolean logIsWhole() {
+    return Restore.isOrigin(truncated);
+  }
+
   /// Whether this is the same state as the other, or a later one.
   public boolean includes(Progress other) {
     return latest(other).equals(this);

@@ -37,7 +37,7 @@ record RequestTables(KeyTable keys, LoadTable loads, ErasureTable erasures) {
     }
     return switch (request.effect()) {
       case null -> Verdict.NEW;
-      case ChangeRequest.Erase() -> Verdict.NEW;
+      case ChangeRequest.Erase _, ChangeRequest.Restored _ -> Verdict.NEW;
       case ChangeRequest.OpenLoad() -> loads.judgeOpening();
       case ChangeRequest.Stage stage -> loads.judge(stage);
       case ChangeRequest.CloseLoad closing -> loads.judge(closing, nowMillis);
@@ -51,6 +51,7 @@ record RequestTables(KeyTable keys, LoadTable loads, ErasureTable erasures) {
     }
     switch (request.effect()) {
       case null -> {}
+      case ChangeRequest.Restored _ -> {}
       case ChangeRequest.Erase() -> erasures.add(snapshot, nowMillis);
       case ChangeRequest.OpenLoad() -> loads.open(snapshot, nowMillis);
       case ChangeRequest.Stage stage -> loads.stage(stage, nowMillis);

@@ -46,6 +46,11 @@ record Timeline(long timeMillis, long horizon, List<Sample> marks, List<ActiveSp
     return new Timeline(timeMillis, horizon, marks, replaced);
   }
 
+  /// With nothing to pin before a snapshot, which this spec governs.
+  Timeline from(long snapshot, ActiveSpec spec) {
+    return new Timeline(timeMillis, snapshot, List.of(), List.of(spec));
+  }
+
   Timeline with(ActiveSpec spec) {
     if (specs.size() >= MAX_SPECS) {
       throw new Refusal(

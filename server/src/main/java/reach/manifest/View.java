@@ -1,6 +1,8 @@
 package reach.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reach.cluster.Member;
 
 /// The slowly changing part of the manifest, which every node caches. It leaves out the founders,
@@ -10,12 +12,14 @@ import reach.cluster.Member;
 /// @param joined the members added since the cluster was made
 /// @param draining the members that are to hold no data
 /// @param placements by group
+/// @param restore absent unless the cluster was filled from a backup
 public record View(
     long version,
     List<Member> joined,
     List<String> draining,
     List<Placement> placements,
-    List<Token> tokens) {
+    List<Token> tokens,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Restore restore) {
 
   public View {
     joined = List.copyOf(joined);
@@ -25,18 +29,22 @@ public record View(
   }
 
   View withJoined(List<Member> changed) {
-    return new View(version + 1, changed, draining, placements, tokens);
+    return new View(version + 1, changed, draining, placements, tokens, restore);
   }
 
   View withDraining(List<String> changed) {
-    return new View(version + 1, joined, changed, placements, tokens);
+    return new View(version + 1, joined, changed, placements, tokens, restore);
   }
 
   View withPlacements(List<Placement> changed) {
-    return new View(version + 1, joined, draining, changed, tokens);
+    return new View(version + 1, joined, draining, changed, tokens, restore);
   }
 
   View withTokens(List<Token> changed) {
-    return new View(version + 1, joined, draining, placements, changed);
+    return new View(version + 1, joined, draining, placements, changed, restore);
+  }
+
+  View withRestore(Restore changed) {
+    return new View(version + 1, joined, draining, placements, tokens, changed);
   }
 }

@@ -20,6 +20,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reach.backup.Coordinator;
+import reach.backup.GroupRestore;
+import reach.backup.Jobs;
+import reach.backup.ReplicaBackup;
 import reach.catalog.Catalog;
 import reach.catalog.recovery.history.HistoryCoordinator;
 import reach.catalog.recovery.history.IncarnationTracker;
@@ -111,10 +115,11 @@ public final class Node implements AutoCloseable {
     tracker.serveMarks(manifest);
     BooleanSupplier voterReady =
         config.self().has(Role.CATALOG) ? startVoter(unfenced, tracker, manifest) : () -> true;
+    var blocks = new BlockWriter(host, manifest);
     if (config.self().has(Role.GATEWAY)) {
-      startGateway(host, catalog, manifest, routes, voterReady, tracker);
+      startGateway(host, catalog, manifest, routes, blocks, voterReady, tracker);
     } else {
-      StorageRoles storage = own(StorageRoles.start(host, manifest, STORES, voterReady));
+      StorageRoles storage = startStorage(host, manifest, blocks, voterReady);
       var unready = unready(manifest, storage, voterReady);
       own(ProbeServer.start(config, manifest, unready, tracker::obstacle, meters));
     }
@@ -157,6 +162,7 @@ public final class Node implements AutoCloseable {
       Catalog catalog,
       ManifestClient manifest,
       Routes routes,
+      BlockWriter blocks,
       BooleanSupplier voterReady,
       IncarnationTracker tracker)
       throws IOException {
@@ -172,15 +178,37 @@ public final class Node implements AutoCloseable {
     Gauge.builder("reach.sizes.lag.seconds", () -> lag.get().toMillis() / 1e3)
         .description("How long this gateway has known of a snapshot that its sizes lack")
         .register(meters);
-    StorageRoles storage = own(StorageRoles.start(host, manifest, STORES, healthy));
+    StorageRoles storage = startStorage(host, manifest, blocks, healthy);
     var unready = unready(manifest, storage, othersReady);
-    BlockWriter blocks = new BlockWriter(host, manifest);
+    var backups =
+        Coordinator.start(
+            new Coordinator.Context(
+                host, own(new Jobs(host)), manifest, names, solver, tracker::history));
 
     var backend =
         new Backend(
-            solver, names, blocks::append, manifest, unready, tracker::obstacle, tracker::history);
+            solver,
+            names,
+            blocks::append,
+            backups::poll,
+            manifest,
+            unready,
+            tracker::obstacle,
+            tracker::history);
     own(new Loop(host.scheduler(), "quorum-check")).start(manifest::checkQuorum);
     gateway = own(Gateway.start(config, backend, meters));
+  }
+
+  private StorageRoles startStorage(
+      Host host, ManifestClient manifest, BlockWriter blocks, BooleanSupplier othersReady)
+      throws IOException {
+    StorageRoles storage = own(StorageRoles.start(host, manifest, STORES, othersReady));
+    if (storage.shards().isPresent()) {
+      Jobs jobs = own(new Jobs(host));
+      ReplicaBackup.serve(host, jobs, storage.shards().get());
+      GroupRestore.serve(host, jobs, blocks);
+    }
+    return storage;
   }
 
   /// Why `/readyz` answers 503, if it does.

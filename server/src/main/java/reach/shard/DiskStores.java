@@ -3,6 +3,8 @@ package reach.shard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import reach.change.Change;
+import reach.sketch.Households;
 import reach.store.Store;
 import reach.store.engine.LsmStore;
 import reach.store.migration.Conversion;
@@ -12,6 +14,15 @@ public final class DiskStores implements StoreOpener {
   @Override
   public Store open(Path folder, String identity) throws IOException {
     return LsmStore.open(folder, identity);
+  }
+
+  @Override
+  public void create(Path folder, String identity, long snapshot) throws IOException {
+    try (LsmStore store = LsmStore.open(folder, identity)) {
+      var none = new Change.Pairs(Change.Pairs.LIVE, Households.NONE, new int[1], new int[0]);
+      store.importPairs(snapshot, none);
+      store.flush();
+    }
   }
 
   @Override

@@ -34,6 +34,12 @@ public final class ReplicaFolders {
     return folders;
   }
 
+  /// Where a restore keeps the saved group that it is loading. Like any folder here that is no
+  /// replica, it keeps erasures from being reported as purged.
+  public Path restoring() {
+    return root.resolve("restoring");
+  }
+
   /// Syncs a folder before its replica is opened. An earlier process may have died between a rename
   /// and its sync, and this one will report all that it finds as flushed.
   void makeDurable(Path folder) throws IOException {

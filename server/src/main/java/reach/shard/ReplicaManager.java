@@ -25,6 +25,7 @@ import reach.cluster.Member;
 import reach.manifest.BootNumber;
 import reach.manifest.Layout;
 import reach.manifest.ManifestClient;
+import reach.manifest.Progress;
 import reach.runtime.Host;
 
 /// Keeps a node's replicas in step with the placement. One thread calls [#step].
@@ -293,9 +294,11 @@ final class ReplicaManager {
   }
 
   private void rebuild(int group) throws IOException {
-    long truncated = manifest.progress().truncated();
-    if (truncated == 0) {
-      folders.stage();
+    Progress log = manifest.progress();
+    long truncated = log.truncated();
+    if (log.logIsWhole()) {
+      opener.create(
+          folders.stage(), ReplicaFolders.identity(host.config().clusterId(), group), truncated);
     } else if (copyFromPeer(group, truncated)) {
       LOG.info("Copied a replica of {}", describe(group));
     } else {

@@ -20,10 +20,12 @@ import reach.log.LogReader;
 import reach.manifest.BootNumber;
 import reach.manifest.ManifestClient;
 import reach.question.GroupCall;
+import reach.question.Tally;
 import reach.runtime.Host;
 import reach.runtime.Loop;
 import reach.runtime.SystemDisk;
 import reach.runtime.Timing;
+import reach.store.SnapshotReader;
 import reach.store.Store;
 import reach.stream.StepServer;
 import reach.stream.StreamRoutes;
@@ -134,6 +136,29 @@ public final class ShardNode implements AutoCloseable {
     replica.awaitApplied(replica.store().use(store -> store.snapshotOf(request)), deadline);
     catchUp.record(host.scheduler().clock().nanos() - start, TimeUnit.NANOSECONDS);
     return lanes.run(() -> replica.store().use(store -> store.answer(request, deadline)), deadline);
+  }
+
+  /// Files that can read a snapshot, and the segments' sizes at it.
+  public record Pinned(Store.Checkpoint checkpoint, Tally sizes) {}
+
+  /// Flushes a replica past a snapshot, and links its files until the checkpoint is closed.
+  public Pinned pin(int group, long snapshot, Deadline deadline) throws IOException {
+    Replica replica = replicas.require(group);
+    replica.awaitApplied(snapshot, deadline);
+    return replica
+        .store()
+        .use(
+            store -> {
+              store.flush();
+              Store.Checkpoint checkpoint = store.checkpoint();
+              // If the store can still read the snapshot now, so can the files just linked.
+              try (SnapshotReader reader = store.read(snapshot)) {
+                return new Pinned(checkpoint, reader.sums(0));
+              } catch (RuntimeException e) {
+                checkpoint.close();
+                throw e;
+              }
+            });
   }
 
   private Duration compact() {

@@ -1,5 +1,7 @@
 package reach.shard;
 
+import static reach.base.Checks.invariant;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -11,6 +13,11 @@ import reach.store.migration.Conversion;
 public interface StoreOpener {
   /// @param identity names the cluster and the group; files with another are refused
   Store open(Path folder, String identity) throws IOException;
+
+  /// Prepares an empty folder to open as an empty store at a snapshot, and syncs what it writes.
+  default void create(Path folder, String identity, long snapshot) throws IOException {
+    invariant(snapshot == 0, "this kind of store begins only at snapshot 0");
+  }
 
   /// What must be done first, if an earlier release wrote the folder. Asking changes nothing.
   default Optional<Conversion> conversion(Path folder, String identity) throws IOException {

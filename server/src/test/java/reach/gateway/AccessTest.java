@@ -17,6 +17,8 @@ class AccessTest extends WithGateway {
           "POST /v1/sketch-specs",
           "POST /v1/deletions",
           "POST /v1/erasures",
+          "POST /v1/backups",
+          "POST /v1/restores",
           "GET /v1/erasures/{id}",
           "GET /v1/tokens",
           "POST /v1/tokens",

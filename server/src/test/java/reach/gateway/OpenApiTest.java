@@ -44,6 +44,8 @@ class OpenApiTest extends WithGateway {
     assertDescribes(schema("LoadRequest"), LoadRoutes.OPENING);
     assertDescribes(schema("Deletion"), DeletionRoute.DELETION);
     assertDescribes(schema("ErasureRequest"), ErasureRoutes.ERASURE);
+    assertDescribes(schema("BackupRequest"), BackupRoutes.BACKUP);
+    assertDescribes(schema("RestoreRequest"), BackupRoutes.RESTORE);
     Api.validate(schema("PlanRequest"), QuestionsTest.EVERY_FIELD);
   }
 

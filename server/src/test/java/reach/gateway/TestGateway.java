@@ -25,12 +25,15 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
 import reach.api.SegmentList;
+import reach.backup.JobStatus;
+import reach.backup.Order;
 import reach.base.Deadline;
 import reach.base.Json;
 import reach.base.Refusal;
@@ -86,6 +89,7 @@ final class TestGateway implements AutoCloseable, Queries {
   final List<Deadline> deadlines = new CopyOnWriteArrayList<>();
   volatile Duration leftToAppend = Duration.ZERO;
   volatile long segmentSize = 1;
+  volatile Function<Order, JobStatus> backups = _ -> new JobStatus("starting", null, null);
   volatile Runnable beforeCommand = () -> {};
   volatile Runnable beforeSpecChange = () -> {};
   volatile Runnable beforeAnswer = () -> {};
@@ -143,6 +147,7 @@ final class TestGateway implements AutoCloseable, Queries {
             this,
             dictionary,
             this::append,
+            (order, _) -> backups.apply(order),
             manifest,
             () -> ready.get() ? Optional.empty() : Optional.of("catching up"),
             () -> obstacle,

@@ -81,6 +81,7 @@ public interface Store extends AutoCloseable {
   interface Checkpoint extends AutoCloseable {
     long snapshot();
 
+    /// The last is the index, which names the others.
     List<Path> files();
 
     @Override

@@ -9,35 +9,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Random;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import reach.api.PlanRequest;
-import reach.api.ReachRequest;
-import reach.api.SegmentList;
-import reach.api.Selection;
-import reach.api.Target;
 import reach.api.When;
 import reach.base.Refusal;
 import reach.client.ReachClient;
 
 /// Removing, replacing, deleting and erasing through the commands, held to plain sets.
-class CorrectionsIT extends WithCluster {
+class CorrectionsIT extends WithModel {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
-  private static final int HOUSEHOLDS = 20_000;
-
-  private final Random random = new Random(1);
-  private final Map<String, Set<String>> model = new TreeMap<>();
-  private int files;
-
-  private record Pair(String segment, String household) {}
 
   @Test
   void removalsReplacementsAndDeletionsMatchTheModelAcrossACrash() throws Exception {
@@ -128,82 +112,6 @@ class CorrectionsIT extends WithCluster {
     assertThat(bytesUnder("shards")).isLessThan(bytesBefore / 2);
     launch("erase", "--status", erasure).succeeded();
     assertMatchesModel();
-  }
-
-  private void assertMatchesModel() throws IOException {
-    try (ReachClient client = client()) {
-      Map<String, Long> sizes = new TreeMap<>();
-      model.forEach((segment, households) -> sizes.put(segment, (long) households.size()));
-      assertThat(
-              client.segments("", 1_000).segments().stream()
-                  .collect(Collectors.toMap(SegmentList.Entry::id, entry -> (long) entry.size())))
-          .isEqualTo(sizes);
-      var plan =
-          client.plan(
-              new PlanRequest(
-                  3,
-                  null,
-                  new Selection(List.of(), List.of()),
-                  List.of(),
-                  Target.EVERYONE,
-                  true,
-                  true,
-                  When.NOW));
-      assertThat(plan.reach()).isEqualTo(union(plan.segments().stream().map(pick -> pick.id())));
-      assertThat(plan.comparison().targetHouseholds()).isEqualTo(union(model.keySet().stream()));
-    }
-  }
-
-  private long union(Stream<String> segments) {
-    return segments.flatMap(segment -> model.get(segment).stream()).distinct().count();
-  }
-
-  private static long reach(ReachClient client, List<String> segments, When when) {
-    return client.reach(new ReachRequest(segments, Target.EVERYONE, true, when)).reach();
-  }
-
-  private void add(Pair pair) {
-    model.computeIfAbsent(pair.segment(), _ -> new HashSet<>()).add(pair.household());
-  }
-
-  private void remove(Pair pair) {
-    model.computeIfPresent(
-        pair.segment(),
-        (_, members) -> members.remove(pair.household()) && members.isEmpty() ? null : members);
-  }
-
-  private List<Pair> pairs(String prefix, int segments, int count) {
-    return Stream.generate(
-            () -> new Pair(prefix + random.nextInt(segments), "h" + random.nextInt(HOUSEHOLDS)))
-        .limit(count)
-        .toList();
-  }
-
-  /// A file that adds and removes some of these pairs many times, which the model follows.
-  private Path deltas(List<Pair> pairs) throws IOException {
-    var csv = new StringBuilder("action,segment,household\n");
-    for (int row = 0; row < 50_000; row++) {
-      Pair pair = pairs.get(random.nextInt(pairs.size() / 3));
-      boolean adds = random.nextBoolean();
-      csv.append(adds ? "Add," : "DELETE,").append(pair.segment() + "," + pair.household() + "\n");
-      if (adds) {
-        add(pair);
-      } else {
-        remove(pair);
-      }
-    }
-    return write(csv.toString());
-  }
-
-  private Path file(List<Pair> pairs) throws IOException {
-    return write(
-        pairs.stream()
-            .map(pair -> pair.segment() + "," + pair.household() + "\n")
-            .collect(Collectors.joining("", "segment,household\n", "")));
-  }
-
-  private Path write(String text) throws IOException {
-    return Files.writeString(temp.resolve(files++ + ".csv"), text);
   }
 
   private long bytesUnder(String folder) throws IOException {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -199,6 +200,13 @@ public final class LsmStore implements Store {
       var history = new History(view, views);
       long newest = view.memory().snapshot();
       return Steps.between(history, tables.households(), after, newest, arc, maxBytes);
+    }
+  }
+
+  /// The numbers of the households that were erased at or before a snapshot that can be read.
+  public IntStream erasedAt(long snapshot) throws IOException {
+    try (View view = views.open()) {
+      return ErasedHouseholds.at(snapshot, view, tables.households());
     }
   }
 

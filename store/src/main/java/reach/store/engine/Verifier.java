@@ -4,6 +4,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -12,7 +15,6 @@ import reach.store.PairKeys;
 import reach.store.SnapshotReader;
 import reach.store.file.Frames;
 import reach.store.file.StoreFile;
-import reach.store.run.Run;
 import reach.store.run.RunScan;
 import reach.store.table.SizeTable;
 import reach.store.table.Tables;
@@ -27,22 +29,15 @@ import reach.wire.Checksum;
 record Verifier(Folder folder, Views views, Tables tables, Supplier<SnapshotReader> newest) {
   private static final int BATCH_PAIRS = 1 << 18;
 
-  private interface Check {
+  interface Check {
     void run() throws IOException;
   }
 
   void verify() throws IOException {
     Index index = views.index();
     var _ = Checksum.unseal(Recovery.readIndex(folder), "the index of " + folder.identity());
-    for (Run run : index.runs()) {
-      unlessDeleted(run.file(), () -> RunScan.verify(run, views::isClosed));
-    }
-    for (Generation each : index.generations()) {
-      unlessDeleted(each.log().file(), () -> readFrames(each.log().file(), each.logBytes()));
-    }
-    Index.SavedTables saved = index.tables();
-    if (saved != null) {
-      unlessDeleted(saved.file(), () -> readFrames(saved.file(), saved.bytes()));
+    for (var check : checksOf(index, views::isClosed).entrySet()) {
+      unlessDeleted(check.getKey(), check.getValue());
     }
     if (index.tree(TreeName.LISTS).pairs() != index.tree(TreeName.ROWS).pairs()) {
       throw mismatch("lists", "rows");
@@ -56,6 +51,16 @@ record Verifier(Folder folder, Views views, Tables tables, Supplier<SnapshotRead
     }
   }
 
+  /// For each file of an index, the check of all its bytes.
+  static Map<StoreFile, Check> checksOf(Index index, BooleanSupplier closed) {
+    Map<StoreFile, Check> checks = new LinkedHashMap<>();
+    index.runs().forEach(run -> checks.put(run.file(), () -> RunScan.verify(run, closed)));
+    index
+        .files()
+        .forEach((file, bytes) -> checks.putIfAbsent(file, () -> readFrames(file, bytes, closed)));
+    return checks;
+  }
+
   private void unlessDeleted(StoreFile file, Check check) throws IOException {
     try {
       check.run();
@@ -66,11 +71,12 @@ record Verifier(Folder folder, Views views, Tables tables, Supplier<SnapshotRead
     }
   }
 
-  private void readFrames(StoreFile file, long bytes) throws IOException {
+  private static void readFrames(StoreFile file, long bytes, BooleanSupplier closed)
+      throws IOException {
     try (var frames = new Frames(file, 0, bytes)) {
       while (frames.hasNext()) {
         var _ = frames.next();
-        stopIfClosed();
+        stopIf(closed);
       }
     }
   }
@@ -78,7 +84,7 @@ record Verifier(Folder folder, Views views, Tables tables, Supplier<SnapshotRead
   /// Compares consecutive lists or rows with their counts, each batch at the newest snapshot.
   private void compare(boolean lists, int first, int count) throws IOException {
     for (int next = 0; next < count; ) {
-      stopIfClosed();
+      stopIf(views::isClosed);
       try (SnapshotReader reader = newest.get()) {
         int start = first + next;
         var majors = new IntArrayList();
@@ -106,8 +112,8 @@ record Verifier(Folder folder, Views views, Tables tables, Supplier<SnapshotRead
     }
   }
 
-  private void stopIfClosed() throws InterruptedIOException {
-    if (views.isClosed()) {
+  private static void stopIf(BooleanSupplier closed) throws InterruptedIOException {
+    if (closed.getAsBoolean()) {
       throw new InterruptedIOException("the store was closed during a check");
     }
   }

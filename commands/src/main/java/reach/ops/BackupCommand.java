@@ -1,0 +1,45 @@
+package reach.ops;
+
+import static reach.base.Words.grouped;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import reach.cli.ConnectionOptions;
+import reach.client.ReachClient;
+import tools.jackson.databind.JsonNode;
+
+/// `reach backup`.
+@Command(
+    name = "backup",
+    description = {
+      "Saves one snapshot of a running cluster. Needs an operator's token.",
+      "Only what the place lacks is sent. Stopping this command stops the backup."
+    })
+public final class BackupCommand implements Runnable {
+  @Spec private CommandSpec spec;
+  @Mixin private ConnectionOptions connection;
+
+  @Option(names = "--to", required = true, paramLabel = "PLACE", description = BackupOrder.PLACE)
+  private String place;
+
+  @Override
+  public void run() {
+    CommandLine command = spec.commandLine();
+    var order = BackupOrder.of(place, System.getenv());
+    try (ReachClient client = connection.open()) {
+      JsonNode backup = BackupOrder.await(client, "/v1/backups", order, command.getErr());
+      command
+          .getOut()
+          .printf(
+              "Saved snapshot %s: %s pairs in %s bytes, of which %s had to be sent.%n",
+              backup.get("snapshot"),
+              grouped(backup.get("pairs").asLong()),
+              grouped(backup.get("bytes").asLong()),
+              grouped(backup.get("sent_bytes").asLong()));
+    }
+  }
+}

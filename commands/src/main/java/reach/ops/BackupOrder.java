@@ -1,0 +1,93 @@
+package reach.ops;
+
+import static reach.base.Checks.require;
+
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import reach.base.Deadline;
+import reach.base.Refusal;
+import reach.client.ReachClient;
+import tools.jackson.databind.JsonNode;
+
+/// The request for a backup or a restore, which is repeated until the work is done.
+final class BackupOrder {
+  static final String PLACE =
+      "A folder that the nodes share, or s3://bucket/prefix. S3 is reached with this command's"
+          + " AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, AWS_REGION and"
+          + " AWS_ENDPOINT_URL.";
+
+  /// How long the gateways may be out of reach once the work has begun.
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private BackupOrder() {}
+
+  /// A new request's body.
+  static Map<String, Object> of(String place, Map<String, String> environment) {
+    Map<String, Object> body = new HashMap<>(Map.of("id", UUID.randomUUID().toString()));
+    if (place.startsWith("s3://")) {
+      body.put("place", place);
+      body.put("s3", s3(environment));
+    } else {
+      require(
+          !place.isEmpty() && !place.matches("\\w+:/.*"),
+          "a place is a folder or s3://bucket/prefix, not '%s'".formatted(place));
+      body.put("place", Path.of(place).toAbsolutePath().toString());
+    }
+    return body;
+  }
+
+  private static Map<String, String> s3(Map<String, String> environment) {
+    Map<String, String> s3 = new HashMap<>();
+    Map.of(
+            "endpoint", Stream.of("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"),
+            "region", Stream.of("AWS_REGION", "AWS_DEFAULT_REGION"),
+            "access_key_id", Stream.of("AWS_ACCESS_KEY_ID"),
+            "secret_access_key", Stream.of("AWS_SECRET_ACCESS_KEY"),
+            "session_token", Stream.of("AWS_SESSION_TOKEN"))
+        .forEach(
+            (field, variables) ->
+                variables
+                    .map(variable -> environment.getOrDefault(variable, ""))
+                    .filter(value -> !value.isEmpty())
+                    .findFirst()
+                    .ifPresent(value -> s3.put(field, value)));
+    require(
+        s3.containsKey("access_key_id") && s3.containsKey("secret_access_key"),
+        "to use S3, set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+    return s3;
+  }
+
+  /// Returns the final answer, and prints each new stage on the way.
+  static JsonNode await(
+      ReachClient client, String path, Map<String, Object> body, PrintWriter log) {
+    JsonNode answer = client.post(path, body, JsonNode.class);
+    String shown = "";
+    while (answer.has("progress")) {
+      String progress = answer.get("progress").asString();
+      if (!progress.equals(shown)) {
+        log.println(progress + "...");
+        shown = progress;
+      }
+      answer = repeat(client, path, body);
+    }
+    return answer;
+  }
+
+  private static JsonNode repeat(ReachClient client, String path, Map<String, Object> body) {
+    Deadline deadline = Deadline.after(PATIENCE);
+    while (true) {
+      try {
+        return client.post(path, body, JsonNode.class);
+      } catch (Refusal refusal) {
+        if (!refusal.reason().retryable() || deadline.passed()) {
+          throw refusal;
+        }
+      }
+    }
+  }
+}

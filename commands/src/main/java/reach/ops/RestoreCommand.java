@@ -1,0 +1,54 @@
+package reach.ops;
+
+import static reach.base.Words.grouped;
+
+import java.io.PrintWriter;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import reach.cli.ConnectionOptions;
+import reach.client.ReachClient;
+import tools.jackson.databind.JsonNode;
+
+/// `reach restore`.
+@Command(
+    name = "restore",
+    description = {
+      "Fills a new, empty, running cluster from a backup. Needs an operator's token.",
+      "The cluster refuses requests until it is whole. If this command stops, run it again."
+    })
+public final class RestoreCommand implements Runnable {
+  @Spec private CommandSpec spec;
+  @Mixin private ConnectionOptions connection;
+
+  @Option(names = "--from", required = true, paramLabel = "PLACE", description = BackupOrder.PLACE)
+  private String place;
+
+  @Option(
+      names = "--snapshot",
+      paramLabel = "N",
+      description = "The snapshot of the backup to use. Default: the newest backup's.")
+  private @Nullable Long snapshot;
+
+  @Override
+  public void run() {
+    var order = BackupOrder.of(place, System.getenv());
+    if (snapshot != null) {
+      order.put("snapshot", snapshot);
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    try (ReachClient client = connection.open()) {
+      JsonNode restored =
+          BackupOrder.await(client, "/v1/restores", order, spec.commandLine().getErr());
+      out.printf(
+          "Restored the %s pairs of snapshot %s, which is snapshot %s here.%n",
+          grouped(restored.get("pairs").asLong()),
+          restored.get("backup_snapshot"),
+          restored.get("snapshot"));
+      out.println("Send again every change that was made after the backup, erasures above all.");
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package reach.backup;
+
+import java.time.Duration;
+import java.util.function.Function;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.runtime.Retry;
+import reach.runtime.Scheduler;
+import reach.runtime.Timing;
+
+/// Long work on this node. It has a lease, which each poll renews, so it stops soon after its
+/// caller does and gives up what it holds.
+final class Job {
+  static final Duration LEASE = Timing.STEP_TIMEOUT;
+
+  /// Giving up may lose hours of work, so it outlasts a restart of the whole cluster.
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  private final Scheduler scheduler;
+  private volatile Deadline lease;
+  private volatile boolean stopped;
+  private volatile String progress = "starting";
+
+  Job(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    lease = scheduler.after(LEASE);
+  }
+
+  /// Refuses once the work should stop. The work calls it between steps.
+  void check() {
+    if (isAbandoned()) {
+      throw new Refusal(Reason.UNAVAILABLE, "the work was given up");
+    }
+  }
+
+  /// Repeats a step that may be done twice, while its refusals may pass.
+  <T> T insist(Function<Deadline, T> step) {
+    return Retry.until(
+        scheduler,
+        scheduler.after(PATIENCE),
+        Retry.LATER,
+        reason -> reason.retryable() && !isAbandoned(),
+        () -> {
+          check();
+          return step.apply(scheduler.after(Timing.STEP_TIMEOUT));
+        });
+  }
+
+  private boolean isAbandoned() {
+    return stopped || hasLapsed();
+  }
+
+  /// Whether it has lost its lease. It is then never renewed.
+  boolean hasLapsed() {
+    return lease.passed();
+  }
+
+  void renew() {
+    lease = scheduler.after(LEASE);
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  void report(String doing) {
+    progress = doing;
+  }
+
+  String progress() {
+    return progress;
+  }
+}

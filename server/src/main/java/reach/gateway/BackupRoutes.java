@@ -1,0 +1,81 @@
+package reach.gateway;
+
+import static reach.base.Checks.require;
+
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import reach.archive.Location;
+import reach.archive.S3Access;
+import reach.backup.JobStatus;
+import reach.backup.Order;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.gateway.JsonBody.Fields;
+import reach.gateway.JsonBody.Text;
+
+/// Backs up and restores. Both take long, so the client repeats its request while the answer is
+/// 202.
+record BackupRoutes(Backend.Backups backups) {
+
+  private static final Text TEXT = new Text();
+  private static final Fields S3 =
+      new Fields(
+          Map.of(
+              "endpoint", TEXT,
+              "region", TEXT,
+              "access_key_id", TEXT,
+              "secret_access_key", TEXT,
+              "session_token", TEXT));
+
+  static final Fields BACKUP = new Fields(Map.of("id", TEXT, "place", TEXT, "s3", S3));
+  static final Fields RESTORE =
+      new Fields(
+          Map.of(
+              "id",
+              TEXT,
+              "place",
+              TEXT,
+              "s3",
+              S3,
+              "snapshot",
+              new JsonBody.Whole(0, Long.MAX_VALUE)));
+
+  Reply backUp(Exchange exchange) throws IOException {
+    return poll(exchange, Order.Kind.BACKUP, BACKUP);
+  }
+
+  Reply restore(Exchange exchange) throws IOException {
+    return poll(exchange, Order.Kind.RESTORE, RESTORE);
+  }
+
+  private Reply poll(Exchange exchange, Order.Kind kind, Fields shape) throws IOException {
+    JsonBody body =
+        exchange.read(Limits.CONTROL_BYTES, json -> JsonBody.read(json, shape, _ -> {}));
+    require(
+        !body.text("id").isEmpty(), "id is required: a new one each time, such as a random UUID");
+    body.require("place");
+    var location = new Location(body.text("place"), access(body));
+    var order = new Order(kind, body.text("id"), location, body.whole("snapshot"));
+    JobStatus status = backups.poll(order, exchange.deadline());
+    if (status.refused() != null) {
+      // The work has ended, so a 503 would have the client repeat this request in vain.
+      throw new Refusal(Reason.CONFLICT, status.detail());
+    }
+    return status.result() == null
+        ? Reply.json(202, Map.of("progress", status.detail()))
+        : Reply.of(200, Reply.JSON, status.result());
+  }
+
+  private static @Nullable S3Access access(JsonBody body) {
+    if (!body.has("s3")) {
+      return null;
+    }
+    return new S3Access(
+        body.text("s3.endpoint"),
+        body.has("s3.region") ? body.text("s3.region") : "us-east-1",
+        body.text("s3.access_key_id"),
+        body.text("s3.secret_access_key"),
+        body.text("s3.session_token"));
+  }
+}

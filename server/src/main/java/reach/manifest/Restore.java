@@ -1,0 +1,87 @@
+package reach.manifest;
+
+import static reach.base.Checks.require;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reach.base.Reason;
+import reach.base.Refusal;
+
+/// A restore from a backup, under way or finished.
+///
+/// It moves the log on to an *origin*: a multiple of 2^40 that is later than the backup's snapshot.
+/// So no number of the old cluster is used again, and its pins are refused as expired. A cluster is
+/// empty at an origin, just as it is at snapshot 0, which is the first.
+///
+/// @param backup describes the backup, and tells it from others
+/// @param loadedGroups the backup's groups whose pairs are all committed
+/// @param wholeAt the snapshot at which it finished, or 0
+public record Restore(String backup, long origin, List<Integer> loadedGroups, long wholeAt) {
+  private static final long ORIGIN_SPACING = 1L << 40;
+
+  /// Origins stay below 2^53, past which JavaScript cannot hold a snapshot's number.
+  private static final long MAX_SNAPSHOT = (1L << 53) - ORIGIN_SPACING;
+
+  public Restore {
+    loadedGroups = List.copyOf(loadedGroups);
+  }
+
+  public static boolean isOrigin(long snapshot) {
+    return snapshot % ORIGIN_SPACING == 0;
+  }
+
+  static Restore begun(String backup, long afterSnapshot) {
+    require(
+        afterSnapshot >= 0 && afterSnapshot < MAX_SNAPSHOT,
+        "the backup's snapshot is out of range");
+    return new Restore(backup, (afterSnapshot / ORIGIN_SPACING + 1) * ORIGIN_SPACING, List.of(), 0);
+  }
+
+  public boolean whole() {
+    return wholeAt > 0;
+  }
+
+  /// Refuses while a restore is under way.
+  public static void requireWhole(@Nullable Restore restore) {
+    if (restore != null && !restore.whole()) {
+      throw new Refusal(
+          Reason.UNAVAILABLE,
+          "the cluster is being restored from %s. If `reach restore` has stopped, run it again."
+              .formatted(restore.backup));
+    }
+  }
+
+  /// The restore that is under way, provided that it has this origin.
+  static Restore requireUnderWay(@Nullable Restore restore, long origin) {
+    if (restore == null || restore.origin != origin || restore.whole()) {
+      throw superseded();
+    }
+    return restore;
+  }
+
+  public static Refusal superseded() {
+    return new Refusal(Reason.CONFLICT, "another restore has taken over, or has finished");
+  }
+
+  /// Refuses a block unless all its requests are of the restore under way, or none is under way and
+  /// none is of a restore. A late block of a finished one could undo a user's removal.
+  static void admit(@Nullable Restore restore, List<ChangeRequest> requests) {
+    for (ChangeRequest request : requests.isEmpty() ? List.of(ChangeRequest.PLAIN) : requests) {
+      if (request.effect() instanceof ChangeRequest.Restored(long origin)) {
+        var _ = requireUnderWay(restore, origin);
+      } else {
+        requireWhole(restore);
+      }
+    }
+  }
+
+  Restore withLoaded(int group) {
+    var groups = Stream.concat(loadedGroups.stream(), Stream.of(group)).distinct().toList();
+    return new Restore(backup, origin, groups, 0);
+  }
+
+  Restore finishedAt(long snapshot) {
+    return new Restore(backup, origin, List.of(), snapshot);
+  }
+}

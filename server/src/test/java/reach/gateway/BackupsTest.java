@@ -1,0 +1,72 @@
+package reach.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static reach.gateway.TestGateway.json;
+import static reach.gateway.TestGateway.problem;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import reach.archive.Location;
+import reach.archive.S3Access;
+import reach.backup.JobStatus;
+import reach.backup.Order;
+import reach.base.Reason;
+import reach.manifest.Command;
+import reach.manifest.Envelope;
+import reach.runtime.Versioned;
+import reach.sketch.SketchSpec;
+
+class BackupsTest extends WithGateway {
+  private static final String TO_FOLDER = "{\"id\": \"1\", \"place\": \"/backups\"}";
+
+  private void apply(Command command) {
+    server.machine.apply(Versioned.write(new Envelope(0, command)));
+  }
+
+  @Test
+  void anOrderIsUnderWayThenDoneOrRefusedForGood() {
+    assertThat(json(server.post("/v1/backups", TO_FOLDER), 202).has("progress")).isTrue();
+    String result = "{\"snapshot\":9,\"backup_snapshot\":8,\"pairs\":7}";
+    server.backups = _ -> new JobStatus("", result.getBytes(UTF_8), null);
+    assertThat(server.post("/v1/restores", TO_FOLDER).body()).isEqualTo(result);
+    server.backups = _ -> new JobStatus("n1 is down", null, Reason.UNAVAILABLE);
+    assertThat(problem(server.post("/v1/backups", TO_FOLDER), 409)).contains("n1 is down");
+  }
+
+  @Test
+  void anOrderNeedsAnIdAndAUsablePlace() {
+    List<Order> orders = new ArrayList<>();
+    server.backups =
+        order -> {
+          orders.add(order);
+          return new JobStatus("starting", null, null);
+        };
+    assertThat(problem(server.post("/v1/backups", "{\"place\": \"/a\"}"), 400)).contains("id");
+    problem(server.post("/v1/backups", "{\"id\": \"1\", \"place\": \"a\"}"), 400);
+    problem(server.post("/v1/backups", "{\"id\": \"1\", \"place\": \"s3://a\"}"), 400);
+    server.post(
+        "/v1/restores",
+        """
+        {"id": "1", "place": "s3://a/b", "snapshot": 4,
+         "s3": {"access_key_id": "key", "secret_access_key": "secret"}}""");
+    var location = new Location("s3://a/b", new S3Access("", "us-east-1", "key", "secret", ""));
+    assertThat(orders).containsExactly(new Order(Order.Kind.RESTORE, "1", location, 4L));
+  }
+
+  @Test
+  void aGatewayThatHasNotHeardOfARestoreStillAnswersNothingFromIt() {
+    apply(new Command.BeginRestore(0, "a backup", 815, 1, SketchSpec.DEFAULT));
+    assertThat(problem(server.get("/v1/snapshot"), 503)).contains("being restored from a backup");
+    problem(server.post("/v1/plans", "{\"k\": 1}"), 503);
+    problem(server.post("/v1/sketch-specs", "{\"seed\": 1}"), 503);
+    problem(server.post("/v1/backups", TO_FOLDER), 503);
+    assertThat(server.asked).isEmpty();
+    json(server.get("/v1/tokens"), 200);
+    json(server.post("/v1/restores", TO_FOLDER), 202);
+
+    apply(new Command.FinishRestore(1L << 40));
+    assertThat(json(server.get("/v1/snapshot"), 200).get("snapshot").asLong()).isEqualTo(1L << 40);
+  }
+}

@@ -1,0 +1,24 @@
+package reach.archive;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/// Storage for named objects of a few megabytes. A name's parts are separated by `/`. Safe to share
+/// between threads and machines.
+interface Place extends AutoCloseable {
+  /// Whether an object is durably there with this content, as far as the place can tell.
+  boolean holds(String name, byte[] content) throws IOException;
+
+  /// Durably makes or replaces an object, whole or not at all.
+  void put(String name, byte[] content) throws IOException;
+
+  /// An object's content, or at least its first `limit` bytes. Empty if there is no such object.
+  Optional<byte[]> get(String name, int limit) throws IOException;
+
+  /// The last parts of the names directly under a folder, in no order.
+  List<String> list(String folder) throws IOException;
+
+  @Override
+  void close();
+}

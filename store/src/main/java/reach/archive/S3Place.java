@@ -1,0 +1,139 @@
+package reach.archive;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/// The keys under a prefix of an S3 bucket. It uses only the endpoint, region and keys that it is
+/// given, and never looks for others on this machine or its network.
+final class S3Place implements Place {
+  private static final int ATTEMPTS = 6;
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(2);
+
+  private interface Request<T> {
+    T send() throws IOException;
+  }
+
+  private final S3Client client;
+  private final String bucket;
+  private final String prefix;
+
+  /// @param prefix empty, or ending in `/`
+  S3Place(String bucket, String prefix, S3Access access) {
+    this.bucket = bucket;
+    this.prefix = prefix;
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .defaultsMode(DefaultsMode.STANDARD)
+            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .region(Region.of(access.region()))
+            .credentialsProvider(
+                StaticCredentialsProvider.create(
+                    access.sessionToken().isEmpty()
+                        ? AwsBasicCredentials.create(access.accessKeyId(), access.secretAccessKey())
+                        : AwsSessionCredentials.create(
+                            access.accessKeyId(), access.secretAccessKey(), access.sessionToken())))
+            // Some servers refuse the newer checksums, and all check Content-MD5.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .overrideConfiguration(
+                settings ->
+                    settings
+                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
+                        .retryStrategy(retries -> retries.maxAttempts(ATTEMPTS)));
+    if (!access.endpoint().isEmpty()) {
+      builder.endpointOverride(URI.create(access.endpoint())).forcePathStyle(true);
+    }
+    client = builder.build();
+  }
+
+  /// Goes by the length, since S3 checks each upload and then guards its bytes itself.
+  @Override
+  public boolean holds(String name, byte[] content) throws IOException {
+    return find(() -> client.headObject(head -> head.bucket(bucket).key(prefix + name)))
+        .filter(found -> found.contentLength() == content.length)
+        .isPresent();
+  }
+
+  @Override
+  public void put(String name, byte[] content) throws IOException {
+    String md5 = Base64.getEncoder().encodeToString(Md5Utils.computeMD5Hash(content));
+    var body =
+        RequestBody.fromContentProvider(
+            () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
+    var _ =
+        send(
+            () ->
+                client.putObject(
+                    put -> put.bucket(bucket).key(prefix + name).contentMD5(md5), body));
+  }
+
+  @Override
+  public Optional<byte[]> get(String name, int limit) throws IOException {
+    return find(
+        () ->
+            client
+                .getObjectAsBytes(get -> get.bucket(bucket).key(prefix + name))
+                .asByteArrayUnsafe());
+  }
+
+  @Override
+  public List<String> list(String folder) throws IOException {
+    String start = prefix + folder + "/";
+    var pages =
+        client.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(start).delimiter("/"));
+    return send(
+        () ->
+            pages.stream()
+                .flatMap(
+                    page ->
+                        Stream.concat(
+                            page.contents().stream().map(S3Object::key),
+                            page.commonPrefixes().stream().map(CommonPrefix::prefix)))
+                .map(key -> key.substring(start.length()).replace("/", ""))
+                .toList());
+  }
+
+  private static <T> Optional<T> find(Request<T> request) throws IOException {
+    return send(
+        () -> {
+          try {
+            return Optional.of(request.send());
+          } catch (NoSuchKeyException _) {
+            return Optional.empty();
+          }
+        });
+  }
+
+  private static <T> T send(Request<T> request) throws IOException {
+    try {
+      return request.send();
+    } catch (SdkException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

@@ -1,0 +1,84 @@
+package reach.archive;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Gatherers;
+import reach.change.ErasureSlices;
+import reach.change.PairBatch;
+import reach.sketch.Household;
+import reach.sketch.Sharding;
+import reach.store.HouseholdNumbers;
+import reach.store.PairKeys;
+import reach.store.SnapshotReader;
+import reach.store.engine.LsmStore;
+
+/// Turns one snapshot of a saved store into ordinary changes for another cluster. They only erase
+/// and add, and no erased household has a pair, so they may be applied in any order and many times.
+///
+/// @param segments gives a saved segment's number in the other cluster
+/// @param sharding the other cluster's
+/// @param changes takes one change at a time, as a slice for each group
+public record SnapshotExport(
+    IntUnaryOperator segments, Sharding sharding, Consumer<byte[][]> changes) {
+  private static final int BATCH_PAIRS = 500_000;
+  private static final int BATCH_ERASURES = 100_000;
+
+  public void run(Path folder, String identity, long snapshot) throws IOException {
+    try (LsmStore store = LsmStore.open(folder, identity);
+        SnapshotReader reader = store.read(snapshot)) {
+      store
+          .erasedAt(snapshot)
+          .mapToObj(number -> household(reader, number))
+          .gather(Gatherers.windowFixed(BATCH_ERASURES))
+          .forEachOrdered(this::erase);
+      addAll(reader);
+    }
+  }
+
+  private void erase(List<Household> households) {
+    changes.accept(ErasureSlices.ofFingerprints(households, sharding));
+  }
+
+  private void addAll(SnapshotReader reader) {
+    var households = new IntArrayList();
+    long pairs = 0;
+    for (int bucket = 0; bucket < HouseholdNumbers.BUCKETS; bucket++) {
+      for (int slot = 0; slot < reader.numbersIn(bucket); slot++) {
+        households.add(HouseholdNumbers.of(bucket, slot));
+        pairs += reader.degree(households.topInt());
+        if (pairs >= BATCH_PAIRS) {
+          add(reader, households.toIntArray());
+          households.clear();
+          pairs = 0;
+        }
+      }
+    }
+    if (pairs > 0) {
+      add(reader, households.toIntArray());
+    }
+  }
+
+  private void add(SnapshotReader reader, int[] households) {
+    var batch = new PairBatch();
+    reader.rows(
+        households,
+        (keys, count) -> {
+          for (int i = 0; i < count; ) {
+            int number = PairKeys.major(keys[i]);
+            Household household = household(reader, number);
+            for (; i < count && PairKeys.major(keys[i]) == number; i++) {
+              batch.add(household, segments.applyAsInt(PairKeys.minor(keys[i])));
+            }
+          }
+        });
+    changes.accept(batch.slices(sharding));
+  }
+
+  private static Household household(SnapshotReader reader, int number) {
+    return new Household(reader.position(number), reader.placement(number));
+  }
+}

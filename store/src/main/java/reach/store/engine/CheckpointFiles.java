@@ -1,0 +1,45 @@
+package reach.store.engine;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import reach.store.Store;
+import reach.store.file.StoreFile;
+import reach.store.run.Run;
+
+/// Reads a checkpoint for someone who cannot open the copy to check it.
+public final class CheckpointFiles {
+  /// Takes the files one at a time.
+  @FunctionalInterface
+  public interface Reader {
+    /// @param bytes how much of the file belongs to the checkpoint
+    /// @param grows whether it is of a kind that is appended to
+    void read(Path file, long bytes, boolean grows) throws IOException;
+  }
+
+  private CheckpointFiles() {}
+
+  /// Checks each file after the reader has had it, while it is still cached. Refuses as `DAMAGED`
+  /// at the first that fails.
+  public static void readAndCheck(Store.Checkpoint checkpoint, String identity, Reader reader)
+      throws IOException {
+    Path indexFile = checkpoint.files().getLast();
+    reader.read(indexFile, Files.size(indexFile), false);
+    List<Run> runs = new ArrayList<>();
+    try {
+      Path folder = indexFile.resolve("..").normalize();
+      Index index = IndexFormat.read(Files.readAllBytes(indexFile), folder, identity, runs);
+      Map<StoreFile, Long> lengths = index.files();
+      for (var check : Verifier.checksOf(index, () -> false).entrySet()) {
+        StoreFile file = check.getKey();
+        reader.read(file.path(), lengths.getOrDefault(file, 0L), file.kind() == StoreFile.Kind.LOG);
+        check.getValue().run();
+      }
+    } finally {
+      runs.forEach(Run::release);
+    }
+  }
+}

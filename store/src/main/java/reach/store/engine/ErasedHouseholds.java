@@ -1,0 +1,42 @@
+package reach.store.engine;
+
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import reach.store.log.LogEntry;
+import reach.store.log.LogFormat;
+import reach.store.table.HouseholdTable;
+
+/// Finds who was erased as of a snapshot. The table lists them in the order of their erasure, and
+/// the change log tells how many came later.
+final class ErasedHouseholds {
+  private final LogFormat format = new LogFormat();
+  private int later;
+
+  private ErasedHouseholds() {}
+
+  /// @param snapshot one that the view can read
+  static IntStream at(long snapshot, View view, HouseholdTable table) throws IOException {
+    Totals totals = view.memory().totals();
+    var erased = new ErasedHouseholds();
+    var generations =
+        Stream.concat(
+            view.index().history().stream().map(Flushed::generation),
+            view.memory().memtables().stream().map(Memtable::generation));
+    for (Generation generation : generations.toList()) {
+      if (snapshot < Math.min(generation.last(), totals.lastErasure())) {
+        generation
+            .log()
+            .read(snapshot, (at, frame) -> at <= totals.snapshot() && erased.count(frame));
+      }
+    }
+    return IntStream.of(table.firstErased(totals.erased() - erased.later));
+  }
+
+  private boolean count(byte[] frame) {
+    for (LogEntry entry : format.read(frame)) {
+      later += entry instanceof LogEntry.Erased(int[] households) ? households.length : 0;
+    }
+    return true;
+  }
+}

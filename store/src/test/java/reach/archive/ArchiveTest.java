@@ -1,0 +1,143 @@
+package reach.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
+import reach.base.Refusal;
+import reach.sketch.SketchSpec;
+
+class ArchiveTest {
+  @TempDir Path place;
+  private Archive archive;
+
+  @BeforeEach
+  void open() {
+    archive = new Location(place.toString(), null).open();
+  }
+
+  private static Backup backup(String cluster, long snapshot) {
+    return new Backup(
+        Backup.FORMAT, cluster, snapshot, 1, SketchSpec.DEFAULT, List.of(), List.of());
+  }
+
+  private Path newestList() throws IOException {
+    try (Stream<Path> lists = Files.list(place.resolve("backups"))) {
+      return lists.sorted().toList().getLast();
+    }
+  }
+
+  @Test
+  void aSlowBackupDoesNotHideANewerOneThatOvertookIt() {
+    archive.finish(backup("a", 100));
+    archive.finish(backup("a", 99));
+    assertThat(archive.find(null)).isEqualTo(backup("a", 100));
+    assertThat(archive.find(99L)).isEqualTo(backup("a", 99));
+    assertThatThrownBy(() -> archive.find(98L)).hasMessageContaining("[100, 99]");
+  }
+
+  @Test
+  void aRebuiltClusterHasTheNewestBackupThoughItsSnapshotsAreLower() {
+    archive.finish(backup("b", 100));
+    archive.finish(backup("a", 3));
+    assertThat(archive.find(null)).isEqualTo(backup("a", 3));
+  }
+
+  @Test
+  void chunksWithoutAListAreAnUnfinishedBackup() {
+    assertThatThrownBy(() -> archive.find(null)).hasMessage("there is no backup in " + place);
+    archive.save(new byte[5]);
+    assertThatThrownBy(() -> archive.find(null)).hasMessageContainingAll(place + " is unfinished");
+  }
+
+  @Test
+  void damageToAnyByteOfTheNewestListIsRefusedByName() throws IOException {
+    archive.finish(backup("a", 1));
+    archive.finish(backup("a", 2));
+    Path list = newestList();
+    byte[] sound = Files.readAllBytes(list);
+    for (int at = 0; at < sound.length; at++) {
+      byte[] flipped = sound.clone();
+      flipped[at] ^= (byte) (1 << at % 8);
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(sound, at))) {
+        Files.write(list, damaged);
+        assertThatThrownBy(() -> archive.find(null))
+            .hasMessageContaining(list.getFileName() + " fails its checksum");
+      }
+    }
+    assertThat(archive.previous()).isEmpty();
+    assertThat(archive.find(1L)).isEqualTo(backup("a", 1));
+  }
+
+  @Test
+  void aListUnderAnotherOnesNameOrOfALaterFormatIsRefused() throws IOException {
+    archive.finish(backup("a", 2));
+    Files.write(newestList(), backup("a", 1).toBytes());
+    assertThatThrownBy(() -> archive.find(null)).hasMessageContaining("the list of snapshot 1");
+    Files.write(newestList(), Backup.sealed("{\"format\":2,\"more\":0}".getBytes(UTF_8)));
+    assertThatThrownBy(() -> archive.find(null)).hasMessageContaining("format version 2");
+  }
+
+  @Test
+  void theNextBackupRepairsADamagedChunkThatItNeeds() throws IOException {
+    byte[] content = "pairs".getBytes(UTF_8);
+    Chunk chunk = archive.save(content);
+    for (String damaged : List.of("pairz", "pair", "pairs!")) {
+      Files.writeString(place.resolve(chunk.path()), damaged);
+      assertThatThrownBy(() -> archive.load(chunk)).hasMessageContaining(chunk.path());
+      assertThat(archive.load(archive.save(content))).isEqualTo(content);
+    }
+  }
+
+  @Test
+  void manyWritersMaySaveOneChunkAtOnce() {
+    byte[] content = new byte[100_000];
+    assertThat(IntStream.range(0, 16).parallel().mapToObj(_ -> archive.load(archive.save(content))))
+        .allSatisfy(loaded -> assertThat(loaded).isEqualTo(content));
+  }
+
+  @Test
+  void unusedNamesAreLeftOutAndOnlyChangedPagesAreSentAgain() {
+    RoaringBitmap used = RoaringBitmap.bitmapOf(1, 3, 70_000);
+    List<Chunk> pages = SavedNames.save(used, n -> "é\n" + n, archive, () -> {});
+    assertThat(SavedNames.load(archive, pages.getFirst()))
+        .hasSize(65_536)
+        .startsWith("", "é\n1", "", "é\n3", "");
+    used.add(70_001);
+    List<Chunk> later = SavedNames.save(used, n -> "é\n" + n, archive, () -> {});
+    assertThat(later.getFirst()).isEqualTo(pages.getFirst());
+    assertThat(SavedNames.load(archive, later.getLast())).endsWith("", "é\n70000", "é\n70001");
+  }
+
+  @Test
+  void aPlaceThatCannotBeWrittenIsNamed() throws IOException {
+    Path file = Files.createFile(place.resolve("file"));
+    assertThatThrownBy(() -> new Location(file.toString(), null).open().save(new byte[1]))
+        .hasMessageContaining("cannot use " + file);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "backups", "/", "/a/..", "s3://", "s3://bucket", "gs://bucket/a"})
+  void aPlaceMustBeAFolderOrABucketWithKeys(String bad) {
+    assertThatThrownBy(() -> new Location(bad, null)).isInstanceOf(Refusal.class);
+  }
+
+  @Test
+  void secretsAreNeverPrinted() {
+    var access = new S3Access("", "eu-west-1", "id", "hidden", "hidden");
+    assertThat(new Location("s3://bucket", access).toString()).doesNotContain("hidden");
+  }
+}

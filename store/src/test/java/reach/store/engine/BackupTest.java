@@ -1,0 +1,236 @@
+package reach.store.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static reach.store.engine.Stores.IDENTITY;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reach.archive.Archive;
+import reach.archive.Location;
+import reach.archive.SavedStore;
+import reach.archive.SnapshotExport;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.change.Change;
+import reach.change.ErasureSlices;
+import reach.change.PairBatch;
+import reach.change.SliceFormat;
+import reach.sketch.Household;
+import reach.sketch.Households;
+import reach.sketch.Sharding;
+import reach.store.Store;
+
+/// One store's way into a backup and out again.
+class BackupTest {
+  private static final Limits SMALL = new Limits(500, 2_000, 1_000, 1, 8);
+  private static final Sharding ONE_GROUP = new Sharding(1, 1);
+
+  private record Pair(Household household, int segment) {}
+
+  private record Contents(Set<Pair> pairs, Set<Household> erased) {
+    Contents() {
+      this(new HashSet<>(), new HashSet<>());
+    }
+  }
+
+  @TempDir Path temp;
+  private final Random random = new Random(1);
+
+  /// By snapshot.
+  private final List<Contents> model = new ArrayList<>(List.of(new Contents()));
+
+  private Archive archive;
+
+  @BeforeEach
+  void openArchive() {
+    archive = new Location(temp.resolve("place").toString(), null).open();
+  }
+
+  private LsmStore open(String name) throws IOException {
+    return Stores.open(Files.createDirectories(temp.resolve(name)), SMALL, random.nextLong());
+  }
+
+  /// Adds and removes pairs, stages others that never show, and erases a few households.
+  private void change(Store store, int snapshots) {
+    for (int i = 0; i < snapshots; i++) {
+      Contents last = model.getLast();
+      var next = new Contents(new HashSet<>(last.pairs()), new HashSet<>(last.erased()));
+      var live = new PairBatch();
+      for (int row = 0; row < 200; row++) {
+        var pair = new Pair(Stores.household(random.nextInt(300)), random.nextInt(20));
+        if (random.nextInt(4) == 0) {
+          live.remove(pair.household(), pair.segment());
+          next.pairs().remove(pair);
+        } else {
+          live.add(pair.household(), pair.segment());
+          next.pairs().add(pair);
+        }
+      }
+      var staged = new PairBatch();
+      staged.add(Stores.household(random.nextInt(300)), 99);
+      List<Household> erased = random.ints(2, 0, 400).mapToObj(Stores::household).toList();
+      next.erased().addAll(erased);
+      next.pairs().removeIf(pair -> next.erased().contains(pair.household()));
+      store.apply(
+          List.of(
+              SliceFormat.join(
+                  List.of(
+                      live.slices(ONE_GROUP)[0],
+                      staged.slices(ONE_GROUP, 1)[0],
+                      ErasureSlices.ofFingerprints(erased, ONE_GROUP)[0]))));
+      model.add(next);
+    }
+  }
+
+  private SavedStore send(Store store, SavedStore.Watcher watcher) throws IOException {
+    store.flush();
+    try (Store.Checkpoint checkpoint = store.checkpoint()) {
+      var saved = SavedStore.send(checkpoint, IDENTITY, archive, watcher);
+      return SavedStore.load(archive, saved.save(archive));
+    }
+  }
+
+  /// What a cluster of three groups would be sent.
+  private Contents export(SavedStore saved, int snapshot) throws IOException {
+    Path folder = Files.createTempDirectory(temp, "fetched");
+    saved.fetch(archive, folder, () -> {});
+    var contents = new Contents();
+    var sharding = new Sharding(7, 3);
+    new SnapshotExport(
+            segment -> segment + 5,
+            sharding,
+            slices ->
+                Stream.of(slices)
+                    .flatMap(slice -> SliceFormat.read(slice).stream())
+                    .forEach(change -> note(change, contents)))
+        .run(folder, saved.identity(), snapshot);
+    return contents;
+  }
+
+  private static void note(Change change, Contents contents) {
+    if (change instanceof Change.Erase(Households erased)) {
+      IntStream.range(0, erased.size()).forEach(i -> contents.erased().add(at(erased, i)));
+      return;
+    }
+    var pairs = (Change.Pairs) change;
+    for (int i = 0; i < pairs.households().size(); i++) {
+      for (int entry = pairs.starts()[i]; entry < pairs.starts()[i + 1]; entry++) {
+        contents.pairs().add(new Pair(at(pairs.households(), i), pairs.entries()[entry] - 5));
+      }
+    }
+  }
+
+  private static Household at(Households households, int i) {
+    return new Household(households.positions()[i], households.placements()[i]);
+  }
+
+  @Test
+  void filesFromLaterGiveExactlyThePairsAndErasuresOfTheBackupsSnapshot() throws IOException {
+    try (LsmStore store = open("store")) {
+      change(store, 20);
+      Stores.settle(store, 15);
+      change(store, 11);
+      SavedStore saved = send(store, () -> {});
+      for (int snapshot = 15; snapshot <= 31; snapshot++) {
+        assertThat(export(saved, snapshot)).as("at %d", snapshot).isEqualTo(model.get(snapshot));
+      }
+    }
+  }
+
+  @Test
+  void changesAndMergesDuringABackupDoNotReachItAndItsLinksHoldBackThePurge() throws IOException {
+    try (LsmStore store = open("store")) {
+      change(store, 10);
+      SavedStore saved =
+          send(
+              store,
+              () -> {
+                change(store, 1);
+                Stores.settle(store, store.applied());
+                assertThat(store.cleanThrough()).isZero();
+              });
+      assertThat(export(saved, 10)).isEqualTo(model.get(10));
+      assertThat(store.cleanThrough()).isGreaterThanOrEqualTo(10);
+    }
+  }
+
+  @Test
+  void aBackupThatStopsAtAnyChunkIsContinuedByTheNext() throws IOException {
+    try (LsmStore store = open("store")) {
+      change(store, 12);
+      SavedStore saved = null;
+      for (int limit = 0; saved == null; limit++) {
+        var left = new AtomicInteger(limit);
+        try {
+          saved =
+              send(
+                  store,
+                  () -> {
+                    if (left.getAndDecrement() == 0) {
+                      throw new IOException("stopped");
+                    }
+                  });
+        } catch (IOException stopped) {
+          assertThat(stopped).hasMessage("stopped");
+        }
+      }
+      assertThat(archive.sentBytes()).isEqualTo(saved.bytes() + saved.save(archive).bytes());
+      assertThat(export(saved, 12)).isEqualTo(model.get(12));
+    }
+  }
+
+  @Test
+  void aCopyThatKeepsItsSourcesFileNamesWithOtherContentsSpoilsNoBackup() throws IOException {
+    try (LsmStore store = open("store")) {
+      change(store, 1);
+      send(store, () -> {}).fetch(archive, Files.createDirectory(temp.resolve("copy")), () -> {});
+      change(store, 1);
+      SavedStore first = send(store, () -> {});
+      Contents expected = model.removeLast();
+      try (LsmStore copy = open("copy")) {
+        change(copy, 1);
+        SavedStore second = send(copy, () -> {});
+        assertThat(second.files().getLast().name()).isEqualTo(first.files().getLast().name());
+        assertThat(export(second, 2)).isEqualTo(model.get(2));
+        assertThat(export(first, 2)).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void aReplicaWithDamageInAnyFileIsNotSaved() throws IOException {
+    try (LsmStore store = open("store")) {
+      change(store, 12);
+      Stores.settle(store, 6);
+      try (Store.Checkpoint checkpoint = store.checkpoint()) {
+        for (Path file : checkpoint.files()) {
+          flipMiddleByte(file);
+          assertThatThrownBy(() -> SavedStore.send(checkpoint, IDENTITY, archive, () -> {}))
+              .isInstanceOfSatisfying(
+                  Refusal.class, refusal -> assertThat(refusal.reason()).isEqualTo(Reason.DAMAGED));
+          flipMiddleByte(file);
+        }
+      }
+    }
+  }
+
+  private static void flipMiddleByte(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes, StandardOpenOption.WRITE);
+  }
+}

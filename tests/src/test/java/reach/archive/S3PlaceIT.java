@@ -1,0 +1,104 @@
+package reach.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reach.sketch.SketchSpec;
+import software.amazon.awssdk.core.sync.RequestBody;
+
+class S3PlaceIT {
+  private static S3Server server;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws IOException {
+    server = new S3Server(folder);
+  }
+
+  @AfterAll
+  static void stop() {
+    server.close();
+  }
+
+  private static Archive open(String prefix) {
+    return new Location("s3://" + S3Server.BUCKET + prefix, server.access()).open();
+  }
+
+  private static Backup backup(long snapshot) {
+    return new Backup(Backup.FORMAT, "a", snapshot, 1, SketchSpec.DEFAULT, List.of(), List.of());
+  }
+
+  @Test
+  void theNewestBackupIsFoundPastTheFirstPageOfAListing() {
+    LongStream.range(0, 1_001)
+        .parallel()
+        .mapToObj("many/backups/000001-%019d-a"::formatted)
+        .forEach(
+            key ->
+                server
+                    .client()
+                    .putObject(put -> put.bucket(S3Server.BUCKET).key(key), RequestBody.empty()));
+    try (Archive archive = open("/many/")) {
+      archive.finish(backup(5_000));
+      assertThat(archive.find(null)).isEqualTo(backup(5_000));
+    }
+  }
+
+  @Test
+  void aChunkIsSentOnceAndIsRefusedByNameOnceItHasChangedOrGone() {
+    byte[] content = new byte[8 << 20];
+    new Random(1).nextBytes(content);
+    try (Archive archive = open("/a b/ü+")) {
+      Chunk chunk = archive.save(content);
+      assertThat(archive.save(content)).isEqualTo(chunk);
+      assertThat(archive.sentBytes()).isEqualTo(content.length);
+      assertThat(archive.load(chunk)).isEqualTo(content);
+      assertThatThrownBy(() -> archive.find(null)).hasMessageContaining("is unfinished");
+
+      String key = "a b/ü+/" + chunk.path();
+      server
+          .client()
+          .putObject(put -> put.bucket(S3Server.BUCKET).key(key), RequestBody.fromString("cut"));
+      assertThatThrownBy(() -> archive.load(chunk))
+          .hasMessageContaining(chunk.path() + " fails its checksum");
+      assertThat(archive.load(archive.save(content))).isEqualTo(content);
+
+      server.client().deleteObject(delete -> delete.bucket(S3Server.BUCKET).key(key));
+      assertThatThrownBy(() -> archive.load(chunk))
+          .hasMessageContaining(chunk.path() + " is missing");
+    }
+  }
+
+  @Test
+  void placesWhoseNamesBeginAlikeAreApart() {
+    try (Archive longer = open("/week12");
+        Archive shorter = open("/week1");
+        Archive root = open("")) {
+      longer.finish(backup(1));
+      assertThatThrownBy(() -> shorter.find(null)).hasMessageContaining("there is no backup");
+      root.finish(backup(2));
+      assertThat(root.find(null).snapshot()).isEqualTo(2);
+      assertThat(longer.find(null).snapshot()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aMissingBucketAndAWrongSecretAreNamed() {
+    S3Access right = server.access();
+    var wrong = new S3Access(right.endpoint(), right.region(), right.accessKeyId(), "other", "");
+    try (Archive missing = new Location("s3://missing/a", right).open();
+        Archive refused = new Location("s3://" + S3Server.BUCKET, wrong).open()) {
+      assertThatThrownBy(missing::previous)
+          .hasMessageContainingAll("cannot use s3://missing/a", "bucket does not exist");
+      assertThatThrownBy(refused::previous).hasMessageContaining("signature");
+    }
+  }
+}
