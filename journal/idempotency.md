@@ -34,8 +34,9 @@ One thread's CPU, on a busy AMD EPYC:
 | 150,000 | an hour of the benchmark's 40 batches a second | 11 MB | 4 MB | 41 to 70 ms | 52 to 59 ms |
 | 2,000,000 | the most, reached at 550 a second | 150 MB | 52 MB | 0.53 to 0.56 s | 0.37 to 0.62 s |
 
-Judging and adding a key takes under 1 µs. A voter applies nothing while it writes the table, once in 20,000 Raft entries. So a cluster with a full
-table sees a pause of half a second that often. Flat arrays that could be copied under the lock would remove it, and were not built.
+Judging and adding a key takes under 1 µs. At first a voter applied nothing while it wrote the table, so a full one paused it for half a second in every 20,000 Raft entries.
+Now it only copies an array of the keys, and encodes them while commands go on. The pause is 6 to 18 ms, and the heap is the same. Flat arrays, the first
+idea, proved unnecessary. Measuring this showed a second pause, of 180 ms as the hash table grew past 1.5M keys. With 64 tables the longest is 10 ms.
 
 ## Blocks
 
@@ -71,6 +72,9 @@ does not. A daily refresh of about the same size needs no second try.
 Truncation does not prove that the log is rid of a household. A hedged write leaves an orphan on a fourth node, and a paused gateway can deliver a block
 at any time. Log nodes therefore report the birth time of their oldest file, and refuse blocks that are too old to commit. This makes a purge wait at least
 for the commit window, one minute, and needs no look inside a block.
+
+That promise was first kept only in memory, and repairs were exempt from it. `OldBlocksTest` brings a block back both ways. Saving the promise on the disk
+would not cover an emptied disk, nor tell a needed repair from a stale one. So a node reads the catalog instead: once before its first write, and before each round of repairs.
 
 ## Removals in the benchmark
 

@@ -87,3 +87,12 @@ voters whose checkpoints are older than the drains. `DrainedFoundersIT` repeats 
 Garbled messages, checkpoints, Raft segments and name logs broke nothing. Manifest commands did: a null field threw
 inside `apply`, after the command was in the log, which would have stopped every voter at every start. No sender makes
 one today. `Nulls` now refuses them all, rather than a check in each record that the next one would forget.
+
+## A loss that is accepted by emptying a node
+
+When the only node that had seen a lost commit was emptied, the catalog went on under its old name. A pin, a load or an erasure from the lost commits then
+named other data, and an erasure that was lost could be reported as purged. `RollbackIT` shows it, both for a node that returns late and for one that halts the voters.
+
+Beginning a new history would have fixed that with existing code, but every node must then restart, and the runbook promised that the catalog resumes by itself.
+The remaining nodes all agree with the catalog, so they need no fence. Only clients do. The catalog therefore records the era that lost commits, and the name that
+clients see includes it. A request that names the cluster, a load or an erasure costs one more read of the catalog.

@@ -16,7 +16,7 @@ final class StatusText {
   /// A row for each node, and then the verdict, where it is still on the screen.
   static List<String> lines(ClusterStatus status) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("NODE", "ROLES", "DOMAIN", "STATE", "GROUPS", "LAG", "DISK"));
+    rows.add(List.of("NODE", "ROLES", "DOMAIN", "STATE", "GROUPS", "LAG", "DISK", "VERSION"));
     for (ClusterStatus.Node node : status.nodes()) {
       rows.add(
           List.of(
@@ -26,7 +26,8 @@ final class StatusText {
               state(node),
               String.valueOf(node.groups()),
               String.valueOf(node.lag()),
-              megabytes(node.diskBytes())));
+              megabytes(node.diskBytes()),
+              Objects.requireNonNullElse(node.version(), "-")));
     }
     List<String> lines = new ArrayList<>(Columns.ofText(rows));
     lines.add("");

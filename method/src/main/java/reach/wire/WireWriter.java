@@ -50,6 +50,11 @@ public final class WireWriter {
 
   public void writeBytes(byte[] values) {
     writeVarint(values.length);
+    writeRaw(values);
+  }
+
+  /// Appends what another writer has encoded, with no length before it.
+  public void writeRaw(byte[] values) {
     room(values.length).put(values);
   }
 

@@ -1,5 +1,7 @@
 package reach.catalog;
 
+import java.util.function.Supplier;
+
 /// The state that the voters replicate. Calls never overlap, apart from [#check].
 public interface StateMachine {
   /// Refuses a command that this build cannot read. The leader calls it before it logs a command,
@@ -10,8 +12,13 @@ public interface StateMachine {
   /// read the command, since a voter that skipped one would diverge from the others.
   byte[] apply(byte[] command);
 
-  /// The whole state, for a checkpoint.
-  byte[] save();
+  /// Fixes the whole state for a checkpoint. Commands wait for this, so it leaves the slow work of
+  /// encoding to the supplier, which may run beside any later call.
+  Supplier<byte[]> capture();
+
+  default byte[] save() {
+    return capture().get();
+  }
 
   /// Replaces the whole state with a checkpoint.
   void restore(byte[] checkpoint);

@@ -31,5 +31,6 @@ record Heartbeat(Bulletin bulletin, long boot, List<Integer> deletableGroups, To
       boolean otherRolesReady,
       LogNode.@Nullable Report log,
       @Nullable ShardReport shard,
-      Purging.Marks marks) {}
+      Purging.Marks marks,
+      String version) {}
 }

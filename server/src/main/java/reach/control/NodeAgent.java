@@ -2,6 +2,7 @@ package reach.control;
 
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToDoubleFunction;
@@ -19,6 +20,10 @@ import reach.shard.ShardReport;
 /// The controller's counterpart on every node. It joins the cluster, keeps the node's boot number
 /// and layout current, and answers heartbeats.
 public final class NodeAgent implements AutoCloseable {
+  /// The release that this node runs.
+  public static final String VERSION =
+      Objects.requireNonNullElse(
+          NodeAgent.class.getPackage().getImplementationVersion(), "unpackaged");
 
   private final Host host;
   private final ManifestClient manifest;
@@ -126,7 +131,8 @@ public final class NodeAgent implements AutoCloseable {
         shards.map(ShardNode::report).orElse(null),
         new Purging.Marks(
             shards.map(ShardNode::cleanThrough).orElse(Long.MAX_VALUE),
-            log.map(LogNode::oldestBlockMillis).orElse(Long.MAX_VALUE)));
+            log.map(LogNode::oldestBlockMillis).orElse(Long.MAX_VALUE)),
+        VERSION);
   }
 
   /// Whether this node has joined, and has a verified copy of all that is placed on it.

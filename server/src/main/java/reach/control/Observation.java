@@ -71,6 +71,14 @@ record Observation(
         .toList();
   }
 
+  /// Whether a node that keeps the group is still opening its replicas, or checking this one.
+  boolean isStarting(int group) {
+    return layout().placement(group).keepers().stream()
+        .flatMap(node -> shard(node).stream())
+        .anyMatch(
+            shard -> shard.starting() || shard.claim(group).filter(c -> !c.verified()).isPresent());
+  }
+
   /// What those holders of a group say of it that are converting their replicas from 0.3.0.
   List<ShardReport.Claim> claimsOfConverting(int group) {
     return layout().placement(group).holders().stream()

@@ -43,7 +43,7 @@ final class Reconciler {
   private final CatalogClock time;
   private final Broadcast broadcast;
   private final RetiredNodes retired;
-  private final StatusLog statusLog = new StatusLog();
+  private final StatusLog statusLog;
   private final FailureDetector silentLogs;
   private final FailureDetector goneLogs;
   private final FailureDetector goneShards;
@@ -58,6 +58,7 @@ final class Reconciler {
     time = new CatalogClock(host, manifest);
     Duration dead = Duration.ofSeconds(host.config().deadSeconds());
     broadcast = new Broadcast(host);
+    statusLog = new StatusLog(host);
     retired = new RetiredNodes(host);
     silentLogs = new FailureDetector(host.scheduler(), SILENT_AFTER);
     goneLogs = new FailureDetector(host.scheduler(), dead);
@@ -94,7 +95,7 @@ final class Reconciler {
         new Servability(observation, host.config().sharding(), unservable().isEmpty()).obstacle();
     ClusterStatus status = Statuses.of(host.config(), observation, !moves.isEmpty(), unservable);
     retired.update(status);
-    statusLog.update(status);
+    statusLog.update(status, observation);
     last =
         Optional.of(
             new PreviousRound(

@@ -1,7 +1,9 @@
 package reach.control;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
 import reach.shard.ShardReport;
@@ -19,8 +21,6 @@ import reach.sketch.Sharding;
 /// @param shownBefore whether the previous observation found batches servable
 record Servability(Observation observation, Sharding sharding, boolean shownBefore) {
   private static final String SEE = " See docs/catalog.md, \"Restoring from backups\".";
-  private static final String IF_LASTING =
-      " That passes if its nodes are starting. Otherwise start them." + SEE;
 
   /// Why a new batch could not be served, or empty if it could.
   Optional<String> obstacle() {
@@ -32,14 +32,43 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
       }
       OptionalLong start = bestStart(group);
       if (start.isEmpty()) {
-        return Optional.of(
-            "no node is known to hold %s as of snapshot %d, where the log begins.%s"
-                .formatted(
-                    sharding.describe(group), observation.progress().truncated(), IF_LASTING));
+        return Optional.of(withoutReplica(group));
       }
       slowest = Math.min(slowest, start.getAsLong());
     }
     return lostBlock(observation.manifest().log().from(slowest));
+  }
+
+  private String withoutReplica(int group) {
+    String shards = sharding.describe(group);
+    return awaiting(
+            shards, observation.layout().placement(group).keepers(), this::hasOpenedReplicas)
+        .orElse(
+            "no node is known to hold %s as of snapshot %d, where the log begins.%s"
+                .formatted(shards, observation.progress().truncated(), SEE));
+  }
+
+  private String withoutBlock(long snapshot, Block block) {
+    String name = "the block of snapshot " + snapshot;
+    return awaiting(name, block.holders(), node -> observation.log(node).isPresent())
+        .orElse(
+            "no node is known to hold %s, which %s should keep.%s"
+                .formatted(name, String.join(", ", block.holders()), SEE));
+  }
+
+  /// Nothing suggests a loss while some holder has yet to look at its disk.
+  private static Optional<String> awaiting(
+      String data, List<String> holders, Predicate<String> hasLooked) {
+    List<String> awaited = holders.stream().filter(hasLooked.negate()).toList();
+    return awaited.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "the cluster is waiting for a node with %s to start: %s."
+                .formatted(data, String.join(", ", awaited)));
+  }
+
+  private boolean hasOpenedReplicas(String node) {
+    return observation.shard(node).filter(shard -> !shard.starting()).isPresent();
   }
 
   /// Such a replica would take new batches for ones that it has applied. While batches are being
@@ -75,9 +104,7 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
     for (Block block : needed.blocks()) {
       snapshot++;
       if (block.addsPairs() && block.holders().stream().noneMatch(this::keepsItsBlocks)) {
-        return Optional.of(
-            "no node is known to hold the block of snapshot %d, which %s should keep.%s"
-                .formatted(snapshot, String.join(", ", block.holders()), IF_LASTING));
+        return Optional.of(withoutBlock(snapshot, block));
       }
     }
     return Optional.empty();

@@ -120,7 +120,10 @@ final class Statuses {
         groups.size(),
         observation.log(name).map(LogNode.Report::bytes).orElse(0L)
             + observation.shard(name).map(ShardReport::bytes).orElse(0L),
-        observation.shard(name).map(ShardReport::converting).orElse(null));
+        observation.shard(name).map(ShardReport::converting).orElse(null),
+        Optional.ofNullable(observation.answers().get(name))
+            .map(Heartbeat.Report::version)
+            .orElse(null));
   }
 
   /// A node with no replica to speak for is taken to be at the start of the log.

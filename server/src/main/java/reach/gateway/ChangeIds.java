@@ -2,6 +2,7 @@ package reach.gateway;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 
@@ -24,12 +25,12 @@ record ChangeIds(String kind, Reason lost, ClusterName cluster) {
     return kind + "-" + cluster.get() + "-" + snapshot;
   }
 
-  long snapshotOf(String id) {
+  long snapshotOf(String id, Deadline deadline) {
     Matcher parts = FORM.matcher(id);
     if (!parts.matches() || !parts.group(1).equals(kind)) {
       throw notFound(id);
     }
-    if (!parts.group(2).equals(cluster.get())) {
+    if (!cluster.is(parts.group(2), deadline)) {
       throw new Refusal(
           lost,
           "the %s is of another cluster, or of this one before it was rebuilt or accepted a loss; send it again"

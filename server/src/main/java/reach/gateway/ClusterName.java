@@ -1,28 +1,40 @@
 package reach.gateway;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import reach.api.When;
+import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.manifest.ManifestClient;
 
-/// The name that answers give their cluster. It is the id of the catalog's history, because a
-/// snapshot's number means something only within one history. A node follows one history for as
-/// long as it runs, so the name cannot change between a check and the answer.
+/// The name that answers give their cluster, which changes whenever snapshot numbers may be used
+/// again. It is the id of the catalog's history, with a suffix if that history has lost commits.
 ///
 /// @param history empty until a node with a blank disk has heard from the catalog
-record ClusterName(Supplier<Optional<String>> history) {
+record ClusterName(Supplier<Optional<String>> history, ManifestClient manifest) {
+  /// The name as of this node's last call to the catalog, which every answer has just made.
   String get() {
-    return history
-        .get()
-        .orElseThrow(
-            () -> new Refusal(Reason.UNAVAILABLE, "this node has not joined its cluster yet"));
+    String id =
+        history
+            .get()
+            .orElseThrow(
+                () -> new Refusal(Reason.UNAVAILABLE, "this node has not joined its cluster yet"));
+    List<Long> lost = manifest.layout().view().lostEras();
+    return lost.isEmpty() ? id : id + "-" + Integer.toHexString(lost.hashCode());
+  }
+
+  /// Whether this is the cluster's name now.
+  boolean is(String name, Deadline deadline) {
+    manifest.head(deadline);
+    return name.equals(get());
   }
 
   /// Refuses a request that names another cluster.
-  void check(When when) {
+  void check(When when, Deadline deadline) {
     String named = when.cluster();
-    if (named != null && !named.equals(get())) {
+    if (named != null && !is(named, deadline)) {
       throw new Refusal(
           Reason.SNAPSHOT_EXPIRED,
           "the request is for cluster %s, but this is %s: another cluster, or one that has since been rebuilt or has accepted a loss"

@@ -5,6 +5,7 @@ import static reach.base.Checks.require;
 import java.util.List;
 import java.util.Map;
 import reach.api.Erasure;
+import reach.base.Deadline;
 import reach.change.ErasureSlices;
 import reach.gateway.JsonBody.Fields;
 import reach.log.BlockParts;
@@ -51,8 +52,9 @@ final class ErasureRoutes {
 
   Reply status(Exchange exchange) {
     String id = exchange.context().pathParam("id");
-    long snapshot = ids.snapshotOf(id);
-    Outcome purged = backend.manifest().submit(new Command.ReadPurged(), exchange.deadline());
+    Deadline deadline = exchange.deadline();
+    long snapshot = ids.snapshotOf(id, deadline);
+    Outcome purged = backend.manifest().submit(new Command.ReadPurged(), deadline);
     if (snapshot > purged.progress().snapshot()) {
       throw ids.notFound(id);
     }

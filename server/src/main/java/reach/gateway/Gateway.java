@@ -105,7 +105,7 @@ public final class Gateway implements AutoCloseable {
     router.open("/readyz", this::readiness);
     router.open("/openapi.json", () -> description);
 
-    var cluster = new ClusterName(backend.history());
+    var cluster = new ClusterName(backend.history(), backend.manifest());
     router.add(
         POST,
         "/v1/batches",

@@ -136,7 +136,7 @@ final class Ingest {
     }
     List<String> ids = exchange.context().queryParams("load");
     require(ids.size() == 1, "load must be given once, with the ID from POST /v1/loads");
-    return loads.snapshotOf(ids.getFirst());
+    return loads.snapshotOf(ids.getFirst(), exchange.deadline());
   }
 
   private Sliced staged(PairBatch pairs, long load) {

@@ -86,7 +86,7 @@ final class LoadRoutes {
   }
 
   private long load(Exchange exchange) {
-    return ids.snapshotOf(exchange.context().pathParam("id"));
+    return ids.snapshotOf(exchange.context().pathParam("id"), exchange.deadline());
   }
 
   /// For a request whose body, if it has one, says nothing.

@@ -1,8 +1,11 @@
 package reach.gateway;
 
 import java.util.Objects;
+import java.util.function.Function;
 import reach.api.PlanRequest;
 import reach.api.ReachRequest;
+import reach.api.When;
+import reach.base.Deadline;
 import reach.solver.Queries;
 
 /// Serves the endpoints that the solver answers.
@@ -20,22 +23,27 @@ final class QueryRoutes {
   Reply plan(Exchange exchange) {
     PlanRequest request =
         exchange.parseLists(json -> Questions.plan(json, exchange.reservation()::growTo));
-    cluster.check(request.when());
     exchange.reservation().growTo((long) request.k() * BYTES_PER_PICK);
     return Reply.ok(
-        exchange
-            .solve(request.when(), deadline -> queries.plan(request, deadline))
+        solve(exchange, request.when(), deadline -> queries.plan(request, deadline))
             .withCluster(cluster.get()));
   }
 
   Reply reach(Exchange exchange) {
     ReachRequest request =
         exchange.parseLists(json -> Questions.reach(json, exchange.reservation()::growTo));
-    cluster.check(request.when());
     return Reply.ok(
-        exchange
-            .solve(request.when(), deadline -> queries.reach(request, deadline))
+        solve(exchange, request.when(), deadline -> queries.reach(request, deadline))
             .withCluster(cluster.get()));
+  }
+
+  private <A> A solve(Exchange exchange, When when, Function<Deadline, A> query) {
+    return exchange.solve(
+        when,
+        deadline -> {
+          cluster.check(when, deadline);
+          return query.apply(deadline);
+        });
   }
 
   Reply search(Exchange exchange) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
@@ -22,6 +23,10 @@ import reach.runtime.Versioned;
 
 /// Keeps a log node's files in step with the manifest: it deletes garbage, checks what remains, and
 /// copies what is missing or damaged from the other holders. One thread calls [#step].
+///
+/// An erasure counts as purged on the strength of [#oldestMillis], and an audit may be out of date.
+/// So before any copy the auditor withdraws that time, and only then asks the catalog which blocks
+/// are left. A purge that relied on the time had truncated every older block by then.
 final class BlockAuditor {
   private static final Logger LOG = LoggerFactory.getLogger(BlockAuditor.class);
   private static final Duration REPAIR_TURN = Duration.ofSeconds(5);
@@ -61,8 +66,11 @@ final class BlockAuditor {
   }
 
   Duration step() throws IOException {
-    List<BlockId> present = files.inventory(host.name()).sound();
-    present.stream().filter(files::isUnchecked).forEach(this::adopt);
+    Audit.Request found = files.inventory(host.name());
+    List<BlockId> present = found.sound();
+    Stream.concat(present.stream(), found.damaged().stream())
+        .filter(files::isUnchecked)
+        .forEach(this::adopt);
     scrub(present);
     Audit.Request inventory = files.inventory(host.name());
     byte[] reply =
@@ -73,15 +81,17 @@ final class BlockAuditor {
       files.delete(garbage);
     }
     if (publish(audit) == 0) {
-      oldestMillis =
-          files.oldestMillis(manifest.progress().timeMillis() - BlockId.COMMIT_WINDOW_MILLIS);
+      oldestMillis = files.oldestMillis(manifest.progress().barredBeforeMillis());
       return Timing.CHECK_PERIOD.plusMillis(present.size() / BLOCKS_PER_MILLI_OF_REST);
     }
     oldestMillis = 0;
+    manifest.head(host.scheduler().after(Timing.LONG_TIMEOUT));
     Deadline turn = host.scheduler().after(REPAIR_TURN);
     int before = findings.missing();
-    for (Block block : audit.missing()) {
-      if (!files.isSound(block.id()) && !turn.passed()) {
+    for (Audit.Missing missing : audit.missing()) {
+      Block block = missing.block();
+      boolean kept = missing.snapshot() > manifest.progress().truncated();
+      if (kept && !files.isSound(block.id()) && !turn.passed()) {
         attempt(() -> copy(block));
       }
     }
@@ -103,7 +113,8 @@ final class BlockAuditor {
 
   /// Blocks written since the inventory, or copied since the audit, are not missing.
   private int publish(Audit audit) {
-    long arrived = audit.missing().stream().filter(block -> files.isSound(block.id())).count();
+    long arrived =
+        audit.missing().stream().filter(missing -> files.isSound(missing.block().id())).count();
     findings = new Findings(audit.epoch(), audit.missingCount() - (int) arrived);
     return findings.missing();
   }

@@ -3,6 +3,7 @@ package reach.log;
 import static reach.log.BlockFormat.check;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,12 +36,16 @@ final class BlockFiles {
   private final Path folder;
   private final int groups;
   private final Set<BlockId> damaged = ConcurrentHashMap.newKeySet();
+
+  /// Those among the damaged that only could not be opened, as when no file descriptor is left.
+  private final Set<BlockId> unopened = ConcurrentHashMap.newKeySet();
+
   private final Map<BlockId, Integer> sizes = new ConcurrentHashMap<>();
   private final Set<String> beingWritten = ConcurrentHashMap.newKeySet();
   private final AtomicLong writes = new AtomicLong();
+  private final AtomicLong refusedBeforeMillis = new AtomicLong();
   private volatile boolean folderIsDurable;
   private volatile boolean hasUnsyncedDeletes = true;
-  private volatile long refusedBeforeMillis;
 
   /// @param data the node's data folder
   BlockFiles(Disk disk, Path data, int groups) {
@@ -77,7 +82,7 @@ final class BlockFiles {
     beingWritten.add(name);
     try {
       // Only now, so that oldestMillis either sees this write or stops it.
-      if (!committed && id.bornMillis() < refusedBeforeMillis) {
+      if (!committed && id.bornMillis() < refusedBeforeMillis.get()) {
         throw new Refusal(Reason.UNAVAILABLE, "block " + id + " is too old to be committed");
       }
       Path temporary = folder.resolve(name);
@@ -87,7 +92,7 @@ final class BlockFiles {
       disk.rename(temporary, file(id));
       disk.sync(folder);
       sizes.put(id, bytes.length);
-      damaged.remove(id);
+      forgetDamage(id);
     } finally {
       beingWritten.remove(name);
     }
@@ -133,9 +138,10 @@ final class BlockFiles {
         });
   }
 
-  /// Counts a block from an earlier boot as a copy, if it is whole.
+  /// Counts an unchecked block as a copy, if it is whole.
   void adopt(BlockId id) {
     sizes.put(id, verify(id));
+    forgetDamage(id);
   }
 
   /// Whether this boot wrote or checked the block, and has seen no damage since.
@@ -143,8 +149,9 @@ final class BlockFiles {
     return sizes.containsKey(id) && !damaged.contains(id);
   }
 
+  /// Whether the block is from an earlier boot, or could not be opened at the last try.
   boolean isUnchecked(BlockId id) {
-    return !sizes.containsKey(id) && !damaged.contains(id);
+    return unopened.contains(id) || (!sizes.containsKey(id) && !damaged.contains(id));
   }
 
   boolean hasDamage() {
@@ -190,12 +197,17 @@ final class BlockFiles {
     forget(id);
   }
 
+  /// Makes [#put] refuse every block that was born before this time.
+  void refuseBefore(long timeMillis) {
+    refusedBeforeMillis.accumulateAndGet(timeMillis, Math::max);
+  }
+
   /// A time such that no block born before it has a file here, whole or not, even after a power
   /// loss, and [#put] will take none.
   ///
   /// @param barredBeforeMillis a block born before this can no longer be committed
   long oldestMillis(long barredBeforeMillis) throws IOException {
-    refusedBeforeMillis = barredBeforeMillis;
+    refuseBefore(barredBeforeMillis);
     var names = new ArrayList<>(beingWritten);
     names.addAll(disk.list(folder));
     if (hasUnsyncedDeletes) {
@@ -222,7 +234,12 @@ final class BlockFiles {
 
   private void forget(BlockId id) {
     sizes.remove(id);
+    forgetDamage(id);
+  }
+
+  private void forgetDamage(BlockId id) {
     damaged.remove(id);
+    unopened.remove(id);
   }
 
   private BlockFormat header(BlockId id) throws IOException {
@@ -252,12 +269,19 @@ final class BlockFiles {
       return read.run();
     } catch (NoSuchFileException e) {
       throw new Refusal(Reason.UNAVAILABLE, "block " + id + " is not on this log node");
+    } catch (FileSystemException failure) {
+      if (damaged.add(id)) {
+        unopened.add(id);
+        LOG.warn("A block cannot be opened, and will be tried again: {}", failure.toString());
+      }
+      throw new Refusal(Reason.UNAVAILABLE, "a block cannot be opened: " + failure);
     } catch (IOException | Refusal failure) {
       if (failure instanceof Refusal refusal && refusal.reason() == Reason.MISMATCH) {
         // The checksum is sound, so this is another build's format and not damage.
         throw new Refusal(Reason.MISMATCH, file(id) + ": " + refusal.detail());
       }
-      if (damaged.add(id)) {
+      boolean wasUnopened = unopened.remove(id);
+      if (damaged.add(id) || wasUnopened) {
         LOG.warn("{} is damaged: {}", file(id), failure.getMessage());
       }
       throw new Refusal(Reason.DAMAGED, file(id) + ": " + failure.getMessage());

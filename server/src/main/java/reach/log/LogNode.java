@@ -3,6 +3,7 @@ package reach.log;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
+import reach.base.Deadline;
 import reach.cluster.NodeConfig;
 import reach.manifest.ManifestClient;
 import reach.runtime.Host;
@@ -25,12 +26,14 @@ public final class LogNode implements AutoCloseable {
   /// @param missing the blocks that it should keep and lacks a sound copy of
   public record Report(long auditedEpoch, int missing, long bytes) {}
 
+  private final ManifestClient manifest;
   private final BlockFiles files;
   private final BlockAuditor auditor;
   private final Loop auditing;
   private final TailFollower following;
 
   private LogNode(Host host, ManifestClient manifest) {
+    this.manifest = manifest;
     int groups = host.config().sharding().groups();
     files = new BlockFiles(host.disk(), host.config().data(), groups);
     var fetcher = new BlockFetcher(host, manifest);
@@ -42,7 +45,13 @@ public final class LogNode implements AutoCloseable {
     var tail = new TailCache(host.scheduler(), manifest);
     var slices = new SliceServer(host, tail, files, fetcher);
     following = TailFollower.start(host, manifest, tail);
-    host.transport().serve(PUT, (block, deadline) -> writers.call(() -> put(block), deadline));
+    host.transport()
+        .serve(
+            PUT,
+            (block, deadline) -> {
+              learnCatalogTime(deadline);
+              return writers.call(() -> put(block), deadline);
+            });
     host.transport()
         .serve(
             SliceRead.METHOD,
@@ -74,6 +83,12 @@ public final class LogNode implements AutoCloseable {
   /// How long a healthy log node may take to move this many bytes.
   static Duration hedgeDelay(long bytes) {
     return Timing.DISK_HEDGE_DELAY.plusMillis(bytes / SLOWEST_BYTES_PER_MILLI);
+  }
+
+  /// An earlier process on this node may have promised to take no block from before some time; see
+  /// [#oldestBlockMillis]. The catalog's present time bars at least those blocks.
+  private void learnCatalogTime(Deadline deadline) {
+    files.refuseBefore(manifest.progressSinceStart(deadline).barredBeforeMillis());
   }
 
   private byte[] put(byte[] block) throws IOException {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.wire.WireReader;
@@ -139,7 +140,17 @@ final class BlockLog {
     return new BlockPage(start, snapshot(), List.copyOf(blocks.subList(from, from + count)));
   }
 
-  void write(WireWriter out) {
+  /// Returns what writes the log as it is now, whatever changes meanwhile.
+  Consumer<WireWriter> capture() {
+    var copy = new BlockLog();
+    copy.truncated = truncated;
+    copy.barredBeforeMillis = barredBeforeMillis;
+    copy.blocks.addAll(blocks);
+    copy.recentCommits.putAll(recentCommits);
+    return copy::write;
+  }
+
+  private void write(WireWriter out) {
     out.writeLong(truncated);
     out.writeLong(barredBeforeMillis);
     Block.writeAll(blocks, out);

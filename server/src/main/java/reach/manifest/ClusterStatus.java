@@ -62,6 +62,7 @@ public record ClusterStatus(
   /// @param groups how many groups are placed on it
   /// @param diskBytes what its blocks and replicas take
   /// @param converting how far it has come in converting replicas from 0.3.0, while it does
+  /// @param version the release that it runs, if it answered
   public record Node(
       String name,
       List<Role> roles,
@@ -74,5 +75,6 @@ public record ClusterStatus(
       boolean drained,
       int groups,
       long diskBytes,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String converting) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String converting,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String version) {}
 }

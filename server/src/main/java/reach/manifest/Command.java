@@ -92,6 +92,10 @@ public sealed interface Command {
   /// Opens a restored cluster to requests. No earlier snapshot can be pinned, as each lacks pairs.
   record FinishRestore(long origin) implements Command {}
 
+  /// Records that the catalog has gone on without some commits of an era, within one history. A
+  /// repeat does nothing.
+  record RecordLoss(long era) implements Command {}
+
   /// A group's next placement.
   record Move(int group, Placement placement) {}
 

@@ -3,8 +3,13 @@ package reach.manifest;
 import static reach.base.Checks.invariant;
 
 import it.unimi.dsi.fastutil.Hash;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenCustomHashSet;
+import it.unimi.dsi.fastutil.objects.ObjectOpenCustomHashSet;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.wire.WireReader;
@@ -25,6 +30,7 @@ final class KeyTable {
   static final long LEAST_MILLIS = Duration.ofMinutes(11).toMillis();
 
   private static final int MIN_WIRE_BYTES = 26;
+  private static final int TABLES = 64;
 
   private record Entry(long high, long low, long digest, long snapshot, long timeMillis) {
     Entry(IdempotencyKey key, long snapshot, long timeMillis) {
@@ -47,12 +53,17 @@ final class KeyTable {
     }
   }
 
-  private final ObjectLinkedOpenCustomHashSet<Entry> entries =
-      new ObjectLinkedOpenCustomHashSet<>(new ByName());
+  /// The order is kept apart from the hash table, because an array can be copied at once. Walking a
+  /// full linked table took half a second.
+  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+
+  /// Many hash tables, because commands would wait 0.2 s for a single one to grow.
+  private final List<ObjectOpenCustomHashSet<Entry>> byName =
+      Stream.generate(() -> new ObjectOpenCustomHashSet<>(new ByName())).limit(TABLES).toList();
 
   /// @param joining how many keys would be added, this one included
   Verdict judge(IdempotencyKey key, int joining, long nowMillis) {
-    Entry first = entries.get(new Entry(key, 0, 0));
+    Entry first = tableOf(key.high()).get(new Entry(key, 0, 0));
     if (first == null) {
       return hasRoomFor(joining, nowMillis)
           ? Verdict.NEW
@@ -79,19 +90,36 @@ final class KeyTable {
 
   /// Adds a key that was judged new.
   void add(IdempotencyKey key, long snapshot, long nowMillis) {
-    invariant(entries.add(new Entry(key, snapshot, nowMillis)), "a key would take effect twice");
+    var entry = new Entry(key, snapshot, nowMillis);
+    invariant(tableOf(key.high()).add(entry), "a key would take effect twice");
+    entries.addLast(entry);
     if (entries.size() > MAX_KEYS) {
-      entries.removeFirst();
+      removeOldest();
     }
   }
 
   void advanceTime(long nowMillis) {
-    while (!entries.isEmpty() && nowMillis - entries.first().timeMillis() > USUAL_MILLIS) {
-      entries.removeFirst();
+    while (!entries.isEmpty() && nowMillis - entries.getFirst().timeMillis() > USUAL_MILLIS) {
+      removeOldest();
     }
   }
 
-  void write(WireWriter out) {
+  private void removeOldest() {
+    Entry oldest = entries.removeFirst();
+    tableOf(oldest.high()).remove(oldest);
+  }
+
+  private ObjectOpenCustomHashSet<Entry> tableOf(long high) {
+    return byName.get(Math.floorMod(high, TABLES));
+  }
+
+  /// Returns what writes the keys as they are now, whatever changes meanwhile.
+  Consumer<WireWriter> capture() {
+    var copy = new ArrayList<>(entries);
+    return out -> write(copy, out);
+  }
+
+  private static void write(List<Entry> entries, WireWriter out) {
     out.writeVarint(entries.size());
     long snapshot = 0;
     long timeMillis = 0;
@@ -109,14 +137,14 @@ final class KeyTable {
   static KeyTable read(WireReader in) {
     var table = new KeyTable();
     int count = in.readCount(MIN_WIRE_BYTES);
-    table.entries.ensureCapacity(count);
+    table.byName.forEach(part -> part.ensureCapacity(count / TABLES));
     long snapshot = 0;
     long timeMillis = 0;
     for (int i = 0; i < count; i++) {
       var key = new IdempotencyKey(in.readLong(), in.readLong(), in.readLong());
       snapshot += in.readVarint();
       timeMillis += in.readVarint();
-      table.entries.add(new Entry(key, snapshot, timeMillis));
+      table.add(key, snapshot, timeMillis);
     }
     return table;
   }

@@ -45,7 +45,8 @@ public final class Layout {
   public static Layout first(NodeConfig config) {
     var unplaced =
         new Layout(
-            config.founders(), new View(0, List.of(), List.of(), List.of(), List.of(), null));
+            config.founders(),
+            new View(0, List.of(), List.of(), List.of(), List.of(), null, List.of()));
     var placements = new ArrayList<Placement>();
     List<Member> ring = unplaced.ring(Role.SHARD);
     // By load and then by place in the ring, which is the order of preference.
@@ -71,7 +72,7 @@ public final class Layout {
       free.addAll(chosen);
       placements.add(Placement.settled(chosen.stream().map(at -> ring.get(at).name()).toList()));
     }
-    return unplaced.with(new View(0, List.of(), List.of(), placements, List.of(), null));
+    return unplaced.with(new View(0, List.of(), List.of(), placements, List.of(), null, List.of()));
   }
 
   public Layout with(View changed) {

@@ -66,6 +66,7 @@ public final class ManifestClient implements ManifestReader {
   private volatile Deadline bulletinExpiry;
   private volatile Deadline tokensExpiry;
   private volatile long leaderHeardNanos;
+  private volatile boolean hadOutcome;
   private volatile Optional<String> lostQuorum = Optional.empty();
 
   public ManifestClient(NodeConfig config, Catalog catalog, Hedger hedger, CommitMarker marker) {
@@ -324,6 +325,7 @@ public final class ManifestClient implements ManifestReader {
     byte[] request = Versioned.write(new Envelope(layout.view().version(), command));
     Outcome outcome = Versioned.read(catalog.submit(request, deadline), Outcome.class);
     learn(outcome.progress(), Optional.ofNullable(outcome.view()));
+    hadOutcome = true;
     if (outcome.refused() != null) {
       throw new Refusal(outcome.refused(), outcome.detail());
     }
@@ -476,6 +478,15 @@ public final class ManifestClient implements ManifestReader {
 
   /// The newest progress heard of.
   public Progress progress() {
+    return progress;
+  }
+
+  /// As [#progress], but sure to include all that was committed before this process started. A
+  /// heartbeat does not show that, since it may come from a deposed leader.
+  public Progress progressSinceStart(Deadline deadline) {
+    if (!hadOutcome) {
+      head(deadline);
+    }
     return progress;
   }
 

@@ -5,12 +5,15 @@ import static reach.base.Checks.invariant;
 import static reach.base.Checks.require;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.base.Json;
@@ -200,6 +203,7 @@ public final class ManifestMachine implements StateMachine {
         timeline = timeline.from(log.snapshot(), newestSpec());
       }
       case Command.Found(String id, var spec) -> found(id, spec);
+      case Command.RecordLoss(long era) -> change(ViewChanges.recordLoss(layout.view(), era));
       case Command.Fork(String id) -> history = found(id, null).fork(id, log.snapshot());
     }
     return Result.NONE;
@@ -306,6 +310,10 @@ public final class ManifestMachine implements StateMachine {
         log.snapshot(), timeline.horizon(), log.truncated(), timeline.timeMillis(), epoch);
   }
 
+  public synchronized Layout layout() {
+    return layout;
+  }
+
   public synchronized ActiveSpec newestSpec() {
     return timeline.specs().getLast();
   }
@@ -338,10 +346,14 @@ public final class ManifestMachine implements StateMachine {
 
   public synchronized Audit audit(Audit.Request files) {
     var sound = new HashSet<>(files.sound());
-    var missing =
-        log.page(0, Integer.MAX_VALUE).blocks().stream()
-            .filter(block -> block.holders().contains(files.node()) && !sound.contains(block.id()))
-            .toList();
+    var missing = new ArrayList<Audit.Missing>();
+    long snapshot = log.truncated();
+    for (Block block : log.page(0, Integer.MAX_VALUE).blocks()) {
+      snapshot++;
+      if (block.holders().contains(files.node()) && !sound.contains(block.id())) {
+        missing.add(new Audit.Missing(snapshot, block));
+      }
+    }
     return new Audit(
         Stream.concat(files.sound().stream(), files.damaged().stream())
             .filter(log::isGarbage)
@@ -352,11 +364,16 @@ public final class ManifestMachine implements StateMachine {
   }
 
   @Override
-  public synchronized byte[] save() {
+  public synchronized Supplier<byte[]> capture() {
+    var saved = new Saved(layout.view(), timeline, epoch, new TreeMap<>(boots), history);
+    Consumer<WireWriter> tables = log.capture().andThen(requests.capture());
+    return () -> checkpoint(saved, tables);
+  }
+
+  private static byte[] checkpoint(Saved saved, Consumer<WireWriter> tables) {
     var body = new WireWriter();
-    body.writeBytes(Json.write(new Saved(layout.view(), timeline, epoch, boots, history)));
-    log.write(body);
-    requests.write(body);
+    body.writeBytes(Json.write(saved));
+    tables.accept(body);
     byte[] bytes = body.toBytes();
     var out = new WireWriter(bytes.length + 32);
     out.writeVarint(CHECKPOINT_VERSION);

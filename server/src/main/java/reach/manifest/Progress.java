@@ -21,6 +21,11 @@ public record Progress(long snapshot, long horizon, long truncated, long timeMil
     return latest(other).equals(this);
   }
 
+  /// A block that was born before this time can no longer be committed.
+  public long barredBeforeMillis() {
+    return timeMillis - BlockId.COMMIT_WINDOW_MILLIS;
+  }
+
   Progress latest(Progress other) {
     return new Progress(
         Math.max(snapshot, other.snapshot),

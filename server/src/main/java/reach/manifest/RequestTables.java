@@ -4,6 +4,7 @@ import static reach.base.Checks.require;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
@@ -59,10 +60,12 @@ record RequestTables(KeyTable keys, LoadTable loads, ErasureTable erasures) {
     }
   }
 
-  void write(WireWriter out) {
-    keys.write(out);
-    loads.write(out);
-    erasures.write(out);
+  /// Returns what writes the tables as they are now, whatever changes meanwhile.
+  Consumer<WireWriter> capture() {
+    var others = new WireWriter();
+    loads.write(others);
+    erasures.write(others);
+    return keys.capture().andThen(out -> out.writeRaw(others.toBytes()));
   }
 
   static RequestTables read(WireReader in) {

@@ -2,6 +2,7 @@ package reach.manifest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reach.cluster.Member;
 
@@ -13,38 +14,45 @@ import reach.cluster.Member;
 /// @param draining the members that are to hold no data
 /// @param placements by group
 /// @param restore absent unless the cluster was filled from a backup
+/// @param lostEras those of the catalog's eras of which it is known to have lost commits
 public record View(
     long version,
     List<Member> joined,
     List<String> draining,
     List<Placement> placements,
     List<Token> tokens,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Restore restore) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Restore restore,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> lostEras) {
 
   public View {
     joined = List.copyOf(joined);
     draining = List.copyOf(draining);
     placements = List.copyOf(placements);
     tokens = List.copyOf(tokens);
+    lostEras = List.copyOf(Objects.requireNonNullElse(lostEras, List.of()));
   }
 
   View withJoined(List<Member> changed) {
-    return new View(version + 1, changed, draining, placements, tokens, restore);
+    return new View(version + 1, changed, draining, placements, tokens, restore, lostEras);
   }
 
   View withDraining(List<String> changed) {
-    return new View(version + 1, joined, changed, placements, tokens, restore);
+    return new View(version + 1, joined, changed, placements, tokens, restore, lostEras);
   }
 
   View withPlacements(List<Placement> changed) {
-    return new View(version + 1, joined, draining, changed, tokens, restore);
+    return new View(version + 1, joined, draining, changed, tokens, restore, lostEras);
   }
 
   View withTokens(List<Token> changed) {
-    return new View(version + 1, joined, draining, placements, changed, restore);
+    return new View(version + 1, joined, draining, placements, changed, restore, lostEras);
   }
 
   View withRestore(Restore changed) {
-    return new View(version + 1, joined, draining, placements, tokens, changed);
+    return new View(version + 1, joined, draining, placements, tokens, changed, lostEras);
+  }
+
+  View withLostEras(List<Long> changed) {
+    return new View(version + 1, joined, draining, placements, tokens, restore, changed);
   }
 }

@@ -118,6 +118,10 @@ final class ViewChanges {
     return others.size() == view.tokens().size() ? view : view.withTokens(others);
   }
 
+  static View recordLoss(View view, long era) {
+    return view.lostEras().contains(era) ? view : view.withLostEras(plus(view.lostEras(), era));
+  }
+
   private static <T> List<T> plus(List<T> list, T last) {
     return Stream.concat(list.stream(), Stream.of(last)).toList();
   }

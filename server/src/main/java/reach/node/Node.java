@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -27,6 +26,7 @@ import reach.backup.ReplicaBackup;
 import reach.catalog.Catalog;
 import reach.catalog.recovery.history.HistoryCoordinator;
 import reach.catalog.recovery.history.IncarnationTracker;
+import reach.catalog.recovery.history.LossRecorder;
 import reach.catalog.recovery.history.PendingForks;
 import reach.catalog.voter.LatencyMonitor;
 import reach.catalog.voter.Voter;
@@ -35,6 +35,7 @@ import reach.cluster.Credentials;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.control.Controller;
+import reach.control.NodeAgent;
 import reach.deputy.Deputy;
 import reach.deputy.DeputyCatalog;
 import reach.gateway.Backend;
@@ -58,8 +59,6 @@ import reach.solver.Solver;
 /// Every role of one member, wired together.
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-  private static final String VERSION =
-      Objects.requireNonNullElse(Node.class.getPackage().getImplementationVersion(), "unpackaged");
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration MAX_SOLVER_LAG = Duration.ofSeconds(3);
   private static final StoreOpener STORES = new DiskStores();
@@ -91,7 +90,10 @@ public final class Node implements AutoCloseable {
 
   private void startRoles() throws IOException {
     LOG.info(
-        "starting {} as {}, on Reach {}", config.self().name(), config.self().roles(), VERSION);
+        "starting {} as {}, on Reach {}",
+        config.self().name(),
+        config.self().roles(),
+        NodeAgent.VERSION);
     own(FolderLock.take(Files.createDirectories(config.data()), LOCK_TIMEOUT));
     NettyTransport network = own(NettyTransport.start(config));
     // Only recovery calls across incarnations of the catalog. Every role uses the fenced `host`.
@@ -133,17 +135,18 @@ public final class Node implements AutoCloseable {
       Host unfenced, IncarnationTracker tracker, ManifestClient manifest) throws IOException {
     ManifestMachine machine = new ManifestMachine(config);
     var forks = new PendingForks(unfenced);
+    var losses = new LossRecorder(unfenced, machine);
     Voter voter =
         own(
             new Voter(
                 config,
                 machine,
                 unfenced.transport(),
-                tracker.markReader(),
+                losses.watching(tracker.markReader()),
                 forks::endHistory,
                 VoterSettings.DEFAULT));
     var coordinator =
-        own(new HistoryCoordinator(unfenced, voter, machine, forks, tracker, manifest));
+        own(new HistoryCoordinator(unfenced, voter, machine, forks, losses, tracker, manifest));
     Transport clients = coordinator.clientTransport();
     voter.start(clients);
     coordinator.start();
@@ -229,7 +232,7 @@ public final class Node implements AutoCloseable {
   private void measureProcess(NettyTransport transport) throws IOException {
     Gauge.builder("reach.version", () -> 1)
         .description("1, with the node's release as a label")
-        .tag("version", VERSION)
+        .tag("version", NodeAgent.VERSION)
         .register(meters);
     long expiry =
         Math.min(

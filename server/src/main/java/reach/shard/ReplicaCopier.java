@@ -28,11 +28,12 @@ final class ReplicaCopier {
     this.opener = opener;
   }
 
-  /// Fills an empty folder with a synced and verified store at snapshot `atLeast` or later.
+  /// Stages a synced and verified store at snapshot `atLeast` or later. No folder is made before a
+  /// source has offered its files.
   ///
   /// @return false, with nothing written, if the copy would not fit on this node's disk
   /// @throws IOException if this node's disk fails; the source's faults are refusals
-  boolean copy(Member source, int group, long atLeast, Path folder) throws IOException {
+  boolean copy(Member source, int group, long atLeast, ReplicaFolders folders) throws IOException {
     byte[] reply =
         ask(
             source,
@@ -42,6 +43,7 @@ final class ReplicaCopier {
     ReplicaSource.Offer offer = Versioned.read(reply, ReplicaSource.Offer.class);
     boolean damaged = false;
     try {
+      Path folder = folders.stage();
       long bytes = offer.files().stream().mapToLong(ReplicaSource.File::bytes).sum();
       if (host.disk().spareBytes(folder) < bytes) {
         return false;

@@ -35,6 +35,7 @@ import reach.runtime.Host;
 /// | placed here | on disk | it is opened, and follows the log |
 /// | placed here | in 0.3.0's format | it is converted, and then opened |
 /// | placed here | damaged, or behind the truncated log | it is retired, and its claims are voided |
+/// | placed here | back after its folder was away | it is opened again |
 /// | placed here | retired or absent | it is copied from a peer, or replayed if the log is whole |
 /// | placed here | retired, and in the way of its copy | it is deleted, if the controller allows |
 /// | placed elsewhere | on disk | it is deleted, if the controller allows |
@@ -70,6 +71,7 @@ final class ReplicaManager {
   private int rebuilds;
   private volatile List<Integer> deletable = List.of();
   private volatile long spareBytes;
+  private volatile boolean starting = true;
   private volatile List<Integer> onDisk = List.of();
 
   ReplicaManager(ShardContext node, BootNumber boot, Replicas replicas, StoreOpener opener) {
@@ -88,6 +90,11 @@ final class ReplicaManager {
   /// The groups that have a folder here.
   List<Integer> onDisk() {
     return onDisk;
+  }
+
+  /// Whether the replicas on the disk have not all been tried since the node started.
+  boolean starting() {
+    return starting;
   }
 
   List<Integer> withoutRoom() {
@@ -130,6 +137,8 @@ final class ReplicaManager {
         withdraw(group);
       }
     }
+    // A folder that is away, as on a volume that is not mounted, is worth opening if it returns.
+    unusableFolders.retainAll(present.keySet());
     for (var folder : present.entrySet()) {
       int group = folder.getKey();
       if (isPlacedHere(group) && !unusableFolders.contains(group) && !isHeld(group)) {
@@ -138,6 +147,7 @@ final class ReplicaManager {
         discard(group);
       }
     }
+    starting = false;
     if (convert()) {
       return Duration.ZERO;
     }
@@ -324,7 +334,7 @@ final class ReplicaManager {
     var refusal = new Refusal(Reason.UNAVAILABLE, "no other node holds group " + group);
     for (Member source : sources) {
       try {
-        return copier.copy(source, group, atLeast, folders.stage());
+        return copier.copy(source, group, atLeast, folders);
       } catch (Refusal unable) {
         refusal = unable;
       }

@@ -74,6 +74,7 @@ public final class ShardNode implements AutoCloseable {
     node.compactors.forEach(loop -> node.run(loop, node::compact));
     node.run(new Loop(host.scheduler(), "replica-manager"), node.manager::step);
     node.run(new Loop(host.scheduler(), "scrub"), node::scrub);
+    node.run(new Loop(host.scheduler(), "leases"), node::expireLeases);
     node.source.serve();
     host.transport().serve(GroupCall.METHOD, node::query);
     Gauge.builder("reach.shard.lag", node, ShardNode::lag)
@@ -170,11 +171,16 @@ public final class ShardNode implements AutoCloseable {
   }
 
   private Duration scrub() throws IOException {
-    source.expireLeases();
     for (Replica replica : replicas.working()) {
       replica.scrubIfDue();
     }
     return ReplicaManager.PERIOD;
+  }
+
+  /// Apart from the scrub, which can take hours, while a lease keeps old files on the disk.
+  private Duration expireLeases() {
+    source.expireLeases();
+    return Timing.CHECK_PERIOD;
   }
 
   private long lag() {
@@ -186,7 +192,8 @@ public final class ShardNode implements AutoCloseable {
   }
 
   public ShardReport report() {
-    // Read first, because a converted replica is opened before its conversion is dropped.
+    // Read first, because a replica is opened before either of these changes.
+    boolean starting = manager.starting();
     Conversions.State converting = manager.converting();
     var claims = new TreeMap<Integer, ShardReport.Claim>();
     converting.claims().forEach(claim -> claims.put(claim.group(), claim));
@@ -197,7 +204,8 @@ public final class ShardNode implements AutoCloseable {
         manager.withoutRoom(),
         diskHealth.isFailing(),
         manager.spareBytes(),
-        converting.description().orElse(null));
+        converting.description().orElse(null),
+        starting);
   }
 
   /// No shard file on this node holds a pair that was erased at or before this snapshot.

@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
 /// @param diskFailing whether writes have lately failed
 /// @param spareBytes how much more its disk can take
 /// @param converting how far it has come in converting replicas from 0.3.0, while it does
+/// @param starting whether it has yet to open some of the replicas on its disk
 public record ShardReport(
     List<Claim> replicas,
     List<Integer> folders,
     List<Integer> withoutRoom,
     boolean diskFailing,
     long spareBytes,
-    @Nullable String converting) {
+    @Nullable String converting,
+    boolean starting) {
 
   public Optional<Claim> claim(int group) {
     return replicas.stream().filter(claim -> claim.group() == group).findAny();

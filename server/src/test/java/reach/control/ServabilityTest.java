@@ -29,9 +29,18 @@ class ServabilityTest {
   @Test
   void aSilentGroupStopsBatchesOnlyUntilItHasBeenSeenOnce() {
     assertThat(obstacle(true)).isEmpty();
-    assertThat(obstacle(false).orElseThrow()).contains("as of snapshot 10");
+    assertThat(obstacle(false).orElseThrow()).contains("waiting for", "to start: n0, n1, n2");
     answer("n0", 10, 0);
     assertThat(obstacle(false)).isEmpty();
+  }
+
+  @Test
+  void nodesThatAreStartingAreNotTakenForOldDisks() {
+    answer("n0", 9, 0);
+    answer("n1", 3, 0);
+    var starting = new ShardReport(List.of(), List.of(), List.of(), false, 0, null, true);
+    answers.put("n2", new Heartbeat.Report(BOOT, true, null, starting, Purging.Marks.UNKNOWN, "1"));
+    assertThat(obstacle(false).orElseThrow()).endsWith("to start: n2.");
   }
 
   @Test
@@ -61,9 +70,9 @@ class ServabilityTest {
 
   private void answer(String node, long applied, int missingBlocks) {
     var claim = new ShardReport.Claim(0, applied, applied, true, 0);
-    var shard = new ShardReport(List.of(claim), List.of(0), List.of(), false, 0, null);
+    var shard = new ShardReport(List.of(claim), List.of(0), List.of(), false, 0, null, false);
     var log = new LogNode.Report(BOOT, missingBlocks, 0);
-    answers.put(node, new Heartbeat.Report(BOOT, true, log, shard, Purging.Marks.UNKNOWN));
+    answers.put(node, new Heartbeat.Report(BOOT, true, log, shard, Purging.Marks.UNKNOWN, "1"));
   }
 
   private Optional<String> obstacle(boolean shownBefore) {

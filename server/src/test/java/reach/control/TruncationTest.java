@@ -25,8 +25,8 @@ class TruncationTest {
 
   private void answer(String node, long boot, long position, boolean verified) {
     var claim = new ShardReport.Claim(0, position, position, verified, 0);
-    var shard = new ShardReport(List.of(claim), List.of(0), List.of(), false, 0, null);
-    answers.put(node, new Heartbeat.Report(boot, true, null, shard, Purging.Marks.UNKNOWN));
+    var shard = new ShardReport(List.of(claim), List.of(0), List.of(), false, 0, null, false);
+    answers.put(node, new Heartbeat.Report(boot, true, null, shard, Purging.Marks.UNKNOWN, "1"));
   }
 
   private Observation observation() {
@@ -69,8 +69,9 @@ class TruncationTest {
   void replicasBeingConvertedKeepTheLogAndLimitItsGrowth() {
     for (String node : List.of("n0", "n1", "n2")) {
       var claim = new ShardReport.Claim(0, 20, 20, false, 0);
-      var shard = new ShardReport(List.of(claim), List.of(0), List.of(), false, 0, "converting");
-      answers.put(node, new Heartbeat.Report(BOOT, true, null, shard, Purging.Marks.UNKNOWN));
+      var shard =
+          new ShardReport(List.of(claim), List.of(0), List.of(), false, 0, "converting", false);
+      answers.put(node, new Heartbeat.Report(BOOT, true, null, shard, Purging.Marks.UNKNOWN, "1"));
     }
     assertThat(Truncation.coveredThrough(observation())).isZero();
     assertThat(Truncation.isBackedUp(observation())).isTrue();

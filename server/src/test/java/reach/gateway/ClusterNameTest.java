@@ -9,6 +9,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import reach.manifest.Command;
+import reach.manifest.Envelope;
+import reach.runtime.Versioned;
 
 class ClusterNameTest extends WithGateway {
   @Test
@@ -20,6 +23,19 @@ class ClusterNameTest extends WithGateway {
                 server.get("/v1/segments")))
         .extracting(answer -> json(answer, 200).get("cluster").asString())
         .containsOnly("first");
+  }
+
+  @Test
+  void aLossThatTheCatalogRecordsEndsPinsAtOnce() {
+    String pinned = "{\"k\": 1, \"snapshot\": 3, \"cluster\": \"%s\"}";
+    json(server.post("/v1/plans", pinned.formatted("first")), 200);
+
+    server.machine.apply(Versioned.write(new Envelope(0, new Command.RecordLoss(7))));
+
+    problem(server.post("/v1/plans", pinned.formatted("first")), 410);
+    String name = json(server.post("/v1/plans", "{\"k\": 1}"), 200).get("cluster").asString();
+    server.machine.apply(Versioned.write(new Envelope(0, new Command.RecordLoss(7))));
+    json(server.post("/v1/plans", pinned.formatted(name)), 200);
   }
 
   @ParameterizedTest

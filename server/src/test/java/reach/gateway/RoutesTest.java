@@ -164,7 +164,7 @@ class RoutesTest extends WithGateway {
   void operatorsSeeAndDrainNodes() {
     var node =
         new ClusterStatus.Node(
-            "n0", List.of(Role.LOG), "a", true, 1, true, 0, false, false, 2, 9, null);
+            "n0", List.of(Role.LOG), "a", true, 1, true, 0, false, false, 2, 9, null, "1.2.3");
     var status =
         new ClusterStatus(true, "n0", 5, 4, 3, 0, 0, 0, List.of(), List.of(node), null, List.of());
     server.transport.serve(ClusterStatus.METHOD, (_, _) -> Versioned.write(status));

@@ -106,6 +106,21 @@ class BlockFilesTest {
     assertThat(files.inventory("n0").sound()).containsExactly(ID);
   }
 
+  /// A link to itself fails to open, as any file does when no descriptor is left.
+  @Test
+  void aBlockThatCannotBeOpenedForAWhileIsNotTakenForDamaged() throws IOException {
+    Path aside = Files.move(file, file.resolveSibling("aside"));
+    Files.createSymbolicLink(file, file);
+    assertRefused(Reason.UNAVAILABLE, () -> files.verify(ID));
+    assertThat(files.isSound(ID)).isFalse();
+
+    Files.delete(file);
+    Files.move(aside, file);
+    assertThat(files.isUnchecked(ID)).isTrue();
+    files.adopt(ID);
+    assertThat(files.inventory("n0").sound()).containsExactly(ID);
+  }
+
   @Test
   void anotherValidBlockInItsPlaceIsRefused() throws IOException {
     Files.write(file, BlockFormat.encode(new BlockId(1_000, 3), BlockParts.of(SLICES)));

@@ -170,6 +170,7 @@ class ManifestMachineTest {
     replay("history-v1.jsonl");
     assertThat(new String(machine.save(), UTF_8))
         .contains(
+            "\"lost_eras\":[7]",
             "\"history\":{\"id\":\"b\",\"ancestors\":[{\"id\":\"a\",\"through_snapshot\":0}]}");
   }
 
@@ -196,6 +197,16 @@ class ManifestMachineTest {
         .isEqualTo(golden("checkpoint-v2.hex").replace("\n", ""));
     restored.restore(machine.save());
     assertThat(restored.save()).isEqualTo(machine.save());
+  }
+
+  @Test
+  void aCaptureIsOfItsMomentWhateverIsAppliedBeforeItIsEncoded() throws IOException {
+    replay("commands-v1.jsonl");
+    byte[] before = machine.save();
+    var captured = machine.capture();
+    replay("requests-v2.jsonl");
+    apply(new Command.Boot(Configs.of(5, 4, 3).self()));
+    assertThat(captured.get()).isEqualTo(before).isNotEqualTo(machine.save());
   }
 
   @Test

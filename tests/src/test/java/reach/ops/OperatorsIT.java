@@ -36,6 +36,10 @@ class OperatorsIT extends WithCluster {
         NodeProcesses.start(node);
       }
       await().atMost(WAIT).until(() -> run("status").exit() == 0);
+      assertThat(run("status").succeeded()).containsPattern("VERSION\\R.* \\d+\\.\\d+\\.\\d+");
+      assertThat(nodes.getFirst().resolve(NodeProcesses.LOG_NAME))
+          .content()
+          .doesNotContain("No replica can answer");
       ingest("a");
       count("a");
       String metrics = get(0, "/metrics").body() + get(1, "/metrics").body();

@@ -10,7 +10,12 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import reach.api.ReachAnswer;
+import reach.api.ReachRequest;
+import reach.api.Target;
+import reach.api.When;
 import reach.base.Refusal;
+import reach.client.ReachClient;
 import reach.faults.TestPorts;
 import reach.runtime.SystemDisk;
 
@@ -76,6 +81,7 @@ class RollbackIT extends WithCluster {
     backUp("old", 0, 1, 2);
     up().succeeded();
     ingest("late");
+    Promised lost = promised();
     awaitStored();
     down();
     restore("old", 0, 1, 2);
@@ -94,6 +100,59 @@ class RollbackIT extends WithCluster {
     start(3);
     awaitCount(4, "early", "other");
     assertThatThrownBy(() -> count("late")).hasMessageContaining("no pair");
+    assertRefused(lost);
+  }
+
+  @Test
+  void emptyingTheNodeThatHaltsTheVotersEndsThePinsAndIdsOfWhatWasLost() throws Exception {
+    foundAndStop(4);
+    backUp("old", 0, 1, 2);
+    up().succeeded();
+    ingest("late");
+    Promised lost = promised();
+    down();
+    restore("old", 0, 1, 2);
+    start(3, 0, 1, 2);
+    awaitRefusal(0, LOST);
+
+    down();
+    Files.move(data(3), temp.resolve("ahead"));
+    up().succeeded();
+    ingest("other");
+
+    assertRefused(lost);
+    Promised kept = promised();
+    down();
+    up().succeeded();
+    assertThat(promised().pin().cluster()).isEqualTo(kept.pin().cluster());
+  }
+
+  /// What clients hold that means something only beside the commits of one moment.
+  private record Promised(When pin, String load, String erasure) {}
+
+  private Promised promised() throws IOException {
+    try (ReachClient client = client()) {
+      ReachAnswer answer = client.reach(early(When.NOW));
+      return new Promised(
+          new When(answer.snapshot(), null, 30_000, answer.cluster()),
+          client.openLoad().load(),
+          client.erase(List.of("nobody")).erasure());
+    }
+  }
+
+  /// First it uses the lost snapshots' numbers again, for the same kinds of change.
+  private void assertRefused(Promised lost) throws Exception {
+    assertThat(promised().pin().cluster()).isNotEqualTo(lost.pin().cluster());
+    try (ReachClient client = client()) {
+      assertThatThrownBy(() -> client.reach(early(lost.pin())))
+          .hasMessageContaining("accepted a loss");
+    }
+    assertThat(get(0, "/v1/loads/" + lost.load()).statusCode()).isEqualTo(410);
+    assertThat(get(0, "/v1/erasures/" + lost.erasure()).statusCode()).isEqualTo(410);
+  }
+
+  private static ReachRequest early(When when) {
+    return new ReachRequest(List.of("early"), Target.EVERYONE, true, when);
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
@@ -100,16 +101,20 @@ final class RatisStateMachine extends BaseStateMachine {
 
   /// Writes a checkpoint. Ratis purges its log when it next calls [#takeSnapshot].
   void writeCheckpoint() throws IOException {
-    Checkpoint checkpoint;
-    synchronized (this) {
-      checkpoint = new Checkpoint(new Lineage(lineage.ends(), applied()), names, machine.save());
-      indexAtCapture = checkpoint.position().index();
-      bytesSinceCapture = 0;
-    }
+    Checkpoint checkpoint = capture().get();
     disk.save(checkpoint);
     synchronized (this) {
       durable = durable.max(checkpoint.position());
     }
+  }
+
+  private synchronized Supplier<Checkpoint> capture() {
+    var through = new Lineage(lineage.ends(), applied());
+    long nameEntries = names;
+    Supplier<byte[]> state = machine.capture();
+    indexAtCapture = through.head().index();
+    bytesSinceCapture = 0;
+    return () -> new Checkpoint(through, nameEntries, state.get());
   }
 
   /// Tells Ratis of the newest durable checkpoint at once, and returns the index that it covers.

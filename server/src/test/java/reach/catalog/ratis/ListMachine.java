@@ -6,6 +6,7 @@ import static reach.base.Checks.require;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import reach.catalog.StateMachine;
 
 /// A set of words in order of arrival. A command adds one, and the empty command lists them.
@@ -31,8 +32,9 @@ final class ListMachine implements StateMachine {
   }
 
   @Override
-  public synchronized byte[] save() {
-    return String.join("\n", words).getBytes(UTF_8);
+  public synchronized Supplier<byte[]> capture() {
+    String saved = String.join("\n", words);
+    return () -> saved.getBytes(UTF_8);
   }
 
   @Override

@@ -35,6 +35,9 @@ final class Committer {
   /// Each open checkpoint's folder, and the snapshot through which its files are clean.
   private final Map<Path, Long> checkpoints = new ConcurrentHashMap<>();
 
+  /// Those among them that are closed, and have yet to be deleted.
+  private final Set<Path> closedCheckpoints = ConcurrentHashMap.newKeySet();
+
   private volatile long cleanThrough;
 
   Committer(Folder folder, Views views) {
@@ -129,6 +132,20 @@ final class Committer {
         });
   }
 
+  /// A folder that cannot be deleted now, as when no file descriptor is left, waits for the next
+  /// call. Until then it holds [#cleanThrough] back.
+  void deleteClosedCheckpoints() {
+    for (Path links : List.copyOf(closedCheckpoints)) {
+      try {
+        folder.disk().delete(links);
+      } catch (IOException | UncheckedIOException _) {
+        continue;
+      }
+      checkpoints.remove(links);
+      closedCheckpoints.remove(links);
+    }
+  }
+
   private final class Pinned implements Store.Checkpoint {
     private final Path links;
     private final long snapshot;
@@ -166,12 +183,8 @@ final class Committer {
 
     @Override
     public void close() {
-      try {
-        folder.disk().delete(links);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      checkpoints.remove(links);
+      closedCheckpoints.add(links);
+      deleteClosedCheckpoints();
     }
   }
 }

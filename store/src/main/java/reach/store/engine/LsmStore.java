@@ -130,6 +130,7 @@ public final class LsmStore implements Store {
 
   @Override
   public boolean compact(long horizon) throws IOException {
+    committer.deleteClosedCheckpoints();
     // Trimming comes first, since it makes room. But where it needs room itself, a merge may give
     // it.
     try {

@@ -205,6 +205,26 @@ class UpkeepTest {
   }
 
   @Test
+  void checkpointThatCouldNotBeDeletedGoesAtTheNextUpkeep() throws IOException {
+    var disk = new SimulatedDisk(dir);
+    try (Store store = Stores.open(dir, disk, LIMITS, 1)) {
+      load(store, 5, false);
+      Store.Checkpoint checkpoint = store.checkpoint();
+      disk.step =
+          () -> {
+            throw new IOException("Too many open files");
+          };
+      checkpoint.close();
+      assertThatThrownBy(store::checkpoint).hasMessage("Too many open files");
+      assertThat(dir).isDirectoryContaining("glob:**/pin-*");
+
+      disk.step = () -> {};
+      settle(store, 0);
+      assertThat(dir).isDirectoryNotContaining("glob:**/pin-*");
+    }
+  }
+
+  @Test
   void storeThatOutgrowsThePageCacheHoldsTheSamePairs() throws IOException {
     var model = new MemoryStore();
     try (var _ = new OutgrownCache();

@@ -54,16 +54,22 @@ final class DivergenceDetector {
 
   private final Scheduler scheduler;
   private final Voter voter;
+  private final LossRecorder losses;
   private final BooleanSupplier commitRead;
   private final BooleanSupplier servable;
   private volatile @Nullable Divergence divergence;
 
   /// @param commitRead says whether this voter could commit an entry
   DivergenceDetector(
-      Scheduler scheduler, Voter voter, BooleanSupplier commitRead, BooleanSupplier servable) {
+      Scheduler scheduler,
+      Voter voter,
+      LossRecorder losses,
+      BooleanSupplier commitRead,
+      BooleanSupplier servable) {
     this.servable = servable;
     this.scheduler = scheduler;
     this.voter = voter;
+    this.losses = losses;
     this.commitRead = commitRead;
   }
 
@@ -101,6 +107,7 @@ final class DivergenceDetector {
                       ? "To accept the loss, stop the node, move its data folder away and start it."
                       : KEEP_DATA);
       divergence = new Divergence(cause, scheduler.after(DIVERGENCE_LASTS));
+      losses.keep(claim.seen());
     }
   }
 }

@@ -37,6 +37,7 @@ public final class HistoryCoordinator implements AutoCloseable {
   private final Voter voter;
   private final ManifestMachine machine;
   private final PendingForks forks;
+  private final LossRecorder losses;
   private final IncarnationTracker tracker;
   private final DivergenceDetector detector;
   private final Broadcast broadcast;
@@ -51,12 +52,14 @@ public final class HistoryCoordinator implements AutoCloseable {
       Voter voter,
       ManifestMachine machine,
       PendingForks forks,
+      LossRecorder losses,
       IncarnationTracker tracker,
       ManifestClient manifest) {
     this.host = host;
     this.voter = voter;
     this.machine = machine;
     this.forks = forks;
+    this.losses = losses;
     this.tracker = tracker;
     broadcast = new Broadcast(host);
     loop = new Loop(host.scheduler(), "history-coordinator");
@@ -66,7 +69,8 @@ public final class HistoryCoordinator implements AutoCloseable {
             machine.history().map(History::id).equals(tracker.history())
                 && manifest.unservable().isEmpty();
     detector =
-        new DivergenceDetector(host.scheduler(), voter, () -> commit(new Command.Read()), servable);
+        new DivergenceDetector(
+            host.scheduler(), voter, losses, () -> commit(new Command.Read()), servable);
   }
 
   public void start() {
@@ -91,6 +95,9 @@ public final class HistoryCoordinator implements AutoCloseable {
     Optional<String> divergence = detector.divergence();
     if (divergence.isPresent()) {
       throw new Refusal(Reason.UNAVAILABLE, divergence.get());
+    }
+    if (voter.isLeader() && losses.hasUnrecordedLoss(voter.lineage())) {
+      throw new Refusal(Reason.UNAVAILABLE, "the catalog is recording a loss");
     }
     tracker.marks().see(voter.lineage().head());
   }
@@ -128,6 +135,7 @@ public final class HistoryCoordinator implements AutoCloseable {
     if (!voter.ready()) {
       return Timing.URGENT_PERIOD;
     }
+    losses.settle(voter.lineage(), command -> leads() && commit(command));
     announceEra();
     makeWayIfLeftBehind();
     return machine.history().isEmpty() && survivor == null
