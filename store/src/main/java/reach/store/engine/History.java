@@ -20,8 +20,10 @@ import reach.store.log.LogFormat;
 /// readers of different snapshots share. So a pin scans at most one generation of the log, and many
 /// readers that have fallen behind take little more heap or time than one.
 final class History {
-  /// More single snapshots than this are worth merging.
-  private static final int MOST_UNMERGED = 12;
+  /// A span of recent snapshots is merged from this many narrower ones.
+  private static final int FAN_IN = 4;
+
+  private static final int WIDEST_RECENT_SPAN = FAN_IN * FAN_IN * FAN_IN;
 
   /// A generation or delta is cut into 4 to 8 spans, unless they would have fewer snapshots than
   /// this.
@@ -80,10 +82,8 @@ final class History {
       layers.add(whole);
       return;
     }
-    Recent recent = view.memory().recent();
-    List<Delta> singles = recent.between(from, to);
-    if (from >= recent.after() && singles.size() <= MOST_UNMERGED) {
-      layers.addAll(singles);
+    if (from >= view.memory().recent().after()) {
+      layers.addAll(recentSpans(in.log(), from, to, WIDEST_RECENT_SPAN));
       return;
     }
     long snapshots = whole.last() - whole.first() + 1;
@@ -94,6 +94,32 @@ final class History {
       end = Math.min(to, (start / span + 1) * span);
       layers.add(MERGED.get(new Span(in.log(), start, end), this::merged));
     }
+  }
+
+  /// Covers recent snapshots with whole aligned spans, so a reader merges nothing for itself alone.
+  private List<Delta> recentSpans(LogFile log, long after, long through, int widest) {
+    List<Delta> spans = new ArrayList<>();
+    for (long start = after; start < through; ) {
+      int width = widest;
+      while (start % width != 0 || start + width > through) {
+        width /= FAN_IN;
+      }
+      Span span = new Span(log, start, start + width);
+      List<Delta> singles = view.memory().recent().between(span.after, span.through);
+      spans.addAll(singles.size() > 1 ? List.of(recentSpan(span, width)) : singles);
+      start += width;
+    }
+    return spans;
+  }
+
+  private Delta recentSpan(Span span, int width) {
+    Delta known = MERGED.getIfPresent(span);
+    if (known != null) {
+      return known;
+    }
+    // The cache must not be used while it computes an entry.
+    List<Delta> parts = recentSpans(span.log, span.after, span.through, width / FAN_IN);
+    return MERGED.get(span, _ -> Delta.sum(parts));
   }
 
   private Delta merged(Span span) {

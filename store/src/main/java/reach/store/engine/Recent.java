@@ -8,10 +8,10 @@ import java.util.List;
 ///
 /// @param after every later snapshot is covered
 record Recent(long after, List<Delta> deltas) {
-  private static final int MOST_DELTAS = 256;
+  private static final int MOST_DELTAS = 512;
 
   /// They hold at most one record for this many of a full memtable.
-  private static final int MEMTABLE_SHARE = 8;
+  private static final int MEMTABLE_SHARE = 2;
 
   Recent with(Delta newest, Limits limits) {
     if (newest.records() == 0) {
@@ -34,6 +34,20 @@ record Recent(long after, List<Delta> deltas) {
 
   /// The deltas in `(from, through]`.
   List<Delta> between(long from, long through) {
-    return deltas.stream().filter(delta -> delta.last() > from && delta.last() <= through).toList();
+    int first = countThrough(from);
+    return deltas.subList(first, Math.max(first, countThrough(through)));
+  }
+
+  private int countThrough(long snapshot) {
+    int low = 0;
+    for (int high = deltas.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (deltas.get(middle).last() <= snapshot) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 }
