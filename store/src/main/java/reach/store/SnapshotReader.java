@@ -36,6 +36,11 @@ public interface SnapshotReader extends AutoCloseable {
     return Arrays.stream(segments).map(this::size).toArray();
   }
 
+  /// Sizes that may be those of a slightly later snapshot, for choosing how to read.
+  default int[] approximateSizes(int[] segments) {
+    return sizes(segments);
+  }
+
   /// How much each segment's size, and the population, changed since an earlier snapshot. A segment
   /// whose size is the same may be left out.
   ///
@@ -61,6 +66,11 @@ public interface SnapshotReader extends AutoCloseable {
     return Arrays.stream(households).map(this::degree).toArray();
   }
 
+  /// As [#approximateSizes].
+  default int[] approximateDegrees(int[] households) {
+    return degrees(households);
+  }
+
   /// Reads distinct ascending segments' households in some buckets, as keys of segment and then
   /// household. Each stored block is decoded once a call, so ask for many at once. All that a call
   /// reads may be in memory together, so the caller bounds it, by [#size].
@@ -71,6 +81,27 @@ public interface SnapshotReader extends AutoCloseable {
   /// Reads distinct ascending households' segments, as keys of household and then segment. The
   /// caller bounds a call as for [#lists], by [#degree].
   void rows(int[] households, Sink sink);
+
+  /// As [#lists], for segments in any order and at least one bucket. Each list takes its segment's
+  /// place in the buffer. They may come from a cache, and be added to it.
+  void readLists(int[] segments, int firstBucket, int endBucket, PairBuffer out);
+
+  /// As [#readLists], for rows.
+  void readRows(int[] households, PairBuffer out);
+
+  /// How many of these segments' lists are in a cache, for choosing how to read.
+  default int cachedLists(int[] segments) {
+    return 0;
+  }
+
+  default int cachedRows(int[] households) {
+    return 0;
+  }
+
+  /// How many pairs of rows this reader may add to a cache.
+  default int cacheablePairs() {
+    return 0;
+  }
 
   @Override
   void close();

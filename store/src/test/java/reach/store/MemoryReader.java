@@ -6,6 +6,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import reach.question.Tally;
 import reach.sketch.Household;
@@ -89,6 +90,32 @@ final class MemoryReader implements SnapshotReader {
   @Override
   public int degree(int household) {
     return keysOf(rows, household).size();
+  }
+
+  @Override
+  public void readLists(int[] segments, int firstBucket, int endBucket, PairBuffer out) {
+    fill(segments, (one, sink) -> lists(one, firstBucket, endBucket, sink), out);
+  }
+
+  @Override
+  public void readRows(int[] households, PairBuffer out) {
+    fill(households, this::rows, out);
+  }
+
+  private static void fill(int[] majors, BiConsumer<int[], Sink> reader, PairBuffer out) {
+    out.clear(majors.length);
+    for (int place = 0; place < majors.length; place++) {
+      out.starts[place] = out.size;
+      reader.accept(
+          new int[] {majors[place]},
+          (keys, count) -> {
+            out.reserve(count);
+            for (int i = 0; i < count; i++) {
+              out.values[out.size++] = PairKeys.minor(keys[i]);
+            }
+          });
+      out.ends[place] = out.size;
+    }
   }
 
   @Override

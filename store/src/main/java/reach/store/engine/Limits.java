@@ -48,6 +48,11 @@ record Limits(
         historyRuns);
   }
 
+  /// The cached lists take as much of the heap as a memtable, and so do the cached rows.
+  int cachedInts() {
+    return memtableRecords * (CHANGE_BYTES / Integer.BYTES);
+  }
+
   MergePolicy policyFor(TreeName tree) {
     return new MergePolicy(
         MAX_RUNS, partitionRecords, tree.equals(TreeName.LISTS) ? filterRecords : Long.MAX_VALUE);

@@ -38,6 +38,7 @@ public final class LsmStore implements Store {
   private final Trimmer trimmer;
   private final HistoryJoiner joiner;
   private final Answers answers;
+  private final Caches caches;
 
   private LsmStore(Folder folder) throws IOException {
     this.folder = folder;
@@ -52,6 +53,7 @@ public final class LsmStore implements Store {
     merger = new Merger(folder, views, tables, committer, planner, filters);
     trimmer = new Trimmer(folder, views, applier, flusher, committer, budget);
     joiner = new HistoryJoiner(folder, views, committer);
+    caches = Caches.of(() -> folder.limits().cachedInts());
     answers = new Answers(this, folder.identity());
     Environment.OPEN_STORES.incrementAndGet();
   }
@@ -108,6 +110,7 @@ public final class LsmStore implements Store {
   /// many times for one snapshot, and a [#flush] makes whole calls durable.
   public void importPairs(long snapshot, Change.Pairs pairs) {
     applier.importPairs(snapshot, pairs);
+    caches.clear();
   }
 
   @Override
@@ -183,7 +186,7 @@ public final class LsmStore implements Store {
       if (snapshot > view.memory().snapshot()) {
         throw new Refusal(Reason.UNAVAILABLE, "snapshot " + snapshot + " is not here yet");
       }
-      return new ViewReader(view, new History(view, views), tables, snapshot);
+      return new ViewReader(view, new History(view, views), tables, snapshot, caches);
     } catch (RuntimeException e) {
       view.close();
       throw e;

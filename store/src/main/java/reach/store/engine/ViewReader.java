@@ -1,34 +1,29 @@
 package reach.store.engine;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import reach.question.Tally;
 import reach.store.HouseholdNumbers;
+import reach.store.PairBuffer;
 import reach.store.SnapshotReader;
-import reach.store.record.Longs;
 import reach.store.record.Merge;
 import reach.store.record.RecordSource;
 import reach.store.record.Records;
 import reach.store.table.SizeTable;
 import reach.store.table.Tables;
-import reach.store.tree.RangeReader;
 import reach.store.tree.TreeName;
 
-/// A snapshot, read from a view that may be newer. It leaves out the memtables' deltas that are
-/// wholly later, and undoes the other later changes.
+/// A snapshot, read from a view that may be newer. Reads into a buffer go through the store's
+/// caches, and reads into a sink do not.
 final class ViewReader implements SnapshotReader {
-  /// A reader lasts for one request, which is too short to repay growing these buffers.
-  private static final ThreadLocal<RangeReader> RANGES = ThreadLocal.withInitial(RangeReader::new);
-
   private final View view;
   private final History history;
   private final Tables tables;
   private final long snapshot;
-  private final List<Delta> deltas = new ArrayList<>();
-  private final List<Layer> undone;
-  private final long population;
-  private final Counts sizes;
-  private final Counts degrees;
+  private final Caches caches;
+  private final LayeredView layers;
+  private final CachedReader lists;
+  private final CachedReader rows;
 
   /// Each bucket's count when it was first needed, plus one.
   private final int[] numbers = new int[HouseholdNumbers.BUCKETS];
@@ -36,24 +31,20 @@ final class ViewReader implements SnapshotReader {
   private boolean closed;
 
   /// Closing the reader closes the view.
-  ViewReader(View view, History history, Tables tables, long snapshot) {
+  ViewReader(View view, History history, Tables tables, long snapshot, Caches caches) {
     this.view = view;
     this.history = history;
     this.tables = tables;
     this.snapshot = snapshot;
-    Memory memory = view.memory();
-    List<Delta> skipped = new ArrayList<>();
-    for (Memtable memtable : memory.memtables()) {
-      memtable.deltas().forEach(delta -> (delta.first() <= snapshot ? deltas : skipped).add(delta));
-    }
-    undone =
-        history.between(
-            snapshot, skipped.isEmpty() ? memory.snapshot() : skipped.getFirst().first() - 1);
-    List<Layer> later = new ArrayList<>(undone);
-    later.addAll(skipped);
-    population = memory.totals().population() - gainedIn(later);
-    sizes = new Counts(tables, TreeName.LISTS, later, memory.update());
-    degrees = new Counts(tables, TreeName.ROWS, later, memory.update());
+    this.caches = caches;
+    layers = new LayeredView(view, history, tables, snapshot);
+    lists = new CachedReader(layers, caches.lists());
+    rows = new CachedReader(layers, caches.rows());
+  }
+
+  /// A reader that caches nothing.
+  ViewReader(View view, History history, Tables tables, long snapshot) {
+    this(view, history, tables, snapshot, Caches.of(() -> 0));
   }
 
   @Override
@@ -63,7 +54,7 @@ final class ViewReader implements SnapshotReader {
 
   @Override
   public long population() {
-    return population;
+    return view.memory().totals().population() - gainedIn(layers.later());
   }
 
   @Override
@@ -73,22 +64,42 @@ final class ViewReader implements SnapshotReader {
 
   @Override
   public int size(int segment) {
-    return sizes.of(segment);
+    return layers.counts(TreeName.LISTS).of(segment);
   }
 
   @Override
   public int degree(int household) {
-    return degrees.of(household);
+    return layers.counts(TreeName.ROWS).of(household);
   }
 
   @Override
   public int[] sizes(int[] segments) {
-    return sizes.of(segments);
+    return layers.counts(TreeName.LISTS).of(segments);
   }
 
   @Override
   public int[] degrees(int[] households) {
-    return degrees.of(households);
+    return layers.counts(TreeName.ROWS).of(households);
+  }
+
+  @Override
+  public int[] approximateSizes(int[] segments) {
+    return layers.isRecent() ? newest(segments, tables.sizes()::of) : sizes(segments);
+  }
+
+  @Override
+  public int[] approximateDegrees(int[] households) {
+    return layers.isRecent()
+        ? newest(households, tables.households()::degree)
+        : degrees(households);
+  }
+
+  private static int[] newest(int[] majors, IntUnaryOperator table) {
+    int[] counts = new int[majors.length];
+    for (int i = 0; i < counts.length; i++) {
+      counts[i] = table.applyAsInt(majors[i]);
+    }
+    return counts;
   }
 
   @Override
@@ -98,14 +109,15 @@ final class ViewReader implements SnapshotReader {
 
   private Tally allSizes() {
     var tally = new Tally.Builder();
+    Counts sizes = layers.counts(TreeName.LISTS);
     SizeTable table = tables.sizes();
     for (int page = table.nextUsedPage(0); page >= 0; page = table.nextUsedPage(page + 1)) {
       for (int i = 0; i < 1 << SizeTable.PAGE_BITS; i++) {
         int segment = page << SizeTable.PAGE_BITS | i;
-        tally.add(segment, size(segment));
+        tally.add(segment, sizes.of(segment));
       }
     }
-    return tally.build(population);
+    return tally.build(population());
   }
 
   /// The change in the population, and in the size of each segment that has a record.
@@ -160,35 +172,53 @@ final class ViewReader implements SnapshotReader {
   @Override
   public void lists(int[] segments, int firstBucket, int endBucket, Sink sink) {
     if (firstBucket < endBucket) {
-      int last = HouseholdNumbers.of(endBucket - 1, HouseholdNumbers.slot(-1) - 1);
-      read(TreeName.LISTS, segments, HouseholdNumbers.of(firstBucket, 0), last, sink);
+      read(TreeName.LISTS, segments, MinorRange.ofBuckets(firstBucket, endBucket), sink);
     }
   }
 
   @Override
   public void rows(int[] households, Sink sink) {
-    read(TreeName.ROWS, households, 0, Integer.MAX_VALUE, sink);
+    read(TreeName.ROWS, households, MinorRange.WHOLE, sink);
   }
 
-  private void read(TreeName order, int[] majors, int first, int last, Sink sink) {
-    RangeReader reader = RANGES.get();
-    // While it is in use, a sink that reads another snapshot must not be given it too.
-    RANGES.remove();
-    reader.start(majors, first, last);
-    undone.forEach(layer -> layer.addTo(reader, order));
-    reader.negate();
-    deltas.reversed().forEach(delta -> delta.addTo(reader, order));
-    reader.add(view.index().tree(order));
-    Longs pairs = reader.present();
-    for (int i = 0; i < pairs.size; i++) {
-      pairs.values[i] >>>= 1;
-    }
-    if (pairs.size > 0) {
-      sink.accept(pairs.values, pairs.size);
-    }
-    if (reader.isSmall()) {
-      RANGES.set(reader);
-    }
+  private void read(TreeName order, int[] majors, MinorRange range, Sink sink) {
+    layers.read(
+        order,
+        majors,
+        range,
+        pairs -> {
+          for (int i = 0; i < pairs.size; i++) {
+            pairs.values[i] >>>= 1;
+          }
+          if (pairs.size > 0) {
+            sink.accept(pairs.values, pairs.size);
+          }
+        });
+  }
+
+  @Override
+  public void readLists(int[] segments, int firstBucket, int endBucket, PairBuffer out) {
+    lists.read(segments, MinorRange.ofBuckets(firstBucket, endBucket), out);
+  }
+
+  @Override
+  public void readRows(int[] households, PairBuffer out) {
+    rows.read(households, MinorRange.WHOLE, out);
+  }
+
+  @Override
+  public int cachedLists(int[] segments) {
+    return caches.lists().countKept(segments);
+  }
+
+  @Override
+  public int cachedRows(int[] households) {
+    return caches.rows().countKept(households);
+  }
+
+  @Override
+  public int cacheablePairs() {
+    return caches.rows().maxPairsOfAReader();
   }
 
   @Override

@@ -15,17 +15,15 @@ public final class Answers {
   private final Store store;
   private final String identity;
   private final ClauseCache clauses;
-  private final RowCache rows;
   private final Object cacheKey = new Object();
 
   /// @param identity see [Reply#store]
   public Answers(Store store, String identity) {
-    this(store, identity, ClauseCache.NODE, RowCache.NODE);
+    this(store, identity, ClauseCache.NODE);
   }
 
-  Answers(Store store, String identity, ClauseCache clauses, RowCache rows) {
+  Answers(Store store, String identity, ClauseCache clauses) {
     this.clauses = clauses;
-    this.rows = rows;
     this.store = store;
     this.identity = identity;
   }
@@ -40,7 +38,7 @@ public final class Answers {
     Request request = Request.read(bytes);
     try (SnapshotReader reader = store.read(request.snapshot())) {
       Scanner scanner =
-          new Scanner(reader, new SnapshotKey(cacheKey, request.snapshot()), rows, checkpoint);
+          new Scanner(reader, new SnapshotKey(cacheKey, request.snapshot()), checkpoint);
       Audiences audiences = new Audiences(scanner, clauses);
       Sketches sketcher = new Sketches(scanner, audiences);
       Tallies counter = new Tallies(scanner, audiences);

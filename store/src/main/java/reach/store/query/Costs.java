@@ -39,7 +39,7 @@ final class Costs {
         strides.add(Math.min(1 + i / (SAMPLED / 4), segments.length - i));
         sample.add(segments[i + strides.topInt() / 2]);
       }
-      int[] sizes = reader.sizes(sample.toIntArray());
+      int[] sizes = reader.approximateSizes(sample.toIntArray());
       double lists = 0;
       double pairs = 0;
       for (int i = 0; i < sizes.length; i++) {
@@ -61,11 +61,11 @@ final class Costs {
     int size = households.size();
     int[] sample = households.everyNth(1 + size / SAMPLED);
     double degree = 0;
-    for (int each : scanner.reader.degrees(sample)) {
+    for (int each : scanner.reader.approximateDegrees(sample)) {
       degree += (double) each / sample.length;
     }
-    double unread = 1 - (double) scanner.countKept(sample) / Math.max(1, sample.length);
-    double share = scanner.canKeep(size * degree) ? unread / uses : unread;
+    double unread = 1 - (double) scanner.reader.cachedRows(sample) / Math.max(1, sample.length);
+    double share = size * degree <= scanner.reader.cacheablePairs() ? unread / uses : unread;
     return size * (KEPT_ROW + KEPT_PAIR * degree + share * (ROW + PAIR * degree));
   }
 

@@ -5,9 +5,8 @@ import static reach.store.HouseholdNumbers.BUCKETS;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
-import reach.store.PairKeys;
+import reach.store.PairBuffer;
 import reach.store.SnapshotReader;
-import reach.wire.Radix;
 
 /// Reads any number of lists or rows, in batches that fit the processor's cache.
 final class Scanner {
@@ -24,30 +23,26 @@ final class Scanner {
     void visit(int household, int[] segments, int count);
   }
 
-  @FunctionalInterface
-  private interface BatchReader {
-    /// @param order each segment that is not empty, ascending, as `segment << 32 | place`
-    void read(long[] order, int firstBucket, int endBucket);
-  }
+  private static final int BATCH_PAIRS = 1 << 15;
 
-  private static final int BATCH_PAIRS = 1 << 16;
+  /// Short lists are read whole, however little of them is wanted, so their number is limited too.
+  private static final int BATCH_LISTS = 1 << 10;
+
+  private static final int MOST_KEPT_PAIRS = 1 << 19;
+
+  /// A scanner lasts for one request, which is too short to repay growing a buffer.
+  private static final ThreadLocal<PairBuffer> BUFFERS = ThreadLocal.withInitial(PairBuffer::new);
 
   final SnapshotReader reader;
   final SnapshotKey key;
-  private final RowCache rowCache;
   private final Runnable checkpoint;
-  private final RowBatch rowBatch = new RowBatch();
+  private final PairBuffer batch = BUFFERS.get();
   private long scannedPairs;
+  private int[] row = IntArrays.EMPTY_ARRAY;
 
-  /// A batch of lists, or one row.
-  private int[] buffer = IntArrays.EMPTY_ARRAY;
-
-  private int buffered;
-
-  Scanner(SnapshotReader reader, SnapshotKey key, RowCache rowCache, Runnable checkpoint) {
+  Scanner(SnapshotReader reader, SnapshotKey key, Runnable checkpoint) {
     this.checkpoint = checkpoint;
     this.key = key;
-    this.rowCache = rowCache;
     this.reader = reader;
   }
 
@@ -57,176 +52,106 @@ final class Scanner {
 
   /// Adds the segments' households in some of a set's buckets to it.
   void addLists(int[] segments, BitSet buckets, HouseholdSet set) {
-    inBatches(
+    wholeLists(
         segments,
         buckets,
-        (order, first, end) ->
-            reader.lists(
-                segmentsOf(order),
-                first,
-                end,
-                (keys, count) -> {
-                  scannedPairs += count;
-                  for (int i = 0; i < count; i++) {
-                    set.add(set.buckets.indexOf(PairKeys.minor(keys[i])));
-                  }
-                }));
+        (_, households, from, to) -> {
+          for (int i = from; i < to; i++) {
+            set.add(set.buckets.indexOf(households[i]));
+          }
+        });
   }
 
   /// Visits distinct segments' households that are in a set. A list may come in pieces, but each
   /// household comes with its segments in their order. The visitor may remove households from the
   /// set, and may then still be shown them.
   void lists(int[] segments, HouseholdSet among, ListVisitor visitor) {
-    inBatches(
+    Buckets buckets = among.buckets;
+    wholeLists(
         segments,
-        among.buckets.chosen(),
-        (order, first, end) -> {
-          int[] sorted = segmentsOf(order);
-          ListBatch batch = new ListBatch(sorted, among);
-          buffered = 0;
-          reader.lists(sorted, first, end, batch);
-          Arrays.fill(batch.starts, batch.next, batch.starts.length, buffered);
-          long[] byPlace = new long[order.length];
-          Arrays.setAll(byPlace, i -> order[i] << 32 | i);
-          for (long entry : sorted(byPlace)) {
-            int from = batch.starts[(int) entry];
-            int to = batch.starts[(int) entry + 1];
-            if (from < to) {
-              visitor.visit((int) (entry >>> 32), buffer, from, to);
-            }
+        buckets.chosen(),
+        (place, households, from, to) -> {
+          int kept = from;
+          for (int i = from; i < to; i++) {
+            int index = buckets.indexOf(households[i]);
+            households[kept] = index;
+            kept += among.bit(index);
+          }
+          if (from < kept) {
+            visitor.visit(place, households, from, kept);
           }
         });
   }
 
-  /// Puts a batch's households that are in a set in the buffer, and notes where each list starts.
-  private final class ListBatch implements SnapshotReader.Sink {
-    private final int[] segments;
-    private final HouseholdSet among;
-    private final int[] starts;
-
-    /// The first list that has not started.
-    private int next;
-
-    ListBatch(int[] segments, HouseholdSet among) {
-      this.segments = segments;
-      this.among = among;
-      starts = new int[segments.length + 1];
-    }
-
-    @Override
-    public void accept(long[] keys, int count) {
-      scannedPairs += count;
-      int kept = 0;
-      for (int i = 0; i < count; i++) {
-        long key = keys[i];
-        keys[kept] = key;
-        kept += among.bit(among.buckets.indexOf(PairKeys.minor(key)));
-      }
-      buffer = IntArrays.grow(buffer, buffered + kept, buffered);
-      int[] out = buffer;
-      int at = buffered;
-      long nextKey = keyOf(next);
-      for (int i = 0; i < kept; i++) {
-        while (keys[i] >= nextKey) {
-          starts[next++] = at;
-          nextKey = keyOf(next);
-        }
-        out[at++] = among.buckets.indexOf(PairKeys.minor(keys[i]));
-      }
-      buffered = at;
-    }
-
-    private long keyOf(int list) {
-      return list < segments.length ? PairKeys.of(segments[list], 0) : Long.MAX_VALUE;
-    }
-  }
-
-  /// Cuts a read into stretches of the segments, and a long list into ranges of buckets.
-  private void inBatches(int[] segments, BitSet buckets, BatchReader batches) {
-    int[] sizes = reader.sizes(segments);
+  /// Visits households by their numbers. It cuts a read into stretches of the segments, and a long
+  /// list into ranges of buckets.
+  private void wholeLists(int[] segments, BitSet buckets, ListVisitor visitor) {
+    int[] sizes = reader.approximateSizes(segments);
     Buckets.forEachRange(
         buckets,
         (first, end) -> {
           long most = (long) BATCH_PAIRS * BUCKETS / (end - first);
           for (int from = 0, to; from < segments.length; from = to) {
             long pairs = sizes[from];
-            for (to = from + 1; to < segments.length && pairs + sizes[to] <= most; to++) {
+            int last = Math.min(segments.length, from + BATCH_LISTS);
+            for (to = from + 1; to < last && pairs + sizes[to] <= most; to++) {
               pairs += sizes[to];
             }
-            long[] order = orderOf(segments, sizes, from, to);
-            int parts = (int) Math.min(end - first, Math.ceilDiv(pairs, most));
+            int[] some = Arrays.copyOfRange(segments, from, to);
+            int parts = Math.clamp(Math.ceilDiv(pairs, most), 1, end - first);
             for (int part = 0; part < parts; part++) {
               checkpoint.run();
-              batches.read(
-                  order,
+              reader.readLists(
+                  some,
                   first + (end - first) * part / parts,
-                  first + (end - first) * (part + 1) / parts);
+                  first + (end - first) * (part + 1) / parts,
+                  batch);
+              visitBatch(from, some.length, visitor);
             }
           }
         });
   }
 
-  private static long[] orderOf(int[] segments, int[] sizes, int from, int to) {
-    long[] order = new long[to - from];
-    int count = 0;
-    for (int place = from; place < to; place++) {
-      order[count] = (long) segments[place] << 32 | place;
-      count += Integer.signum(sizes[place]);
+  /// Visits the lists or rows in the batch that are not empty.
+  private void visitBatch(int firstPlace, int count, ListVisitor visitor) {
+    if (batch.values.length > MOST_KEPT_PAIRS) {
+      BUFFERS.remove();
     }
-    return sorted(count == order.length ? order : Arrays.copyOf(order, count));
-  }
-
-  private static long[] sorted(long[] values) {
-    for (int i = 1; i < values.length; i++) {
-      if (values[i - 1] > values[i]) {
-        return Radix.sortByHighHalf(values, values.length);
+    for (int i = 0; i < count; i++) {
+      if (batch.length(i) > 0) {
+        scannedPairs += batch.length(i);
+        visitor.visit(firstPlace + i, batch.values, batch.starts[i], batch.ends[i]);
       }
     }
-    return values;
-  }
-
-  private static int[] segmentsOf(long[] order) {
-    int[] segments = new int[order.length];
-    for (int i = 0; i < segments.length; i++) {
-      segments[i] = (int) (order[i] >>> 32);
-    }
-    return segments;
   }
 
   /// Visits the rows of a set's households in ascending order, leaving out those that are empty.
   /// The visitor may remove those that it has seen.
   void rows(HouseholdSet households, RowVisitor visitor) {
-    long before = scannedPairs;
     households.forEachBatch(
-        numbers -> {
-          int[] degrees = reader.degrees(numbers);
-          for (int i = 0; i < numbers.length; i++) {
-            if (degrees[i] > 0) {
-              rowBatch.add(numbers[i], degrees[i]);
-              buffer = IntArrays.grow(buffer, degrees[i], 0);
-            }
-            if (rowBatch.pairs() >= BATCH_PAIRS) {
-              readRows(visitor, scannedPairs - before);
-            }
-          }
-        });
-    readRows(visitor, scannedPairs - before);
+        numbers ->
+            rows(
+                numbers,
+                (place, segments, from, to) -> {
+                  row = IntArrays.grow(row, to - from, 0);
+                  System.arraycopy(segments, from, row, 0, to - from);
+                  visitor.visit(numbers[place], row, to - from);
+                }));
   }
 
-  /// @param earlierPairs those of the same read's earlier batches
-  private void readRows(RowVisitor visitor, long earlierPairs) {
-    checkpoint.run();
-    rowCache.fill(key, rowBatch);
-    int[] fresh = rowBatch.fillRest(reader);
-    if (fresh.length > 0 && canKeep((double) earlierPairs + rowBatch.pairs())) {
-      rowCache.keep(key, rowBatch, fresh);
+  /// Visits distinct households' rows in their order, each whole, as if they were lists.
+  void rows(int[] households, ListVisitor visitor) {
+    int[] degrees = reader.approximateDegrees(households);
+    for (int from = 0, to; from < households.length; from = to) {
+      long pairs = degrees[from];
+      int last = Math.min(households.length, from + BATCH_LISTS);
+      for (to = from + 1; to < last && pairs + degrees[to] <= BATCH_PAIRS; to++) {
+        pairs += degrees[to];
+      }
+      checkpoint.run();
+      reader.readRows(Arrays.copyOfRange(households, from, to), batch);
+      visitBatch(from, to - from, visitor);
     }
-    for (int row = 0; row < rowBatch.size(); row++) {
-      rowBatch.copy(row, buffer, 0);
-      visitor.visit(rowBatch.household(row), buffer, rowBatch.degree(row));
-    }
-    scannedPairs += rowBatch.pairs();
-    rowBatch.clear();
   }
 
   /// Removes the households that have no live pair.
@@ -240,15 +165,5 @@ final class Scanner {
             }
           }
         });
-  }
-
-  /// Whether a read of rows with this many pairs would leave them all in the cache.
-  boolean canKeep(double pairs) {
-    return pairs <= rowCache.maxPairsOfARead();
-  }
-
-  /// How many of these households' rows are in the cache.
-  int countKept(int[] households) {
-    return rowCache.countKept(key, households);
   }
 }

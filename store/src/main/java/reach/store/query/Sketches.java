@@ -3,6 +3,8 @@ package reach.store.query;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.question.Question;
 import reach.question.Segments;
 import reach.sketch.Columns;
@@ -97,19 +99,32 @@ final class Sketches {
     if (room < 0) {
       return new Sketch.Oversized(weight[0]);
     }
-    HouseholdSet sent = new HouseholdSet(members.buckets);
+    IntArrayList sent = new IntArrayList();
     int[] lengths = new int[households.size()];
     for (int row = 0; row < lengths.length; row++) {
       if (degrees.getInt(row) <= Math.min(cap, room)) {
         lengths[row] = degrees.getInt(row);
         room -= lengths[row];
-        sent.add(sent.buckets.indexOf(households.getInt(row)));
+        sent.add(row);
       }
     }
     Lists rows = Lists.ofLengths(lengths);
-    IntArrayList entries = IntArrayList.wrap(rows.entries(), 0);
-    scanner.rows(sent, (_, row, count) -> entries.addElements(entries.size(), row, 0, count));
+    long before = scanner.scannedPairs();
+    scanner.rows(
+        sent.intStream().map(households::getInt).toArray(),
+        (place, segments, from, to) -> {
+          int row = sent.getInt(place);
+          requireSound(to - from == lengths[row]);
+          System.arraycopy(segments, from, rows.entries(), rows.start(row), to - from);
+        });
+    requireSound(scanner.scannedPairs() - before == rows.entries().length);
     return new Rows(fingerprints(households.toIntArray()), rows, degrees.toIntArray());
+  }
+
+  private static void requireSound(boolean rowsMatchDegrees) {
+    if (!rowsMatchDegrees) {
+      throw new Refusal(Reason.DAMAGED, "a row's length is not its household's degree");
+    }
   }
 
   private Rows rowsFrom(ColumnCollector lists, int[] segments, int cap) {

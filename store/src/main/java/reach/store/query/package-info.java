@@ -4,7 +4,7 @@
 /// row, whichever costs less. The choice changes no answer. It holds a few bits for each household
 /// on its arc, one batch of pairs, and no more of a sketch than it may send.
 ///
-/// Only [reach.store.query.Answers] and the caches of clauses and rows are shared between threads.
+/// Only [reach.store.query.Answers] and the cache of clauses are shared between threads.
 @NullMarked
 package reach.store.query;
 

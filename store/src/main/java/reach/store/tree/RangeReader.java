@@ -114,6 +114,11 @@ public final class RangeReader {
     }
   }
 
+  /// The changes that were added so far. The list is the caller's until the next [#start].
+  public Longs sum() {
+    return sum;
+  }
+
   /// The pairs that are present, as additions, once every place is added. The list is the caller's
   /// until the next [#start].
   public Longs present() {

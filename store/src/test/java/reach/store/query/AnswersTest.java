@@ -41,7 +41,7 @@ class AnswersTest {
     }
   }
 
-  /// The first case has lists and rows of several batches. In the others the caches overflow.
+  /// The first case has lists and rows of several batches. In the others the cache overflows.
   @ParameterizedTest
   @CsvSource({
     "1, 150000, 2000, 150000, 2, 4000000",
@@ -55,7 +55,7 @@ class AnswersTest {
     Scenario scenario = new Scenario(seed, households, segments);
     PairModel model = scenario.changingModel(8, pairs);
     try (Store store = LsmStore.open(dir, "test/0")) {
-      Answers answers = new Answers(store, "test/0", new ClauseCache(cached), new RowCache(cached));
+      Answers answers = new Answers(store, "test/0", new ClauseCache(cached));
       model.feed(store, 6);
       store.flush();
       for (int turn = 0; turn < turns; turn++) {
