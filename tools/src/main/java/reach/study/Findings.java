@@ -67,7 +67,7 @@ record Findings(List<Finding> trials) {
                           Finding::x, TreeMap::new, collectingAndThen(toList(), measure::of)));
           String name = sweep.method + ", " + label(shape);
           lines.add(
-              new Plot.Line(name, sweeps.indexOf(sweep), shape == Shape.CLASSIC_DEEP, points));
+              new Plot.Line(name, sweeps.indexOf(sweep), shapes().indexOf(shape) > 0, points));
         }
       }
       panels.add(new Plot.Panel(measure.title, lines));
