@@ -54,36 +54,6 @@ public record PlanAnswer(
         null);
   }
 
-  public PlanAnswer withUnmatched(List<String> unmatched) {
-    return new PlanAnswer(
-        snapshot,
-        reach,
-        reachLow,
-        reachHigh,
-        exact,
-        segments,
-        sketch,
-        comparison,
-        unmatched,
-        poolExhausted,
-        cluster);
-  }
-
-  public PlanAnswer withPoolExhausted(boolean poolExhausted) {
-    return new PlanAnswer(
-        snapshot,
-        reach,
-        reachLow,
-        reachHigh,
-        exact,
-        segments,
-        sketch,
-        comparison,
-        unmatched,
-        poolExhausted,
-        cluster);
-  }
-
   public PlanAnswer withCluster(String cluster) {
     return new PlanAnswer(
         snapshot,

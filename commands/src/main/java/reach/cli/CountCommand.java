@@ -1,16 +1,12 @@
 package reach.cli;
 
-import static picocli.CommandLine.Help.Visibility.NEVER;
 import static reach.base.Checks.require;
 
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import reach.api.ReachRequest;
 import reach.client.ReachClient;
 
@@ -22,18 +18,7 @@ import reach.client.ReachClient;
 public final class CountCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
 
-  @Parameters(
-      paramLabel = "SEGMENT",
-      description = "The segments to count.",
-      showDefaultValue = NEVER)
-  private List<String> segments = new ArrayList<>();
-
-  @Option(
-      names = "--segment-file",
-      paramLabel = "FILE",
-      description = "More segments, from a file with one ID a line.",
-      showDefaultValue = NEVER)
-  private List<Path> segmentFiles = new ArrayList<>();
+  @Mixin private SegmentOptions segments;
 
   @Mixin private QuestionOptions question;
 
@@ -46,7 +31,7 @@ public final class CountCommand implements Callable<Integer> {
   }
 
   private int count() {
-    List<String> ids = IdLists.of(segments, segmentFiles);
+    List<String> ids = segments.ids();
     require(!ids.isEmpty(), "name the segments to count, or give --segment-file");
     var request = new ReachRequest(ids, question.target(), question.exact(), question.when());
     try (ReachClient client = connection.open()) {

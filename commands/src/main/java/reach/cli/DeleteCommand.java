@@ -3,14 +3,12 @@ package reach.cli;
 import static picocli.CommandLine.Help.Visibility.NEVER;
 import static reach.base.Checks.require;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import reach.api.IdLimits;
 import reach.api.ReachRequest;
 import reach.api.SegmentList;
@@ -35,11 +33,7 @@ public final class DeleteCommand implements Callable<Integer> {
 
   @Mixin private ConnectionOptions connection;
 
-  @Parameters(
-      paramLabel = "SEGMENT",
-      description = "The segments to delete.",
-      showDefaultValue = NEVER)
-  private List<String> segments = new ArrayList<>();
+  @Mixin private SegmentOptions segments;
 
   @Option(
       names = "--prefix",
@@ -47,13 +41,6 @@ public final class DeleteCommand implements Callable<Integer> {
       description = "Delete every segment that starts with this. It may be repeated.",
       showDefaultValue = NEVER)
   private List<String> prefixes = new ArrayList<>();
-
-  @Option(
-      names = "--segment-file",
-      paramLabel = "FILE",
-      description = "More segments, from a file with one ID a line.",
-      showDefaultValue = NEVER)
-  private List<Path> segmentFiles = new ArrayList<>();
 
   private int deletions;
   private long snapshot;
@@ -64,7 +51,7 @@ public final class DeleteCommand implements Callable<Integer> {
   }
 
   private int deleteAndReport() {
-    var all = new Selection(IdLists.decoded(prefixes), IdLists.of(segments, segmentFiles));
+    var all = new Selection(IdLists.decoded(prefixes), segments.ids());
     require(
         !all.segments().isEmpty() || !prefixes.isEmpty(),
         "name the segments to delete, or give --prefix");

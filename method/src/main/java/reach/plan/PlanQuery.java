@@ -101,16 +101,13 @@ public final class PlanQuery implements Query<PlanAnswer> {
             target.maxHouseholds(sizes),
             target.guessHouseholds(sizes),
             names::compare);
-    return setting -> {
-      PlanAnswer answer = answer(problem, setting);
-      IntPredicate present = segment -> offered.contains(segment) || barred.contains(segment);
-      return answer
-          .withUnmatched(Unmatched.in(request, names, present))
-          .withPoolExhausted(answer.segments().size() == mostPicks);
-    };
+    IntPredicate present = segment -> offered.contains(segment) || barred.contains(segment);
+    return setting -> answer(problem, present, mostPicks, setting);
   }
 
-  private PlanAnswer answer(Problem problem, Setting setting) {
+  /// @param mostPicks how many a plan has once it has taken every candidate
+  private PlanAnswer answer(
+      Problem problem, IntPredicate present, long mostPicks, Setting setting) {
     Budgets chosen = budgets.apply(setting.spec());
     Memory memory = new Memory(setting.limit());
     var scope =
@@ -155,7 +152,10 @@ public final class PlanQuery implements Query<PlanAnswer> {
             plan.pairs(),
             usage.scannedPairs(),
             usage.replyBytes()),
-        comparison);
+        comparison,
+        Unmatched.in(request, names, present),
+        gains.length == mostPicks,
+        /* cluster= */ null);
   }
 
   /// An exact comparison has no margin, so there the largest segments win by any lead at all.
