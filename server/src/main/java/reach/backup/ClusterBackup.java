@@ -77,7 +77,8 @@ final class ClusterBackup {
     String cluster = node.cluster().get().orElseThrow();
     // Names are committed before the blocks that use them, so this brings all that are needed.
     node.syncNames(job);
-    if (node.names().size() == 0 && previous.filter(backup -> backup.pairs() > 0).isPresent()) {
+    if (node.dictionary().names().size() == 0
+        && previous.filter(backup -> backup.pairs() > 0).isPresent()) {
       throw new Refusal(
           Reason.CONFLICT,
           "this cluster is empty, so its backup would only hide the one in %s. To fill the cluster, use `reach restore`."
@@ -91,7 +92,7 @@ final class ClusterBackup {
             group -> save(group, snapshot),
             () -> failed = true);
     job.report("saving the segments' names");
-    List<Chunk> names = SavedNames.save(used, node.names()::name, archive, job::check);
+    List<Chunk> names = SavedNames.save(used, node.dictionary().names()::name, archive, job::check);
     ManifestReader.ActiveSpec active = head.specAt(snapshot);
     var backup =
         new Backup(Backup.FORMAT, cluster, snapshot, active.number(), active.spec(), names, saved);

@@ -125,7 +125,7 @@ final class ClusterRestore {
     // Without this, a gateway that has just started would append every known name again.
     node.syncNames(job);
     var segments =
-        new Renumbering(names -> job.insist(deadline -> node.names().intern(names, deadline)));
+        new Renumbering(names -> job.insist(deadline -> node.dictionary().intern(names, deadline)));
     for (Chunk page : backup.segmentNames()) {
       job.check();
       segments.add(SavedNames.load(archive, page));
@@ -186,7 +186,7 @@ final class ClusterRestore {
   /// The count comes from the new replicas, so it also waits until they can answer.
   private void checkPairs() {
     job.report("counting the pairs");
-    RoaringBitmap all = RoaringBitmap.bitmapOfRange(0, node.names().size());
+    RoaringBitmap all = RoaringBitmap.bitmapOfRange(0, node.dictionary().names().size());
     long pairs = job.insist(deadline -> node.queries().total(all, deadline)).pairs();
     if (pairs != backup.pairs()) {
       throw new Refusal(

@@ -25,7 +25,7 @@ public final class Coordinator {
       Host host,
       Jobs jobs,
       ManifestClient manifest,
-      Dictionary names,
+      Dictionary dictionary,
       Queries queries,
       Supplier<Optional<String>> cluster) {
     /// Learns every name that was committed before this call.
@@ -33,7 +33,7 @@ public final class Coordinator {
       var _ =
           job.insist(
               deadline -> {
-                names.sync(deadline);
+                dictionary.sync(deadline);
                 return true;
               });
     }

@@ -12,7 +12,6 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.CertificateEncodingException;
-import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,6 +30,7 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -79,10 +79,12 @@ public final class Authority {
   /// Reads what [#save] wrote.
   public static Authority load(Path folder) throws IOException {
     Credentials own = Credentials.read(folder, "ca");
-    return new Authority(
-        new X509CertificateHolder(encoded(own.chain().getFirst())),
-        own.key(),
-        Files.readString(folder.resolve("token")).strip());
+    String token = Files.readString(folder.resolve("token")).strip();
+    try {
+      return new Authority(new JcaX509CertificateHolder(own.chain().getFirst()), own.key(), token);
+    } catch (CertificateEncodingException e) {
+      throw new IOException("ca.pem cannot be used", e);
+    }
   }
 
   /// Writes `ca.key`, `ca.pem` and `token`.
@@ -176,14 +178,6 @@ public final class Authority {
       return generator.generateKeyPair();
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JDK has no P-256 keys", e);
-    }
-  }
-
-  private static byte[] encoded(X509Certificate certificate) throws IOException {
-    try {
-      return certificate.getEncoded();
-    } catch (CertificateEncodingException e) {
-      throw new IOException("ca.pem cannot be used", e);
     }
   }
 

@@ -13,10 +13,6 @@ public record Section(int first, int end) {
     return end - first;
   }
 
-  public boolean contains(Section other) {
-    return first <= other.first && other.end <= end;
-  }
-
   /// This section cut into parts of nearly equal size.
   public List<Section> split(int parts) {
     return IntStream.range(0, parts)

@@ -117,7 +117,7 @@ public final class Deputy implements AutoCloseable {
   private Duration greet(List<Member> peers) {
     Deadline deadline = host.scheduler().after(GREETING_PERIOD);
     for (Member peer : peers) {
-      var _ = host.transport().call(peer.rpc(), Transport.PING, new byte[0], deadline);
+      var _ = host.transport().ping(peer.rpc(), deadline);
     }
     return GREETING_PERIOD;
   }

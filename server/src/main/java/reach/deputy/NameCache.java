@@ -9,14 +9,13 @@ import reach.base.Deadline;
 import reach.catalog.Catalog;
 import reach.runtime.Coalescer;
 import reach.runtime.Scheduler;
+import reach.runtime.Timing;
 
 /// The entries of the name log that a deputy fetched last, so that its gateways share each fetch.
 final class NameCache {
   private static final long MAX_BYTES = 96 << 20;
   private static final int OVERHEAD_BYTES = 96;
   private static final int REPLY_BYTES = 768 << 10;
-  private static final Duration POLL_PERIOD = Duration.ofMillis(500);
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final Scheduler scheduler;
   private final Catalog catalog;
@@ -50,7 +49,7 @@ final class NameCache {
     }
     boolean due = nextPoll.passed();
     if (due) {
-      nextPoll = scheduler.after(POLL_PERIOD);
+      nextPoll = scheduler.after(Timing.UPKEEP_PERIOD);
     }
     return due;
   }
@@ -63,7 +62,7 @@ final class NameCache {
 
   private List<byte[]> fetch(long from) {
     if (cached(from).isEmpty()) {
-      keep(from, catalog.readNames(from, scheduler.after(TIMEOUT)));
+      keep(from, catalog.readNames(from, scheduler.after(Timing.LONG_TIMEOUT)));
     }
     return cached(from);
   }

@@ -10,12 +10,12 @@ import reach.runtime.Coalescer;
 import reach.runtime.Deputies;
 import reach.runtime.Host;
 import reach.runtime.Scheduler;
+import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
 /// On a deputy, looks blocks up for other log nodes. Those that are near each other in the log
 /// share one look-up.
 public final class PageRelay {
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private final Scheduler scheduler;
   private final ManifestClient manifest;
@@ -43,7 +43,7 @@ public final class PageRelay {
     BlockPage page = null;
     for (long after : starts.stream().sorted().distinct().toList()) {
       if (page == null || (after >= page.last() && page.last() < page.newest())) {
-        page = manifest.pageFromLeader(after, scheduler.after(TIMEOUT));
+        page = manifest.pageFromLeader(after, scheduler.after(Timing.QUICK_TIMEOUT));
       }
       pages.put(after, page.from(after));
     }

@@ -16,13 +16,10 @@ import reach.manifest.Token;
 import reach.runtime.Timing;
 
 /// Checks bearer tokens. The founding token is an operator's, and works even without the catalog.
-final class Access {
+record Access(FoundingToken foundingToken, ManifestClient manifest) {
 
   /// A healthy catalog answers within this, so most requests never have their body read early.
   private static final Duration FIRST_TRY = Duration.ofMillis(100);
-
-  private final FoundingToken foundingToken;
-  private final ManifestClient manifest;
 
   /// What a route asks of a token.
   enum Right {
@@ -40,11 +37,6 @@ final class Access {
         case OPERATOR -> true;
       };
     }
-  }
-
-  Access(FoundingToken foundingToken, ManifestClient manifest) {
-    this.foundingToken = foundingToken;
-    this.manifest = manifest;
   }
 
   static String nameOf(Token.Role role) {

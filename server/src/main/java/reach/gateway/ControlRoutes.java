@@ -19,7 +19,7 @@ import reach.manifest.Token;
 import reach.sketch.SketchSpec;
 
 /// Serves the endpoints that the catalog answers: snapshots, specs, tokens and nodes.
-final class ControlRoutes {
+record ControlRoutes(ManifestClient manifest) {
   private static final Shape SETTING = new Whole(0, Integer.MAX_VALUE);
 
   static final Fields SPEC =
@@ -30,8 +30,6 @@ final class ControlRoutes {
               "degree_cap", SETTING,
               "sketch_pairs", SETTING));
   static final Fields TOKEN = new Fields(Map.of("name", new Text(), "role", new Text()));
-
-  private final ManifestClient manifest;
 
   record CurrentSpec(
       int spec,
@@ -46,16 +44,13 @@ final class ControlRoutes {
 
   record IssuedToken(String name, String role, String token) {}
 
-  ControlRoutes(ManifestClient manifest) {
-    this.manifest = manifest;
-  }
-
   Reply snapshot(Exchange exchange) {
     return Reply.ok(Map.of("snapshot", exchange.solve(When.NOW, manifest::head).snapshot()));
   }
 
   Reply currentSpec(Exchange exchange) {
-    ManifestReader.ActiveSpec active = activeSpec(exchange);
+    ManifestReader.Head head = exchange.solve(When.NOW, manifest::head);
+    ManifestReader.ActiveSpec active = head.specAt(head.snapshot());
     SketchSpec spec = active.spec();
     return Reply.ok(
         new CurrentSpec(
@@ -126,11 +121,6 @@ final class ControlRoutes {
 
   Reply status(Exchange exchange) {
     return Reply.ok(manifest.status(exchange.deadline()));
-  }
-
-  private ManifestReader.ActiveSpec activeSpec(Exchange exchange) {
-    ManifestReader.Head head = exchange.solve(When.NOW, manifest::head);
-    return head.specAt(head.snapshot());
   }
 
   private static JsonBody read(Exchange exchange, Fields shape) throws IOException {

@@ -11,7 +11,7 @@ import reach.gateway.JsonBody.Ids;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
-import reach.names.Dictionary;
+import reach.plan.Names;
 import reach.plan.SizeQuery;
 import reach.sketch.Sharding;
 
@@ -45,8 +45,8 @@ record DeletionRoute(Backend backend, Sharding sharding) {
   }
 
   private RoaringBitmap matches(JsonBody body, Deadline deadline) {
-    Dictionary names = backend.dictionary();
-    names.sync(deadline);
+    backend.dictionary().sync(deadline);
+    Names names = backend.dictionary().names();
     RoaringBitmap matches =
         names
             .checkedBy(() -> deadline.check("the search by prefix"))

@@ -6,15 +6,16 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.apache.commons.io.function.IOFunction;
+import org.apache.commons.io.function.IOSupplier;
+import org.apache.commons.io.function.Uncheck;
 import org.eclipse.jetty.io.AbstractEndPoint;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
@@ -62,18 +63,6 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   private Duration timeout = Duration.ofMillis(Limits.TIMEOUT_MS);
   private byte @Nullable [] readEarly;
   private boolean reading;
-
-  /// Decodes a request's body.
-  @FunctionalInterface
-  interface BodyReader<T> {
-    T read(InputStream body) throws IOException;
-  }
-
-  /// Reads a request's body and builds something of it.
-  @FunctionalInterface
-  interface Parser<T> {
-    T parse() throws IOException;
-  }
 
   /// Waits for a place in the queue. It reserves no memory yet, since the token is still unchecked.
   ///
@@ -183,33 +172,25 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
 
   /// Reserves the memory that parsing is expected to take, and then parses. A long body takes a
   /// while, so it is parsed on a platform thread.
-  <T> T parse(long expectedBytes, Parser<T> parser) {
+  <T> T parse(long expectedBytes, IOSupplier<T> parser) {
     reservation.growTo(expectedBytes);
-    Supplier<T> unchecked =
-        () -> {
-          try {
-            return parser.parse();
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        };
-    return hasShortBody(context) ? unchecked.get() : Offload.call(unchecked);
+    return hasShortBody(context) ? Uncheck.get(parser) : Offload.call(parser.asSupplier());
   }
 
   /// Parses JSON that may hold long lists of IDs.
-  <T> T parseLists(BodyReader<T> reader) {
+  <T> T parseLists(IOFunction<InputStream, T> reader) {
     long length = Math.clamp(context.req().getContentLengthLong(), 0, Limits.QUERY_BYTES);
     return parse(JSON_FIXED_BYTES + 2 * length, () -> read(Limits.QUERY_BYTES, reader));
   }
 
-  <T> T read(long maxBytes, BodyReader<T> reader) throws IOException {
+  <T> T read(long maxBytes, IOFunction<InputStream, T> reader) throws IOException {
     return read(maxBytes, UnaryOperator.identity(), reader);
   }
 
   /// Reads the body, inflated if need be. One that is cut short or too long is refused.
   ///
   /// @param onWire wraps the bytes as they come from the network
-  <T> T read(long maxBytes, UnaryOperator<InputStream> onWire, BodyReader<T> reader)
+  <T> T read(long maxBytes, UnaryOperator<InputStream> onWire, IOFunction<InputStream, T> reader)
       throws IOException {
     if (context.req().getContentLengthLong() > maxBytes) {
       throw Bounded.tooLarge(maxBytes);
@@ -219,7 +200,7 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
     InputStream source = readEarly == null ? new FromClient() : new ByteArrayInputStream(readEarly);
     InputStream wire = onWire.apply(new Bounded(source, maxBytes));
     return switch (encoding.toLowerCase(Locale.ROOT)) {
-      case "identity" -> reader.read(wire);
+      case "identity" -> reader.apply(wire);
       case "gzip" -> inflate(wire, maxBytes, reader);
       default ->
           throw Problem.unsupported(
@@ -285,9 +266,9 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
     }
   }
 
-  private static <T> T inflate(InputStream wire, long maxBytes, BodyReader<T> reader) {
+  private static <T> T inflate(InputStream wire, long maxBytes, IOFunction<InputStream, T> reader) {
     try (InputStream inflated = Gzip.inflating(wire)) {
-      return reader.read(new Bounded(inflated, maxBytes));
+      return reader.apply(new Bounded(inflated, maxBytes));
     } catch (IOException e) {
       String cause = Objects.requireNonNullElse(e.getMessage(), "it is cut short");
       throw new Refusal(Reason.MALFORMED, "the body is not complete, valid gzip: " + cause);

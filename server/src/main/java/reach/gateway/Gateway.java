@@ -29,6 +29,7 @@ import reach.cluster.Credentials;
 import reach.cluster.FoundingToken;
 import reach.cluster.NodeConfig;
 import reach.names.Dictionary;
+import reach.plan.Names;
 import reach.rpc.Refusals;
 
 /// A running HTTP server, and the table of its routes.
@@ -54,7 +55,7 @@ public final class Gateway implements AutoCloseable {
     SSLContext tls = config.https() ? Credentials.forHttps(config.secrets()).serverContext() : null;
     Reply description = description();
     queues.report(meters);
-    Gauge.builder("reach.names", backend.dictionary(), Dictionary::size).register(meters);
+    Gauge.builder("reach.names", backend.dictionary().names(), Names::size).register(meters);
     Gauge.builder("reach.names.bytes", backend.dictionary(), Dictionary::bytesUsed)
         .register(meters);
     log = new AccessLog(config.data().resolve("access"));

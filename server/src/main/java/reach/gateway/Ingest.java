@@ -106,7 +106,7 @@ final class Ingest {
               "a batch with an op column needs an Idempotency-Key header, such as a random UUID, so that a retry cannot undo a later change");
         };
     try (var batch = new Batch(backend.dictionary(), scratch, turn::charge, checkOpColumn)) {
-      var guard = new SwapGuard(backend.dictionary(), batch);
+      var guard = new SwapGuard(backend.dictionary().names(), batch);
       int rows;
       try {
         rows =

@@ -92,7 +92,12 @@ final class BlockAuditor {
       Block block = missing.block();
       boolean kept = missing.snapshot() > manifest.progress().truncated();
       if (kept && !files.isSound(block.id()) && !turn.passed()) {
-        attempt(() -> copy(block));
+        try {
+          copy(block);
+        } catch (IOException | Refusal failure) {
+          // One block that cannot be had must not hold up the others.
+          LOG.debug("a block stays missing for now", failure);
+        }
       }
     }
     return publish(audit) < before ? Timing.RETRY_PERIOD : Timing.CHECK_PERIOD;
@@ -140,18 +145,5 @@ final class BlockAuditor {
     check(BlockFormat.header(bytes, groups).checksum() == block.checksum(), "a copy differs");
     files.repair(bytes);
     host.scheduler().pause(Duration.ofMillis(bytes.length / REPAIR_BYTES_PER_MILLI));
-  }
-
-  private interface Task {
-    void run() throws IOException;
-  }
-
-  /// One block that cannot be had must not hold up the others.
-  private static void attempt(Task task) {
-    try {
-      task.run();
-    } catch (IOException | Refusal failure) {
-      LOG.debug("a block stays missing for now", failure);
-    }
   }
 }

@@ -32,7 +32,6 @@ import reach.runtime.Timing;
 /// Each gateway has its own place in the ring of log nodes and uses the three that follow, so the
 /// load is even and there are few distinct triples. Later ones stand in for any that is slow.
 final class BlockCommitter {
-  private static final Duration ATTEMPT = Duration.ofSeconds(5);
 
   /// After this long without news, the catalog's time is read again, lest a block be born too old.
   private static final Duration STALE_TIME = Duration.ofMillis(BlockId.COMMIT_WINDOW_MILLIS / 2);
@@ -97,7 +96,7 @@ final class BlockCommitter {
           deadline,
           Retry.LATER,
           Reason.UNAVAILABLE::equals,
-          () -> storeOnce(block, deadline.atMost(ATTEMPT)));
+          () -> storeOnce(block, deadline.atMost(Timing.ATTEMPT_TIMEOUT)));
     } catch (Refusal refusal) {
       throw new Refusal(
           refusal.reason() == Reason.OVERLOADED ? Reason.OVERLOADED : Reason.UNAVAILABLE,

@@ -11,16 +11,7 @@ import reach.runtime.Host;
 import reach.runtime.Timing;
 
 /// Reads blocks from the other log nodes that hold them.
-final class BlockFetcher {
-  private final Host host;
-  private final ManifestClient manifest;
-  private final int groups;
-
-  BlockFetcher(Host host, ManifestClient manifest) {
-    this.host = host;
-    this.manifest = manifest;
-    groups = host.config().sharding().groups();
-  }
+record BlockFetcher(Host host, ManifestClient manifest) {
 
   /// @param read of blocks that all have the same holders
   List<BlockParts> read(SliceRead read, Deadline deadline) {
@@ -29,6 +20,7 @@ final class BlockFetcher {
     // Different readers favour different holders.
     Collections.rotate(holders, host.name().hashCode() & 0xFFFF);
     long bytes = read.blocks().stream().mapToLong(Block::bytes).sum();
+    int groups = host.config().sharding().groups();
     var hedgeDelay = LogNode.hedgeDelay(bytes * (read.end() - read.first()) / groups);
     return read.parse(
         host.hedger()

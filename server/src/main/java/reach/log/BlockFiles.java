@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.io.function.IOSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Reason;
@@ -260,13 +261,9 @@ final class BlockFiles {
     return folder.resolve(id.toString());
   }
 
-  private interface Read<T> {
-    T run() throws IOException;
-  }
-
-  private <T> T reading(BlockId id, Read<T> read) {
+  private <T> T reading(BlockId id, IOSupplier<T> read) {
     try {
-      return read.run();
+      return read.get();
     } catch (NoSuchFileException e) {
       throw new Refusal(Reason.UNAVAILABLE, "block " + id + " is not on this log node");
     } catch (FileSystemException failure) {

@@ -19,10 +19,6 @@ import reach.runtime.Versioned;
 /// other log nodes poll deputies, if the cluster has any.
 final class TailFollower implements AutoCloseable {
 
-  /// Polls begin this far apart for each node that polls the leader, which so gets 2,500 a second
-  /// at most.
-  private static final Duration SPACING_PER_NODE = Duration.ofNanos(400_000);
-
   private final Host host;
   private final ManifestClient manifest;
   private final TailCache tail;
@@ -54,9 +50,10 @@ final class TailFollower implements AutoCloseable {
   }
 
   private Duration follow() {
+    // The leader bears the polls of all these nodes.
     int pollers =
         deputies.all().isEmpty() ? manifest.layout().ring(Role.LOG).size() : deputies.all().size();
-    Deadline next = host.scheduler().after(SPACING_PER_NODE.multipliedBy(pollers));
+    Deadline next = host.scheduler().after(Timing.SPACING_PER_POLL.multipliedBy(pollers));
     long after = Math.max(tail.end(), manifest.newest().get() - BlockPage.MAX_BLOCKS / 2);
     BlockPage page = poll(after);
     tail.extend(page);

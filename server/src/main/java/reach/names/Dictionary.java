@@ -4,9 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.function.IntPredicate;
-import org.roaringbitmap.RoaringBitmap;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -18,7 +15,7 @@ import reach.runtime.Timing;
 
 /// A gateway's copy of the cluster's segment names. It follows the name log in the background, so
 /// it may lag until [#sync] is called.
-public final class Dictionary implements Names, AutoCloseable {
+public final class Dictionary implements AutoCloseable {
   /// The most segments that a cluster holds. Replay ignores later names, so every gateway of a
   /// cluster must agree on this.
   public static final int MAX_NAMES = 100_000_000;
@@ -83,39 +80,9 @@ public final class Dictionary implements Names, AutoCloseable {
     return table.bytesUsed();
   }
 
-  @Override
-  public int size() {
-    return table.size();
-  }
-
-  @Override
-  public int find(String name) {
-    return table.find(name);
-  }
-
-  @Override
-  public String name(int segment) {
-    return table.name(segment);
-  }
-
-  @Override
-  public int compare(int left, int right) {
-    return table.compare(left, right);
-  }
-
-  @Override
-  public List<String> unmatchedPrefixes(List<String> prefixes, IntPredicate present) {
-    return table.unmatchedPrefixes(prefixes, present);
-  }
-
-  @Override
-  public RoaringBitmap withPrefixes(List<String> prefixes) {
-    return table.withPrefixes(prefixes);
-  }
-
-  @Override
-  public Names checkedBy(Runnable checkpoint) {
-    return table.checkedBy(checkpoint);
+  /// The names that have arrived so far.
+  public Names names() {
+    return table;
   }
 
   @Override

@@ -27,7 +27,7 @@ public final class NameSieve {
   private final Coalescer<byte[], Long> entries;
   private final Hasher64 hasher;
 
-  // Only the combiner's thread uses these.
+  // Only the coalescer's thread uses these.
   private LongOpenHashSet young = new LongOpenHashSet();
   private LongOpenHashSet old = new LongOpenHashSet();
   private Deadline youngUntil;

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -13,44 +12,37 @@ import org.roaringbitmap.RoaringBitmap;
 import reach.plan.Names;
 
 /// Names numbered in the order in which they were first added, held outside the heap.
-public final class NameTable implements Names {
+final class NameTable implements Names {
   /// Bulk operations take each step for this many names before the next, so that their cache misses
   /// overlap.
   private static final int STRIDE = 128;
 
   /// No number depends on the seed. It is secret so that nobody can choose names that collide.
-  private final Hasher64 hasher = Hashing.komihash5_0(new SecureRandom().nextLong());
+  private final Hasher64 hasher;
 
   private final int capacity;
   private final NameText text;
   private final HashIndex index;
   private final PrefixIndex prefixIndex;
+  private final Runnable checkpoint;
 
   NameTable(Region textRegion, Region locatorRegion, int capacity, Arena arena) {
     this.capacity = capacity;
+    hasher = Hashing.komihash5_0(new SecureRandom().nextLong());
     text = new NameText(textRegion, locatorRegion, capacity);
     index = new HashIndex(text, arena);
     prefixIndex = new PrefixIndex(text);
+    checkpoint = () -> {};
   }
 
-  /// A table of just these names, in memory, for tests and studies. Repeats are skipped.
-  public static NameTable of(List<String> names) {
-    Arena arena = Arena.ofAuto();
-    long bytes = names.stream().mapToLong(name -> name.getBytes(UTF_8).length).sum();
-    MemorySegment text = arena.allocate(bytes + NameText.SLACK_BYTES);
-    MemorySegment locators = arena.allocate((long) Integer.BYTES * names.size(), Integer.BYTES);
-    var table = new NameTable(() -> text, () -> locators, names.size(), arena);
-    var list = new NameList();
-    for (String name : names) {
-      list.add(name);
-      if (list.full()) {
-        table.addAll(list);
-        list.clear();
-      }
-    }
-    table.addAll(list);
-    while (table.sortChunk()) {}
-    return table;
+  /// One query's view of the same names.
+  private NameTable(NameTable shared, Runnable checkpoint) {
+    this.checkpoint = checkpoint;
+    capacity = shared.capacity;
+    hasher = shared.hasher;
+    text = shared.text;
+    index = shared.index;
+    prefixIndex = shared.prefixIndex;
   }
 
   @Override
@@ -76,17 +68,17 @@ public final class NameTable implements Names {
 
   @Override
   public List<String> unmatchedPrefixes(List<String> prefixes, IntPredicate present) {
-    return prefixIndex.unmatched(prefixes, present, () -> {});
+    return prefixIndex.unmatched(prefixes, present, checkpoint);
   }
 
   @Override
   public RoaringBitmap withPrefixes(List<String> prefixes) {
-    return prefixIndex.find(prefixes, () -> {});
+    return prefixIndex.find(prefixes, checkpoint);
   }
 
   @Override
   public Names checkedBy(Runnable checkpoint) {
-    return new CheckedNames(this, prefixIndex, checkpoint);
+    return new NameTable(this, checkpoint);
   }
 
   /// Each name's number, or -1.

@@ -169,9 +169,9 @@ public final class Node implements AutoCloseable {
       BooleanSupplier voterReady,
       IncarnationTracker tracker)
       throws IOException {
-    Dictionary names = own(Dictionary.open(config.scratch(), catalog));
-    WarmUp warmUp = own(WarmUp.start(names, manifest, routes, host.transport()));
-    Solver solver = own(new Solver(routes, names, names::sync, meters));
+    Dictionary dictionary = own(Dictionary.open(config.scratch(), catalog));
+    WarmUp warmUp = own(WarmUp.start(dictionary, manifest, routes, host.transport()));
+    Solver solver = own(new Solver(routes, dictionary.names(), dictionary::sync, meters));
     BooleanSupplier othersReady =
         () -> voterReady.getAsBoolean() && warmUp.done() && solver.ready();
     // A missing group holds up every solver, so lag counts against health and not readiness.
@@ -186,12 +186,12 @@ public final class Node implements AutoCloseable {
     var backups =
         Coordinator.start(
             new Coordinator.Context(
-                host, own(new Jobs(host)), manifest, names, solver, tracker::history));
+                host, own(new Jobs(host)), manifest, dictionary, solver, tracker::history));
 
     var backend =
         new Backend(
             solver,
-            names,
+            dictionary,
             blocks::append,
             backups::poll,
             manifest,

@@ -23,14 +23,17 @@ final class WarmUp implements AutoCloseable {
   private final Thread thread;
   private volatile boolean done;
 
-  private WarmUp(Dictionary names, ManifestClient manifest, Routes routes, Transport transport) {
+  private WarmUp(
+      Dictionary dictionary, ManifestClient manifest, Routes routes, Transport transport) {
     thread =
-        Thread.ofVirtual().name("warm-up").unstarted(() -> run(names, manifest, routes, transport));
+        Thread.ofVirtual()
+            .name("warm-up")
+            .unstarted(() -> run(dictionary, manifest, routes, transport));
   }
 
   static WarmUp start(
-      Dictionary names, ManifestClient manifest, Routes routes, Transport transport) {
-    WarmUp warmUp = new WarmUp(names, manifest, routes, transport);
+      Dictionary dictionary, ManifestClient manifest, Routes routes, Transport transport) {
+    WarmUp warmUp = new WarmUp(dictionary, manifest, routes, transport);
     warmUp.thread.start();
     return warmUp;
   }
@@ -39,9 +42,10 @@ final class WarmUp implements AutoCloseable {
     return done;
   }
 
-  private void run(Dictionary names, ManifestClient manifest, Routes routes, Transport transport) {
+  private void run(
+      Dictionary dictionary, ManifestClient manifest, Routes routes, Transport transport) {
     try {
-      while (!catchUp(names, manifest)) {
+      while (!catchUp(dictionary, manifest)) {
         Thread.sleep(Retry.LATER);
       }
     } catch (InterruptedException _) {
@@ -58,13 +62,14 @@ final class WarmUp implements AutoCloseable {
     done = CompletableFuture.allOf(pings).handle((_, _) -> true).join();
   }
 
-  private static boolean catchUp(Dictionary names, ManifestClient manifest) {
+  private static boolean catchUp(Dictionary dictionary, ManifestClient manifest) {
     try {
       manifest.head(Deadline.after(Timing.ATTEMPT_TIMEOUT));
-      names.sync(Deadline.after(Timing.ATTEMPT_TIMEOUT));
+      dictionary.sync(Deadline.after(Timing.ATTEMPT_TIMEOUT));
       return true;
     } catch (Refusal refusal) {
-      LOG.info("not ready yet, with {} names read: {}", names.size(), refusal.detail());
+      LOG.info(
+          "not ready yet, with {} names read: {}", dictionary.names().size(), refusal.detail());
       return false;
     }
   }

@@ -7,29 +7,8 @@ import reach.runtime.HedgedCall.Attempt;
 
 /// For calls whose cost the caller knows. It asks nodes in the order given, and one more for each
 /// that refuses or takes longer than the call's delay. It gives up when too few are left.
-final class QuorumPolicy implements HedgePolicy {
-
-  private final List<Peer> candidates;
-  private final int needed;
-  private final Hedger.Call call;
-  private final LatencyEstimate latency;
-
-  QuorumPolicy(List<Peer> candidates, int needed, Hedger.Call call, LatencyEstimate latency) {
-    this.candidates = candidates;
-    this.needed = needed;
-    this.call = call;
-    this.latency = latency;
-  }
-
-  @Override
-  public List<Peer> candidates() {
-    return candidates;
-  }
-
-  @Override
-  public int needed() {
-    return needed;
-  }
+record QuorumPolicy(List<Peer> candidates, int needed, Hedger.Call call, LatencyEstimate latency)
+    implements HedgePolicy {
 
   /// The newest attempts are the ones counted on, so the oldest of those decides.
   @Override

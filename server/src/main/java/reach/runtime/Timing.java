@@ -61,5 +61,13 @@ public final class Timing {
   /// few seconds of each other.
   public static final Duration WAIT_FOR_ALL = Duration.ofSeconds(3);
 
+  /// How long a list of the shard nodes that hold no replica is used. Making one reads every
+  /// group's placement, and an old one only spreads the work less well.
+  public static final Duration SPARES_TRUSTED = Duration.ofSeconds(2);
+
+  /// The rest that each long poll costs, so that a node makes or gets 2,500 a second at most. When
+  /// snapshots come faster than that allows, each reply brings several.
+  public static final Duration SPACING_PER_POLL = Duration.ofNanos(400_000);
+
   private Timing() {}
 }

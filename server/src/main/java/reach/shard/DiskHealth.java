@@ -2,6 +2,7 @@ package reach.shard;
 
 import java.io.IOException;
 import java.time.Duration;
+import org.apache.commons.io.function.IORunnable;
 import reach.base.Deadline;
 import reach.runtime.Scheduler;
 
@@ -9,10 +10,6 @@ import reach.runtime.Scheduler;
 /// stays full or broken.
 final class DiskHealth {
   private static final Duration MEMORY = Duration.ofSeconds(5);
-
-  interface Write {
-    void run() throws IOException;
-  }
 
   private final Scheduler scheduler;
   private volatile Deadline failingUntil;
@@ -22,7 +19,7 @@ final class DiskHealth {
     failingUntil = scheduler.after(Duration.ZERO);
   }
 
-  void watch(Write write) throws IOException {
+  void watch(IORunnable write) throws IOException {
     try {
       write.run();
     } catch (IOException failure) {

@@ -4,6 +4,8 @@ import static reach.base.Checks.invariant;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.function.IOConsumer;
+import org.apache.commons.io.function.IOFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Reason;
@@ -14,14 +16,6 @@ import reach.store.Store;
 /// meets damage retires it.
 final class GuardedStore {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedStore.class);
-
-  interface Use<T> {
-    T apply(Store store) throws IOException;
-  }
-
-  interface Action {
-    void run(Store store) throws IOException;
-  }
 
   private final Store store;
   private final String name;
@@ -38,7 +32,7 @@ final class GuardedStore {
     this.name = name;
   }
 
-  <T> T use(Use<T> use) throws IOException {
+  <T> T use(IOFunction<Store, T> use) throws IOException {
     enter();
     try {
       return use.apply(store);
@@ -52,10 +46,10 @@ final class GuardedStore {
     }
   }
 
-  void run(Action action) throws IOException {
+  void run(IOConsumer<Store> action) throws IOException {
     use(
         open -> {
-          action.run(open);
+          action.accept(open);
           return open;
         });
   }

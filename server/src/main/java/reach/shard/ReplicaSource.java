@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.apache.commons.io.function.IOFunction;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -61,16 +62,12 @@ final class ReplicaSource {
     serve(RELEASE, Release.class, this::release);
   }
 
-  private interface Method<T> {
-    byte[] answer(T request) throws IOException;
-  }
-
-  private <T> void serve(String name, Class<T> type, Method<T> method) {
+  private <T> void serve(String name, Class<T> type, IOFunction<T, byte[]> method) {
     host.transport()
         .serve(
             name,
             (request, deadline) ->
-                worker.call(() -> method.answer(Versioned.read(request, type)), deadline));
+                worker.call(() -> method.apply(Versioned.read(request, type)), deadline));
   }
 
   private Offer acquire(Acquire request) throws IOException {

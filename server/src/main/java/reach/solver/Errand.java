@@ -2,6 +2,7 @@ package reach.solver;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import reach.question.Reply;
 import reach.question.Request;
 import reach.question.RequestSplitter;
 import reach.rpc.Refusals;
+import reach.runtime.Timing;
 import reach.sketch.Sharding;
 
 /// One request on its way to many groups. It knows which of them it is waiting for, so that a
@@ -49,6 +51,11 @@ final class Errand {
     this.deadline = deadline;
     snapshot = Request.snapshotOf(request);
     digest = Request.digestOf(request);
+  }
+
+  /// How long a query waits before it finds out whether some group is missing.
+  static Duration beforeRollCall(Deadline deadline) {
+    return Collections.min(List.of(deadline.remaining().dividedBy(2), Timing.QUICK_TIMEOUT));
   }
 
   /// The request, listing only a section's own households.

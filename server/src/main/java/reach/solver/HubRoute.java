@@ -1,6 +1,5 @@
 package reach.solver;
 
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,8 +21,6 @@ record HubRoute(List<Section> sections, Hubs hubs, ToIntFunction<Section> hubGro
     CompletableFuture<byte[]> call(Section section, byte[] message, Deadline deadline);
   }
 
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
-
   @Override
   public void deliver(Errand errand, Receiver receiver) {
     errand.visit(
@@ -34,8 +31,7 @@ record HubRoute(List<Section> sections, Hubs hubs, ToIntFunction<Section> hubGro
                 Hub.request(section, errand.kind, errand.requestFor(section)),
                 errand.deadline),
         (section, call) -> {
-          Duration half = errand.deadline.remaining().dividedBy(2);
-          if (!Refusals.endsWithin(call, half.compareTo(PATIENCE) < 0 ? half : PATIENCE)) {
+          if (!Refusals.endsWithin(call, Errand.beforeRollCall(errand.deadline))) {
             callTheRoll(section, call, errand);
           }
           WireReader replies = new WireReader(errand.await(section, call));

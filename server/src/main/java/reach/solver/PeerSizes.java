@@ -17,6 +17,7 @@ import reach.cluster.Member;
 import reach.plan.SizeTable;
 import reach.rpc.Refusals;
 import reach.rpc.Transport;
+import reach.runtime.Timing;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
@@ -40,9 +41,7 @@ final class PeerSizes {
   /// A count that has brought nothing for this long is no longer worth waiting for.
   private static final Duration COUNT_TRUSTED = Duration.ofSeconds(30);
 
-  private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration PING_PERIOD = Duration.ofMillis(250);
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final Routes routes;
   private final Semaphore packing = new Semaphore(1);
@@ -136,11 +135,12 @@ final class PeerSizes {
     request.writeVarint(VERSION);
     request.writeLong(snapshot);
     Transport transport = routes.transport;
-    var reply = transport.call(peer.rpc(), METHOD, request.toBytes(), Deadline.after(TIMEOUT));
+    var reply =
+        transport.call(peer.rpc(), METHOD, request.toBytes(), Deadline.after(Timing.STEP_TIMEOUT));
     try {
       while (!Refusals.endsWithin(reply, PING_PERIOD)) {
-        Deadline silent = Deadline.after(PING_TIMEOUT);
-        Refusals.await(transport.call(peer.rpc(), Transport.PING, new byte[0], silent));
+        Deadline silent = Deadline.after(Timing.QUICK_TIMEOUT);
+        Refusals.await(transport.ping(peer.rpc(), silent));
       }
       return Refusals.await(reply);
     } finally {

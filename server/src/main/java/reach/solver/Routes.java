@@ -2,7 +2,6 @@ package reach.solver;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import reach.base.Deadline;
@@ -15,6 +14,7 @@ import reach.question.Request;
 import reach.rpc.Transport;
 import reach.runtime.Hedger;
 import reach.runtime.Scheduler;
+import reach.runtime.Timing;
 import reach.sketch.Sharding;
 import reach.stream.StreamRoutes;
 
@@ -31,8 +31,6 @@ public final class Routes {
   private static final int HUB_WEIGHT = 4;
 
   private static final int BULK_WEIGHT = 10;
-
-  private static final Duration HUBS_TRUSTED = Duration.ofSeconds(2);
 
   final Sharding sharding;
   final ManifestReader manifest;
@@ -55,7 +53,7 @@ public final class Routes {
     sections = all.split(rootOf(all.size()));
     hubs =
         Caffeine.newBuilder()
-            .expireAfterWrite(HUBS_TRUSTED)
+            .expireAfterWrite(Timing.SPARES_TRUSTED)
             .build(caller -> new HubTable(sections, manifest, caller));
   }
 

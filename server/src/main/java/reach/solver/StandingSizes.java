@@ -40,9 +40,6 @@ final class StandingSizes implements Follower.State, AutoCloseable {
   /// hour.
   private static final Duration LEAP_TIMEOUT = Duration.ofHours(6);
 
-  /// A query that has waited this long finds out whether some group is missing.
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
-
   private final Routes routes;
   private final ManifestReader manifest;
   private final Scheduler scheduler;
@@ -83,9 +80,7 @@ final class StandingSizes implements Follower.State, AutoCloseable {
   /// @param head a read of the catalog that covers the snapshot
   void await(long wanted, Head head, Deadline deadline) {
     follower.want(head);
-    Duration half = deadline.remaining().dividedBy(2);
-    if (snapshot.awaitAbove(
-        wanted - 1, scheduler, half.compareTo(PATIENCE) < 0 ? half : PATIENCE)) {
+    if (snapshot.awaitAbove(wanted - 1, scheduler, Errand.beforeRollCall(deadline))) {
       return;
     }
     // The roll call may meet a slow replica that the stream does not, so only a refusal awaits it.

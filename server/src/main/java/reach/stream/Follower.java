@@ -16,6 +16,7 @@ import reach.question.Step;
 import reach.runtime.LongPoll;
 import reach.runtime.Loop;
 import reach.runtime.Scheduler;
+import reach.runtime.Timing;
 import reach.sketch.Arc;
 
 /// A solver's end of the stream. One thread fetches every snapshot's step as soon as it exists,
@@ -29,7 +30,6 @@ public final class Follower implements AutoCloseable {
   public static final int MAX_LAG_SNAPSHOTS = 2_000;
 
   private static final Duration MAX_WAIT = Duration.ofMillis(250);
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
 
   /// What the follower keeps current. Its one thread makes every call, and repeats one that is
   /// refused.
@@ -112,7 +112,7 @@ public final class Follower implements AutoCloseable {
     if (!waiting.isEmpty()
         && !hasSpec(waiting.getFirst(), newestRead())
         && (nextRead.passed() || isFull())) {
-      want(manifest.head(scheduler.after(READ_TIMEOUT)));
+      want(manifest.head(scheduler.after(Timing.BRIEF_TIMEOUT)));
     }
     if (isTooFarBehind()) {
       dropSteps();

@@ -13,6 +13,7 @@ import reach.cluster.Section;
 import reach.question.Step;
 import reach.rpc.Refusals;
 import reach.runtime.Scheduler;
+import reach.runtime.Timing;
 import reach.runtime.Watermark;
 import reach.sketch.Arc;
 
@@ -21,9 +22,6 @@ import reach.sketch.Arc;
 /// Each section has its own cursor, so a step is fetched once. A section that is ahead of the
 /// others is not asked for more until its last reply is half used, which bounds the memory.
 final class Merger implements StepSource {
-  /// It rests this long for each poll that it begins, and so makes 2,500 a second at most. When
-  /// snapshots come faster than that allows, each reply brings several.
-  private static final Duration REST_PER_POLL = Duration.ofNanos(400_000);
 
   private final StreamRoutes routes;
   private final int turn;
@@ -76,7 +74,7 @@ final class Merger implements StepSource {
     }
     timer.cancel();
     if (restEnds.passed()) {
-      restEnds = routes.scheduler().after(REST_PER_POLL.multipliedBy(low.size()));
+      restEnds = routes.scheduler().after(Timing.SPACING_PER_POLL.multipliedBy(low.size()));
       low.forEach(Part::beginPoll);
     } else {
       timer = routes.scheduler().schedule(restEnds.remaining(), onReady);

@@ -16,6 +16,7 @@ import reach.manifest.ManifestReader;
 import reach.runtime.Hedger;
 import reach.runtime.LongPoll;
 import reach.runtime.Scheduler;
+import reach.runtime.Timing;
 import reach.runtime.Watermark;
 import reach.sketch.Arc;
 
@@ -30,11 +31,7 @@ public final class StreamRoutes {
   static final int MAX_DIRECT = 8;
   private static final int SOLVERS_PER_SERVER = 12;
   private static final int RELAYS_PER_SPARE = 3;
-  private static final Duration SPARES_TRUSTED = Duration.ofSeconds(2);
   private static final Duration REPLICA_DELAY = Duration.ofMillis(100);
-
-  /// Longer, so that a relay hedges its own slow replica before it is hedged itself.
-  private static final Duration RELAY_DELAY = Duration.ofMillis(250);
 
   private final Section all;
   private final ManifestReader manifest;
@@ -92,7 +89,7 @@ public final class StreamRoutes {
             after,
             newest,
             wanted -> new StepRequest(section, after, wanted, arc).toBytes(),
-            relayed ? RELAY_DELAY : REPLICA_DELAY));
+            relayed ? Timing.RELAY_HEDGE_DELAY : REPLICA_DELAY));
   }
 
   private List<Address> servers(Section section, int turn) {
@@ -115,7 +112,7 @@ public final class StreamRoutes {
       Set<Member> holders = new HashSet<>();
       IntStream.range(0, all.size()).forEach(group -> holders.addAll(manifest.replicas(group)));
       spares = manifest.shardNodes().stream().filter(node -> !holders.contains(node)).toList();
-      sparesExpire = scheduler().after(SPARES_TRUSTED);
+      sparesExpire = scheduler().after(Timing.SPARES_TRUSTED);
     }
     return spares;
   }

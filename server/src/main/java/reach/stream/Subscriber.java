@@ -10,20 +10,6 @@ import reach.sketch.Arc;
 /// before the sizes reach it, so a query never surveys a snapshot that is newer than the
 /// subscriber's, though it may survey an older one. The first call is to [#leap].
 public interface Subscriber {
-  /// Wants no pairs.
-  Subscriber NONE =
-      new Subscriber() {
-        @Override
-        public Arc arc() {
-          return new Arc(0, 0);
-        }
-
-        @Override
-        public void advance(List<Step> steps) {}
-
-        @Override
-        public void leap(long snapshot) {}
-      };
 
   /// Where it wants the changed pairs. This may widen, narrow or turn at any time, and must not
   /// block. Steps that were fetched before it widened or turned are normally fetched again.

@@ -98,7 +98,7 @@ class BatchesTest extends WithGateway {
     assertThat(server.saved())
         .hasSize(rows)
         .allMatch(pair -> pair.equals(Pair.of(pair.segment(), pair.segment())));
-    assertThat(server.dictionary.size()).isEqualTo(rows);
+    assertThat(server.dictionary.names().size()).isEqualTo(rows);
     assertThat(dir.resolve("names")).isEmptyDirectory();
   }
 
@@ -182,7 +182,7 @@ class BatchesTest extends WithGateway {
             .collect(Collectors.joining("", HEADER, ""));
 
     assertThat(problem(server.upload(swapped), 400)).contains("swapped", "many_segments=true");
-    assertThat(server.dictionary.size()).isEqualTo(2);
+    assertThat(server.dictionary.names().size()).isEqualTo(2);
     json(withQuery("many_segments=true", swapped), 200);
   }
 

@@ -26,9 +26,9 @@ class DeletionsTest extends WithGateway {
     json(delete("k", "{'segments': ['b', 'unknown'], 'prefixes': ['a/', 'z']}"), 200);
 
     var deleted = (Change.Delete) server.changes().getLast();
-    assertThat(Arrays.stream(deleted.segments()).mapToObj(server.dictionary::name))
+    assertThat(Arrays.stream(deleted.segments()).mapToObj(server.dictionary.names()::name))
         .containsExactly("a/1", "b", "a/2");
-    assertThat(server.dictionary.size()).isEqualTo(4);
+    assertThat(server.dictionary.names().size()).isEqualTo(4);
   }
 
   @Test

@@ -227,7 +227,7 @@ final class TestGateway implements AutoCloseable, Queries {
           var household = new Household(households.positions()[i], households.placements()[i]);
           for (int entry = pairs.starts()[i]; entry < pairs.starts()[i + 1]; entry++) {
             String sign = pairs.removes(entry) ? "-" : "";
-            rows.add(new Pair(sign + dictionary.name(pairs.segment(entry)), household));
+            rows.add(new Pair(sign + dictionary.names().name(pairs.segment(entry)), household));
           }
         }
       }

@@ -33,14 +33,14 @@ final class DictionaryBenchmark {
       report("restart, ms", time(() -> dictionary.sync(Samples.patient())) / 1e6);
       report(
           "prefix before sorting, ms",
-          time(() -> dictionary.withPrefixes(List.of("vendor7/"))) / 1e6);
+          time(() -> dictionary.names().withPrefixes(List.of("vendor7/"))) / 1e6);
       for (int round = 0; round < 3; round++) {
         timeLookups(dictionary, new Random(round));
       }
     }
     Files.delete(dir);
     NameTable sorted =
-        NameTable.of(
+        FixedNames.table(
             new AbstractList<>() {
               @Override
               public String get(int number) {
@@ -81,10 +81,10 @@ final class DictionaryBenchmark {
     long bulk = 0;
     long single = 0;
     for (int round = 0; round < lists; round++) {
-      NameList packed = Samples.list(draw(dictionary, random, length));
+      NameList packed = Samples.list(draw(dictionary.names(), random, length));
       bulk += time(() -> dictionary.findAll(packed));
-      List<String> names = draw(dictionary, random, length);
-      single += time(() -> names.forEach(dictionary::find));
+      List<String> names = draw(dictionary.names(), random, length);
+      single += time(() -> names.forEach(dictionary.names()::find));
     }
     report("bulk look-up, ns", (double) bulk / lists / length);
     report("single look-up, ns", (double) single / lists / length);

@@ -72,7 +72,7 @@ class DictionaryTest {
   @Test
   void followsTheLogUnasked() {
     log("a");
-    await().until(() -> dictionary.find("a") == 0);
+    await().until(() -> dictionary.names().find("a") == 0);
   }
 
   @Test
@@ -96,7 +96,7 @@ class DictionaryTest {
 
     catalog.showOnly(1);
     dictionary.sync(patient());
-    assertThat(dictionary.size()).isEqualTo(1);
+    assertThat(dictionary.names().size()).isEqualTo(1);
   }
 
   @Test
@@ -109,7 +109,7 @@ class DictionaryTest {
             () ->
                 assertThatThrownBy(() -> dictionary.sync(Deadline.after(Duration.ofMillis(50))))
                     .hasMessageContaining("format version 2"));
-    assertThat(dictionary.size()).isZero();
+    assertThat(dictionary.names().size()).isZero();
   }
 
   @Test
@@ -130,7 +130,7 @@ class DictionaryTest {
       batches.add(
           () ->
               IntStream.of(dictionary.intern(list(names), patient()))
-                  .mapToObj(dictionary::name)
+                  .mapToObj(dictionary.names()::name)
                   .toList()
                   .equals(names));
     }
@@ -166,7 +166,7 @@ class DictionaryTest {
       } while (!writer.isDone());
       writer.get();
     }
-    assertThat(IntStream.range(0, total).filter(n -> dictionary.find(Samples.name(n)) != n))
+    assertThat(IntStream.range(0, total).filter(n -> dictionary.names().find(Samples.name(n)) != n))
         .isEmpty();
   }
 
@@ -176,7 +176,7 @@ class DictionaryTest {
     RoaringBitmap before = new RoaringBitmap();
     for (int size = 0; size < 150_000; size += 30_000) {
       dictionary.intern(list(names(size, size + 30_000)), patient());
-      RoaringBitmap now = dictionary.withPrefixes(prefixes);
+      RoaringBitmap now = dictionary.names().withPrefixes(prefixes);
 
       assertThat(before.toArray()).isEqualTo(NameTableTest.matches(names(0, size), prefixes));
       assertThat(now.toArray()).isEqualTo(NameTableTest.matches(names(0, size + 30_000), prefixes));
@@ -201,7 +201,7 @@ class DictionaryTest {
       IntPredicate present = segment -> segment % every == 0;
       List<String> kept =
           IntStream.range(0, all.size()).filter(present).mapToObj(all::get).toList();
-      assertThat(dictionary.unmatchedPrefixes(prefixes, present))
+      assertThat(dictionary.names().unmatchedPrefixes(prefixes, present))
           .isEqualTo(
               prefixes.stream()
                   .filter(prefix -> kept.stream().noneMatch(name -> name.startsWith(prefix)))

@@ -37,7 +37,7 @@ class NameTableTest {
   @Property(tries = 200, seed = "1")
   void agreesWithAList(@ForAll("words") List<String> added, @ForAll("words") List<String> asked) {
     List<String> names = added.stream().distinct().toList();
-    NameTable table = NameTable.of(added);
+    NameTable table = FixedNames.table(added);
 
     assertThat(IntStream.range(0, table.size()).mapToObj(table::name)).isEqualTo(names);
     List<String> all = Stream.concat(added.stream(), asked.stream()).toList();
@@ -57,7 +57,7 @@ class NameTableTest {
 
   @Test
   void aSearchEndsWhenItsCheckpointThrows() {
-    NameTable table = NameTable.of(Samples.names(0, 3 * NameText.CHUNK));
+    NameTable table = FixedNames.table(Samples.names(0, 3 * NameText.CHUNK));
     var checks = new AtomicInteger();
     Names checked =
         table.checkedBy(
@@ -77,7 +77,7 @@ class NameTableTest {
   void veryManyPrefixesFindExactlyTheirNames() {
     int count = 2 * NameText.CHUNK + 100;
     NameTable table =
-        NameTable.of(IntStream.range(0, count).mapToObj(n -> Samples.name(n) + ".x").toList());
+        FixedNames.table(IntStream.range(0, count).mapToObj(n -> Samples.name(n) + ".x").toList());
     int[] asked = new Random(3).ints(100_000, 0, 2 * count).distinct().sorted().toArray();
     List<String> prefixes = Arrays.stream(asked).mapToObj(n -> Samples.name(n) + ".").toList();
     int[] found = Arrays.stream(asked).filter(n -> n < count).toArray();
@@ -94,7 +94,7 @@ class NameTableTest {
             .distinct()
             .limit(2 * NameText.CHUNK + 1000)
             .toList();
-    NameTable table = NameTable.of(names);
+    NameTable table = FixedNames.table(names);
 
     for (int count : new int[] {1, 1, 1, 1, 2, 5, 40, 200}) {
       int shortest = count < 10 ? 1 : 4;
@@ -109,7 +109,7 @@ class NameTableTest {
   void aChunkOfTheLongestNamesIsAddressable() {
     List<String> names =
         IntStream.range(0, NameText.CHUNK + 2).mapToObj("%0256d"::formatted).toList();
-    NameTable table = NameTable.of(names);
+    NameTable table = FixedNames.table(names);
 
     for (int number = NameText.CHUNK - 2; number < names.size(); number++) {
       assertThat(table.name(number)).isEqualTo(names.get(number));
@@ -121,7 +121,7 @@ class NameTableTest {
 
   @Test
   void aNumberBeyondTheTableHasNoName() {
-    assertThatThrownBy(() -> NameTable.of(List.of("a", "a")).name(1))
+    assertThatThrownBy(() -> FixedNames.table(List.of("a", "a")).name(1))
         .isInstanceOf(IndexOutOfBoundsException.class);
   }
 

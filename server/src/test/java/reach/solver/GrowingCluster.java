@@ -12,7 +12,7 @@ import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.ManifestReader;
-import reach.names.NameTable;
+import reach.names.FixedNames;
 import reach.question.GroupCall;
 import reach.question.Question;
 import reach.question.Reply;
@@ -28,7 +28,6 @@ import reach.sketch.SketchSpec;
 import reach.stream.FakeReplicas;
 import reach.stream.Follower;
 import reach.stream.StepServer;
-import reach.stream.Subscriber;
 
 /// Gateways' size tables over stand-in groups, each on three nodes of its own. With every snapshot,
 /// each group gives segment 0 another [#GAIN] households, and the segment after its own number one.
@@ -75,9 +74,9 @@ final class GrowingCluster implements ManifestReader, AutoCloseable {
   }
 
   StandingSizes start(Member gateway) {
-    var names = NameTable.of(IntStream.rangeClosed(0, GROUPS).mapToObj(i -> "s" + i).toList());
+    var names = FixedNames.of(IntStream.rangeClosed(0, GROUPS).mapToObj(i -> "s" + i).toList());
     return new StandingSizes(
-        routesOf(gateway), names, _ -> {}, Subscriber.NONE, new SimpleMeterRegistry());
+        routesOf(gateway), names, _ -> {}, new NoPairs(), new SimpleMeterRegistry());
   }
 
   Routes routesOf(Member node) {

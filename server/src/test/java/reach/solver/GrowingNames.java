@@ -6,7 +6,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
-import reach.names.NameTable;
+import reach.names.FixedNames;
 import reach.plan.Names;
 
 /// A dictionary that gains one more name at an awkward moment.
@@ -17,7 +17,7 @@ final class GrowingNames implements Names {
 
   GrowingNames(int size) {
     this.size = size;
-    all = NameTable.of(IntStream.rangeClosed(0, size).mapToObj(i -> "s/" + i).toList());
+    all = FixedNames.of(IntStream.rangeClosed(0, size).mapToObj(i -> "s/" + i).toList());
   }
 
   /// Adds the name just after a query next reads the size, and passes on its number.

@@ -17,9 +17,8 @@ import reach.base.Deadline;
 import reach.cluster.Address;
 import reach.cluster.Member;
 import reach.cluster.Role;
-import reach.names.NameTable;
+import reach.names.FixedNames;
 import reach.rpc.Refusals;
-import reach.stream.Subscriber;
 
 /// Hubs, relays and copied tables, with 18 gateways that follow the sizes of 81 groups, in 9
 /// sections.
@@ -137,7 +136,7 @@ class ManyGatewaysTest {
     cluster.sizes.set(
         0,
         new StandingSizes(
-            routes, NameTable.of(List.of()), never, Subscriber.NONE, new SimpleMeterRegistry()));
+            routes, FixedNames.of(List.of()), never, new NoPairs(), new SimpleMeterRegistry()));
     cluster.growTo(5_000);
     expectTrueSizesFrom(1);
     assertThat(cluster.sizes.getFirst().has(0)).isFalse();

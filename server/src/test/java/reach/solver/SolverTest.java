@@ -33,7 +33,7 @@ import reach.cluster.Address;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.ManifestReader;
-import reach.names.NameTable;
+import reach.names.FixedNames;
 import reach.plan.Ask;
 import reach.plan.Names;
 import reach.question.GroupCall;
@@ -59,7 +59,7 @@ class SolverTest {
   private static final When BRIEFLY = new When(null, null, 1_500);
   private static final int ALL = 0;
   private static final Names NAMES =
-      NameTable.of(IntStream.range(0, 100).mapToObj(i -> i == ALL ? "all" : "s/" + i).toList());
+      FixedNames.of(IntStream.range(0, 100).mapToObj(i -> i == ALL ? "all" : "s/" + i).toList());
 
   private final Sharding sharding = new Sharding(groups(), groups());
   private final LocalNetwork network = new LocalNetwork();

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
 import reach.change.PairBatch;
-import reach.names.NameTable;
+import reach.names.FixedNames;
 import reach.question.Tally;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
@@ -127,7 +127,7 @@ class DeterminismTest {
             IntStream.range(0, UNUSED_NAMES + segments + parts).mapToObj(i -> "s/" + i).toList());
     Collections.shuffle(numbering, random);
     Collections.shuffle(pairs, random);
-    Names names = NameTable.of(numbering);
+    Names names = FixedNames.of(numbering);
     List<PairBatch> batches = Stream.generate(PairBatch::new).limit(parts).toList();
     for (Pair pair : pairs) {
       batches.get(random.nextInt(parts)).add(pair.household, names.find(pair.segment));

@@ -14,7 +14,7 @@ import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
 import reach.base.Reason;
 import reach.change.PairBatch;
-import reach.names.NameTable;
+import reach.names.FixedNames;
 import reach.question.Question;
 import reach.question.Reply;
 import reach.question.Tally;
@@ -30,7 +30,7 @@ class LimitsTest {
   private static final int SEGMENTS = 30_000;
   private static final int TARGET = 0;
   private static final Names NAMES =
-      NameTable.of(IntStream.range(0, SEGMENTS).mapToObj(i -> "s/" + i).toList());
+      FixedNames.of(IntStream.range(0, SEGMENTS).mapToObj(i -> "s/" + i).toList());
 
   @TempDir Path dir;
   private long reservedBytes;

@@ -139,7 +139,7 @@ final class RaftMessageFilter {
   }
 
   /// Ratis restarts its election timer for each pre-vote that it grants, so a voter that can send
-  /// but not receive would keep all the others from ever diskState. This leaves the timer alone.
+  /// but not receive would keep all the others from ever standing. This leaves the timer alone.
   private RequestVoteReplyProto preVote(RaftServer server, RequestVoteRequestProto request)
       throws IOException {
     // Unlike Raft's usual pre-vote, this one takes on the candidate's term. A candidate is then at

@@ -3,13 +3,13 @@ package reach.catalog.ratis;
 import static reach.base.Checks.broken;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.commons.io.function.Uncheck;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
@@ -231,11 +231,7 @@ final class RatisStateMachine extends BaseStateMachine {
       }
       case NAME_COUNT -> CatalogProtocol.encodeNumber(names);
       case NAMES -> {
-        try {
-          disk.names().put(names, entry.payload());
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
+        Uncheck.run(() -> disk.names().put(names, entry.payload()));
         long length = names + 1;
         names = length;
         yield CatalogProtocol.encodeNumber(length);

@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.apache.commons.io.function.IORunnable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
@@ -156,17 +156,12 @@ public final class LatencyMonitor implements AutoCloseable {
     if (!syncing.isDone()) {
       return new CompletableFuture<Void>();
     }
-    syncing =
-        CompletableFuture.runAsync(
-            () -> {
-              try {
-                probe.write(ByteBuffer.allocate(1), 0);
-                probe.force(false);
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
-              }
-            },
-            diskThread);
+    IORunnable overwrite =
+        () -> {
+          probe.write(ByteBuffer.allocate(1), 0);
+          probe.force(false);
+        };
+    syncing = CompletableFuture.runAsync(overwrite.asRunnable(), diskThread);
     return syncing;
   }
 

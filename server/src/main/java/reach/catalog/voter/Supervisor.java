@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,11 +48,6 @@ final class Supervisor implements Runnable {
   private volatile @Nullable RatisInstance current;
   private volatile @Nullable RecoveryProtocol recovering;
   private Deadline quietUntil = Deadline.after(Duration.ZERO);
-
-  /// Describes this voter, after moving it to `fenceTerm` if that is later.
-  private interface Reporter {
-    VoterReport report(long fenceTerm) throws IOException;
-  }
 
   Supervisor(
       OtherVoters others,
@@ -142,10 +138,11 @@ final class Supervisor implements Runnable {
     } while (!ratis.isCaughtUp() && rest(Timing.URGENT_PERIOD));
   }
 
-  private RecoveryProtocol.Poll poll(Reporter self) {
+  /// @param self describes this voter, after moving it to the given term if that is later
+  private RecoveryProtocol.Poll poll(IOFunction<Long, VoterReport> self) {
     return fenceTerm -> {
       List<VoterReport> reports = new ArrayList<>(others.poll(fenceTerm));
-      reports.add(self.report(fenceTerm));
+      reports.add(self.apply(fenceTerm));
       return reports;
     };
   }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import org.apache.commons.io.function.IOFunction;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -233,14 +234,10 @@ public final class Voter implements AutoCloseable {
                 .orElse(new byte[0]));
   }
 
-  private interface DiskRead {
-    byte[] from(VoterDisk disk) throws IOException;
-  }
-
   /// A read that fails restarts the voter, whose disk check then finds and repairs the damage.
-  private static byte[] fromDisk(RatisInstance ratis, DiskRead read) {
+  private static byte[] fromDisk(RatisInstance ratis, IOFunction<VoterDisk, byte[]> read) {
     try {
-      return read.from(ratis.disk());
+      return read.apply(ratis.disk());
     } catch (IOException | Refusal e) {
       if (!Thread.currentThread().isInterrupted()) {
         ratis.fail(e);

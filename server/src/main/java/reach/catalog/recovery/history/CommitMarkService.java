@@ -4,17 +4,21 @@ import java.io.IOException;
 import java.time.Duration;
 import reach.base.Deadline;
 import reach.catalog.LogPosition;
+import reach.manifest.CommitMarker;
 import reach.manifest.ManifestClient;
 import reach.manifest.View;
 import reach.rpc.Transport;
+import reach.runtime.Hedger;
 import reach.runtime.Host;
 import reach.runtime.Loop;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
-/// Saves a node's [CommitMark] and [Membership], and answers the [CommitMarkWriter]s and
-/// [CommitMarkQuery]s of other nodes.
+/// Saves a node's [CommitMark] and [Membership], sends the mark to log nodes, and answers other
+/// nodes' writes and [CommitMarkQuery]s.
 final class CommitMarkService implements AutoCloseable {
+  /// A [LogPosition] in, and nothing out once it is on the log node's disk.
+  private static final String WRITE = "history.write-mark";
 
   private final Host host;
   private final RecoveryFiles files;
@@ -33,7 +37,7 @@ final class CommitMarkService implements AutoCloseable {
 
   /// @param roles the transport of the node's roles
   void start(Transport roles, ManifestClient manifest) {
-    roles.serve(CommitMarkWriter.METHOD, this::sync);
+    roles.serve(WRITE, this::sync);
     host.transport().serve(CommitMarkQuery.METHOD, this::promise);
     saving.start(() -> save(manifest.layout().view()));
   }
@@ -44,6 +48,19 @@ final class CommitMarkService implements AutoCloseable {
 
   Membership membership() {
     return membership;
+  }
+
+  /// The reply that brought a commit's outcome also raised this node's mark. If the node has moved
+  /// to a new era since, that era includes the commit.
+  ///
+  /// @param roles the transport of the node's roles
+  CommitMarker writer(Transport roles) {
+    Hedger hedger = host.hedger().over(roles);
+    return (candidates, copies, deadline) -> {
+      byte[] seen = Versioned.write(marks.mark().seen());
+      var call = new Hedger.Call(WRITE, seen, Timing.DISK_HEDGE_DELAY, deadline);
+      hedger.callQuorum(candidates, copies, call);
+    };
   }
 
   private byte[] sync(byte[] request, Deadline deadline) {

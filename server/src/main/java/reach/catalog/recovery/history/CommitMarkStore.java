@@ -1,7 +1,6 @@
 package reach.catalog.recovery.history;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import org.apache.commons.io.function.Uncheck;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -97,11 +96,7 @@ final class CommitMarkStore {
   private CommitMark write() {
     CommitMark now = mark;
     if (!now.equals(saved)) {
-      try {
-        files.write(now);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      Uncheck.run(() -> files.write(now));
       saved = now;
     }
     return now;

@@ -24,26 +24,16 @@ import reach.rpc.Transport;
 ///
 /// Every reply ends in the term and index that its sender has seen, 8 bytes each. So whoever learns
 /// anything of a commit, however indirectly, raises its [CommitMark] to cover it.
-final class FencedTransport implements Transport {
+///
+/// @param history the one that the node follows; it never changes once it is present
+/// @param guard may refuse to serve in a history; it runs before and after each handler
+record FencedTransport(
+    IncarnationTransport network,
+    Supplier<Optional<String>> history,
+    CommitMarkStore marks,
+    Consumer<String> guard)
+    implements Transport {
   private static final int TRAILER_BYTES = 16;
-
-  private final IncarnationTransport network;
-  private final Supplier<Optional<String>> history;
-  private final CommitMarkStore marks;
-  private final Consumer<String> guard;
-
-  /// @param history the one that the node follows; it never changes once it is present
-  /// @param guard may refuse to serve in a history; it runs before and after each handler
-  FencedTransport(
-      IncarnationTransport network,
-      Supplier<Optional<String>> history,
-      CommitMarkStore marks,
-      Consumer<String> guard) {
-    this.network = network;
-    this.history = history;
-    this.marks = marks;
-    this.guard = guard;
-  }
 
   @Override
   public CompletableFuture<byte[]> call(

@@ -115,7 +115,7 @@ public final class IncarnationTracker implements AutoCloseable {
 
   /// Writes this node's commit mark to log nodes.
   public CommitMarker markWriter() {
-    return new CommitMarkWriter(host.with(transport()), marks);
+    return service.writer(transport());
   }
 
   /// Reads every node's commit mark, for this node's voter.
