@@ -16,7 +16,8 @@ import reach.sketch.Rows;
 /// step.
 ///
 /// There may be 100M segments, so pairs are first put in buckets by the high bits of their segment.
-/// One bucket's sums then fit the processor's cache, and only those that were touched are kept.
+/// One bucket's sums then fit the processor's cache. Most screens are one batch, and need keep no
+/// sums. Between batches, only those that were touched are kept.
 final class RowCounter {
   private static final int LOW_BITS = 16;
   private static final int LOW_MASK = (1 << LOW_BITS) - 1;
@@ -24,13 +25,14 @@ final class RowCounter {
   /// A bucket's entry packs a row's place in its batch with the low bits of a segment.
   private static final int BATCH_ROWS = 1 << (31 - LOW_BITS);
 
+  private static final int BATCH_PAIRS = 16_000_000;
   private static final int BYTES_PER_SUM = 10;
 
-  /// The state of a segment that is not a suspect yet, and of one that cannot become one. A
-  /// suspect's state is its place in the ranking plus one.
+  /// The state of a segment that is not a suspect. A suspect's is its place in the ranking plus one.
   private static final int UNSEEN = 0;
 
-  private static final int RULED_OUT = -1;
+  /// The sum of a segment that cannot become a suspect.
+  private static final float RULED_OUT = Float.NEGATIVE_INFINITY;
 
   /// A bucket's touched segments between batches.
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
@@ -61,12 +63,14 @@ final class RowCounter {
   private final char[] touched = new char[(1 << LOW_BITS) + 1];
   private int touchedCount;
 
-  /// The current batch's rows.
-  private RowSample.Step[] rowSteps = new RowSample.Step[0];
+  /// The current batch: its rows, and for each page their pairs in buckets.
+  private final List<RowSample.Step> rowSteps = new ArrayList<>();
 
-  private float[] weights = new float[0];
-  private float[] cuts = new float[0];
-  private int[] rowHashes = new int[0];
+  private final float[] weights = new float[BATCH_ROWS];
+  private final float[] cuts = new float[BATCH_ROWS];
+  private final int[] rowHashes = new int[BATCH_ROWS];
+  private final List<Lists> uncounted = new ArrayList<>();
+  private long batchPairs;
 
   private double capped;
   private long pairs;
@@ -89,8 +93,9 @@ final class RowCounter {
     return covered;
   }
 
-  /// Each with its best [RowSample.Step#score].
+  /// Each with its best [RowSample.Step#score]. Call it after the last page.
   Ranking suspects() {
+    countBatch(false);
     return suspects;
   }
 
@@ -121,48 +126,45 @@ final class RowCounter {
                         : steps.bars.length - steps.stepOf(labels[row]))
             .toArray();
     int[] order = Lists.grouping(steps.bars.length + 1, turns, byHash, byHash.length).entries();
-    for (int from = 0; from < order.length; from += BATCH_ROWS) {
-      int[] batch = Arrays.copyOfRange(order, from, Math.min(order.length, from + BATCH_ROWS));
-      describe(page, labels, batch);
-      Lists entries = inBuckets(page.rows(), batch);
-      long growth =
-          (long) (BYTES_PER_SUM + Ranking.BYTES_EACH)
-              * Math.min(1 << LOW_BITS, entries.entries().length);
-      for (int bucket = 0; bucket < entries.size(); bucket++) {
-        if (entries.length(bucket) > 0) {
-          context.memory.hold(Memory.Use.SCREEN, bytes() + growth);
-          open(bucket);
-          count(bucket, entries.entries(), entries.start(bucket), entries.end(bucket));
-          close(bucket);
-        }
+    for (int from = 0, to = 0; from < order.length; from = to) {
+      if (isBatchFull()) {
+        countBatch(true);
       }
+      int firstPlace = rowSteps.size();
+      for (; to < order.length && !isBatchFull(); to++) {
+        describe(page, order[to], labels[order[to]]);
+      }
+      hold(0);
+      uncounted.add(inBuckets(page.rows(), Arrays.copyOfRange(order, from, to), firstPlace));
     }
   }
 
-  private long bytes() {
-    return BYTES_PER_SUM * keptSums + (long) Ranking.BYTES_EACH * suspects.size();
+  private boolean isBatchFull() {
+    return rowSteps.size() == BATCH_ROWS || batchPairs >= BATCH_PAIRS;
   }
 
-  private void describe(Rows page, char[] labels, int[] batch) {
-    rowSteps = new RowSample.Step[batch.length];
-    weights = new float[batch.length];
-    cuts = new float[batch.length];
-    rowHashes = new int[batch.length];
-    for (int i = 0; i < batch.length; i++) {
-      rowSteps[i] = sample.step(steps.stepOf(labels[batch[i]]));
-      weights[i] = rowSteps[i].weight();
-      cuts[i] = rowSteps[i].cut();
-      rowHashes[i] = HashCommon.long2int(page.households().positions()[batch[i]]);
-      capped += page.isCapped(batch[i]) ? weights[i] : 0;
-    }
+  private void hold(long growth) {
+    long kept = BYTES_PER_SUM * keptSums + (long) Ranking.BYTES_EACH * suspects.size();
+    context.memory.hold(Memory.Use.SCREEN, kept + Integer.BYTES * batchPairs + growth);
   }
 
-  private static Lists inBuckets(Lists rows, int[] batch) {
+  private void describe(Rows page, int row, char label) {
+    int place = rowSteps.size();
+    RowSample.Step step = sample.step(steps.stepOf(label));
+    rowSteps.add(step);
+    weights[place] = step.weight();
+    cuts[place] = step.cut();
+    rowHashes[place] = HashCommon.long2int(page.households().positions()[row]);
+    capped += page.isCapped(row) ? step.weight() : 0;
+    batchPairs += page.rows().length(row);
+  }
+
+  private static Lists inBuckets(Lists rows, int[] order, int firstPlace) {
     int[] segments = rows.entries();
     int[] lengths = new int[1 << (31 - LOW_BITS)];
     int any = 0;
-    for (int row : batch) {
-      for (int i = rows.start(row); i < rows.end(row); i++) {
+    for (int row : order) {
+      for (int i = rows.start(row), end = rows.end(row); i < end; i++) {
         lengths[segments[i] >>> LOW_BITS]++;
         any |= segments[i];
       }
@@ -170,12 +172,42 @@ final class RowCounter {
     Lists buckets = Lists.ofLengths(Arrays.copyOf(lengths, (any >>> LOW_BITS) + 1));
     int[] next = buckets.starts().clone();
     int[] entries = buckets.entries();
-    for (int place = 0; place < batch.length; place++) {
-      for (int i = rows.start(batch[place]); i < rows.end(batch[place]); i++) {
-        entries[next[segments[i] >>> LOW_BITS]++] = place << LOW_BITS | (segments[i] & LOW_MASK);
+    for (int at = 0; at < order.length; at++) {
+      int place = (firstPlace + at) << LOW_BITS;
+      for (int i = rows.start(order[at]), end = rows.end(order[at]); i < end; i++) {
+        int segment = segments[i];
+        entries[next[segment >>> LOW_BITS]++] = place | (segment & LOW_MASK);
       }
     }
     return buckets;
+  }
+
+  /// @param more whether another batch follows, which needs the sums
+  private void countBatch(boolean more) {
+    int end = uncounted.stream().mapToInt(Lists::size).max().orElse(0);
+    for (int bucket = 0; bucket < end; bucket++) {
+      int length = 0;
+      for (Lists page : uncounted) {
+        length += bucket < page.size() ? page.length(bucket) : 0;
+      }
+      if (length > 0) {
+        hold((long) (BYTES_PER_SUM + Ranking.BYTES_EACH) * Math.min(1 << LOW_BITS, length));
+        open(bucket);
+        for (Lists page : uncounted) {
+          if (bucket < page.size()) {
+            count(bucket, page.entries(), page.start(bucket), page.end(bucket));
+          }
+        }
+        if (more) {
+          keep(bucket);
+        }
+        close();
+      }
+    }
+    uncounted.clear();
+    rowSteps.clear();
+    batchPairs = 0;
+    hold(0);
   }
 
   private void open(int bucket) {
@@ -191,7 +223,7 @@ final class RowCounter {
     }
   }
 
-  /// The hot loop.
+  /// The hot loop. It lists the segments whose sum was 0 without a branch.
   private void count(int bucket, int[] entries, int from, int to) {
     int fresh = touchedCount;
     for (int i = from; i < to; i++) {
@@ -199,10 +231,10 @@ final class RowCounter {
       int row = entries[i] >>> LOW_BITS;
       float sum = sums[low];
       touched[fresh] = (char) low;
-      fresh += sum == 0 ? 1 : 0;
+      fresh += ((Float.floatToRawIntBits(sum) & Integer.MAX_VALUE) - 1) >>> 31;
       sum += weights[row];
       sums[low] = sum;
-      if (sum >= cuts[row] && states[low] != RULED_OUT) {
+      if (sum >= cuts[row]) {
         note(bucket << LOW_BITS | low, row, sum);
       }
     }
@@ -212,7 +244,7 @@ final class RowCounter {
   /// Bars only rise as the rows go on, so a segment that is too small now always will be.
   private void note(int segment, int row, float gain) {
     int low = segment & LOW_MASK;
-    RowSample.Step step = rowSteps[row];
+    RowSample.Step step = rowSteps.get(row);
     if (states[low] != UNSEEN) {
       if (Candidates.mayExceed(suspectSizes.getInt(states[low] - 1), step.leastSize())) {
         suspects.raise(states[low] - 1, step.score(gain));
@@ -224,20 +256,25 @@ final class RowCounter {
       states[low] = suspects.add(segment, step.score(gain), rowHashes[row]) + 1;
       suspectSizes.add(size);
     } else {
-      states[low] = RULED_OUT;
+      sums[low] = RULED_OUT;
     }
   }
 
-  private void close(int bucket) {
+  private void keep(int bucket) {
     Sums kept =
         new Sums(
             Arrays.copyOf(touched, touchedCount), new float[touchedCount], new int[touchedCount]);
     for (int i = 0; i < touchedCount; i++) {
       kept.sums[i] = sums[touched[i]];
       kept.states[i] = states[touched[i]];
+    }
+    keptSums += touchedCount - buckets.set(bucket, kept).lows.length;
+  }
+
+  private void close() {
+    for (int i = 0; i < touchedCount; i++) {
       sums[touched[i]] = 0;
       states[touched[i]] = UNSEEN;
     }
-    keptSums += touchedCount - buckets.set(bucket, kept).lows.length;
   }
 }
