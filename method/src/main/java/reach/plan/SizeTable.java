@@ -3,6 +3,7 @@ package reach.plan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntSupplier;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
@@ -18,22 +19,11 @@ public final class SizeTable {
   private static final int BLOCK_BITS = 6;
   private static final int DIGIT_BITS = 11;
 
-  /// About this many segments are marked as large, which is enough for a plan on most of them.
-  private static final int LARGE_COUNT = 60_000;
-
   private int[][] pages = new int[0][];
 
-  /// A bit for each segment that is larger than `largeSize`, and their number.
-  private long[] large = new long[0];
-
-  private int largeSize;
-  private int largeCount;
-
-  /// That number when `largeSize` was chosen.
-  private int chosenCount;
-
-  /// At least the largest size in each block of 64 numbers, so that a search can skip most blocks.
-  private int[] blockMax = new int[0];
+  /// The first is enough for a plan on most segments, and the second for one on a few percent.
+  private List<LargeSegments> large =
+      List.of(new LargeSegments(60_000), new LargeSegments(1_000_000));
 
   /// The segments that have a household.
   private RoaringBitmap present = new RoaringBitmap();
@@ -55,7 +45,7 @@ public final class SizeTable {
           }
         });
     population += growth.households();
-    chooseLargeSize();
+    markLargeSegments();
   }
 
   /// Takes back growth, to give the sizes as they were before it.
@@ -70,9 +60,6 @@ public final class SizeTable {
     int read = 0;
     for (int segment : segments) {
       read += sizeOf(segment);
-    }
-    for (int segment : segments) {
-      read += segment < limit ? blockMax[segment >>> BLOCK_BITS] : 0;
     }
     prefetched = read;
   }
@@ -98,19 +85,15 @@ public final class SizeTable {
         }
       }
     }
-    table.chooseLargeSize();
+    table.markLargeSegments();
     return table;
   }
 
   public SizeTable copy() {
     SizeTable copy = new SizeTable();
     copy.pages = Arrays.stream(pages).map(int[]::clone).toArray(int[][]::new);
-    copy.blockMax = blockMax.clone();
     copy.present = present.clone();
-    copy.large = large.clone();
-    copy.largeSize = largeSize;
-    copy.largeCount = largeCount;
-    copy.chosenCount = chosenCount;
+    copy.large = large.stream().map(LargeSegments::copy).toList();
     copy.limit = limit;
     copy.population = population;
     copy.pairs = pairs;
@@ -123,8 +106,7 @@ public final class SizeTable {
       int known = pages.length;
       pages = Arrays.copyOf(pages, page + 1);
       Arrays.fill(pages, known, pages.length, new int[0]);
-      blockMax = Arrays.copyOf(blockMax, pages.length << (PAGE_BITS - BLOCK_BITS));
-      large = Arrays.copyOf(large, blockMax.length);
+      large.forEach(marks -> marks.growTo((page + 1) << PAGE_BITS));
     }
     if (pages[page].length == 0) {
       pages[page] = new int[1 << PAGE_BITS];
@@ -134,12 +116,9 @@ public final class SizeTable {
     if ((before == 0) != (size == 0)) {
       present.flip(segment);
     }
-    if ((before > largeSize) != (size > largeSize)) {
-      large[segment >>> BLOCK_BITS] ^= 1L << segment;
-      largeCount += size > before ? 1 : -1;
-    }
+    large.getFirst().resize(segment, before, size);
+    large.getLast().resize(segment, before, size);
     pages[page][segment & PAGE_MASK] = size;
-    blockMax[segment >>> BLOCK_BITS] = Math.max(blockMax[segment >>> BLOCK_BITS], size);
     limit = Math.max(limit, segment + 1);
     pairs += households;
   }
@@ -178,15 +157,12 @@ public final class SizeTable {
     return RoaringBitmap.and(segments, present);
   }
 
-  /// Marks the large segments anew once their number has drifted far. This changes only speed.
-  private void chooseLargeSize() {
-    if (largeCount > 3 * LARGE_COUNT / 2 || largeCount < 2 * chosenCount / 3) {
-      Leaders found = race(BitSetUtil.toLongArray(present), LARGE_COUNT);
-      Arrays.fill(large, 0);
-      Arrays.stream(found.segments).forEach(s -> large[s >>> BLOCK_BITS] |= 1L << s);
-      largeSize = found.cutoff;
-      largeCount = found.segments.length;
-      chosenCount = largeSize == 0 ? 0 : largeCount;
+  /// Marks the large segments anew once their number has drifted far.
+  private void markLargeSegments() {
+    for (LargeSegments marks : large.reversed()) {
+      if (marks.hasDrifted()) {
+        marks.reset(leaders(present, marks.aim));
+      }
     }
   }
 
@@ -201,18 +177,11 @@ public final class SizeTable {
   /// The pool's segments that are larger than all but `count` of them.
   public Leaders leaders(RoaringBitmap pool, int count) {
     long[] blocks = BitSetUtil.toLongArray(pool);
-    int end = count < largeCount ? Math.min(blocks.length, large.length) : 0;
-    int largeInPool = 0;
-    for (int block = 0; block < end; block++) {
-      largeInPool += Long.bitCount(blocks[block] & large[block]);
+    for (LargeSegments marks : large) {
+      if (marks.narrow(blocks, count)) {
+        break;
+      }
     }
-    for (int block = 0; largeInPool > count && block < end; block++) {
-      blocks[block] &= large[block];
-    }
-    return race(blocks, count);
-  }
-
-  private Leaders race(long[] blocks, int count) {
     Race race = new Race(count);
     forEachAbove(blocks, () -> race.cutoff, race::offer);
     race.trim();
@@ -243,14 +212,14 @@ public final class SizeTable {
   private void forEachAbove(long[] blocks, IntSupplier least, Tally.Visitor visitor) {
     int[] segments = new int[1 << PAGE_BITS];
     int[] sizes = new int[1 << PAGE_BITS];
-    int end = Math.min(blocks.length, blockMax.length);
+    int end = Math.min(blocks.length, pages.length << (PAGE_BITS - BLOCK_BITS));
     for (int block = 0; block < end; ) {
       int floor = least.getAsInt();
       int[] page = pages[block >>> (PAGE_BITS - BLOCK_BITS)];
       int pageEnd = Math.min(end, block + (1 << (PAGE_BITS - BLOCK_BITS)));
       int count = 0;
       for (; block < pageEnd; block++) {
-        for (long rest = blockMax[block] > floor ? blocks[block] : 0; rest != 0; rest &= rest - 1) {
+        for (long rest = page.length > 0 ? blocks[block] : 0; rest != 0; rest &= rest - 1) {
           segments[count++] = (block << BLOCK_BITS) + Long.numberOfTrailingZeros(rest);
         }
       }
