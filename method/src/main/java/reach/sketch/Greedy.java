@@ -1,5 +1,6 @@
 package reach.sketch;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
@@ -21,7 +22,13 @@ public final class Greedy {
   private final float[] weights;
   private final IntComparator tieOrder;
   private final byte[] covered;
-  private final LongHeapPriorityQueue byGain;
+  private final LongHeapPriorityQueue byGain = new LongHeapPriorityQueue();
+
+  /// The columns that are not queued yet, and the highest of their last gains. Most columns are
+  /// covered before their turn, and one pass drops them for far less than the queue would.
+  private final IntArrayList waiting = new IntArrayList();
+
+  private float bestWaiting;
   private final List<Pick> picks = new ArrayList<>();
 
   private Greedy(Lists columns, float[] weights, int households, IntComparator tieOrder) {
@@ -31,9 +38,11 @@ public final class Greedy {
     this.weights = weights;
     this.tieOrder = tieOrder;
     covered = new byte[households];
-    long[] keys = new long[columns.size()];
-    Arrays.setAll(keys, this::key);
-    byGain = new LongHeapPriorityQueue(keys);
+    waiting.size(columns.size());
+    for (int column = 0; column < columns.size(); column++) {
+      waiting.set(column, column);
+      bestWaiting = Math.max(bestWaiting, gain(column));
+    }
   }
 
   /// Takes up to `k` columns, and none that adds nothing.
@@ -44,10 +53,34 @@ public final class Greedy {
   public static List<Pick> pick(
       Lists columns, float[] weights, int households, int k, IntComparator tieOrder) {
     Greedy greedy = new Greedy(columns, weights, households, tieOrder);
-    while (greedy.picks.size() < k && greedy.bestBound() > 0) {
-      greedy.takeBest(k);
+    while (greedy.picks.size() < k && Math.max(greedy.bestBound(), greedy.bestWaiting) > 0) {
+      if (greedy.bestBound() > greedy.bestWaiting) {
+        greedy.takeBest(k);
+      } else {
+        greedy.queueAbove(greedy.bestWaiting / 2);
+      }
     }
     return greedy.picks;
+  }
+
+  private void queueAbove(float floor) {
+    int[] columns = waiting.elements();
+    int kept = 0;
+    bestWaiting = 0;
+    for (int i = 0; i < waiting.size(); i++) {
+      int column = columns[i];
+      if (gain(column) > floor && !picks.isEmpty()) {
+        dropCovered(column);
+      }
+      float gain = gain(column);
+      if (gain > floor) {
+        byGain.enqueue(key(column));
+      } else if (gain > 0) {
+        columns[kept++] = column;
+        bestWaiting = Math.max(bestWaiting, gain);
+      }
+    }
+    waiting.size(kept);
   }
 
   /// Takes columns for as long as one has the highest gain that any may have.
@@ -59,6 +92,7 @@ public final class Greedy {
     }
     while (picks.size() < k && !tied.isEmpty()) {
       tied.removeIf((int column) -> !stillGains(column, best));
+      dropEqualSingles(tied);
       var inOrder = new IntHeapPriorityQueue(tied.elements(), tied.size(), tieOrder);
       // The tie order is dear to compare, so once many have fallen behind all are tested at once.
       int missesLeft = tied.size() / 16 + 8;
@@ -74,8 +108,32 @@ public final class Greedy {
     }
   }
 
+  /// Of tied columns that would add the same one household, only the first can be taken. A
+  /// household may be in thousands.
+  private void dropEqualSingles(IntArrayList tied) {
+    Int2IntOpenHashMap firsts = new Int2IntOpenHashMap();
+    tied.removeIf(
+        (int column) -> {
+          boolean single = ends[column] - starts[column] == 1;
+          if (single) {
+            firsts.mergeInt(
+                open[starts[column]], column, (a, b) -> tieOrder.compare(a, b) < 0 ? a : b);
+          }
+          return single;
+        });
+    tied.addAll(firsts.values());
+  }
+
   /// Tests a column, and queues it again if its gain has fallen.
   private boolean stillGains(int column, float gain) {
+    dropCovered(column);
+    if (gain(column) < gain && gain(column) > 0) {
+      byGain.enqueue(key(column));
+    }
+    return gain(column) == gain;
+  }
+
+  private void dropCovered(int column) {
     int kept = starts[column];
     for (int i = kept, end = ends[column]; i < end; i++) {
       int household = open[i];
@@ -83,10 +141,6 @@ public final class Greedy {
       kept += 1 - covered[household];
     }
     ends[column] = kept;
-    if (gain(column) < gain && kept > starts[column]) {
-      byGain.enqueue(key(column));
-    }
-    return gain(column) == gain;
   }
 
   private void take(int column) {
