@@ -2,10 +2,10 @@ package reach.sketch;
 
 /// A set of numbers by their low bits. It is small enough to stay in the processor's cache, and
 /// passes about one in fifty of the numbers that are not in it. Thread-safe.
-final class NumberFilter {
+public final class NumberFilter {
   private final long[] words;
 
-  NumberFilter(int[] numbers) {
+  public NumberFilter(int[] numbers) {
     words = new long[Integer.highestOneBit(numbers.length + 32)];
     for (int number : numbers) {
       words[(number >>> 6) & (words.length - 1)] |= 1L << number;
@@ -13,7 +13,7 @@ final class NumberFilter {
   }
 
   /// 1 if the number may be in the set, and otherwise 0.
-  int likely(int number) {
+  public int likely(int number) {
     return (int) (words[(number >>> 6) & (words.length - 1)] >>> number) & 1;
   }
 

@@ -14,8 +14,10 @@ import reach.plan.Source;
 import reach.plan.SourceCache;
 import reach.question.Audience;
 import reach.question.Segments;
+import reach.question.Tally;
 import reach.sketch.Arc;
 import reach.sketch.Households;
+import reach.sketch.NumberFilter;
 import reach.sketch.Rows;
 
 /// One query's reads, answered from a standing sketch where it can be and otherwise by the shards.
@@ -95,17 +97,18 @@ final class StandingSource implements Source {
     }
     Int2IntOpenHashMap growth = new Int2IntOpenHashMap(segments.length);
     Arrays.stream(segments).forEach(segment -> growth.put(segment, 0));
+    NumberFilter filter = new NumberFilter(segments);
+    Tally.BlockVisitor add =
+        (changed, changes) -> {
+          for (int i = 0; i < changed.length; i++) {
+            if (filter.likely(changed[i]) == 1 && growth.containsKey(changed[i])) {
+              growth.addTo(changed[i], changes[i]);
+            }
+          }
+        };
     for (Arrival arrival : later.get()) {
       if (arrival.step.snapshot() <= now.snapshot()) {
-        arrival
-            .step
-            .sums()
-            .forEach(
-                (segment, change) -> {
-                  if (growth.containsKey(segment)) {
-                    growth.addTo(segment, change);
-                  }
-                });
+        arrival.step.sums().forEachBlock(add);
       }
     }
     long[] sizes = new long[segments.length];
