@@ -1,6 +1,7 @@
 package reach.plan;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import reach.question.Segments;
 import reach.sketch.Arc;
@@ -29,10 +30,12 @@ final class Baseline {
         IntStream.range(fixed, largest.length)
             .allMatch(i -> i - fixed < list.size() && list.wanted[i - fixed] == largest[i]);
     if (begin) {
-      double covered = (double) list.coveredByFirst(largest.length - fixed);
-      double rate = list.sample.rate();
-      bound = (covered + 4 * Math.sqrt((covered + 8) * (1 - rate))) / rate;
+      bound = mostReach(list.coveredByFirst(largest.length - fixed), list.sample.rate());
     }
+  }
+
+  private static double mostReach(long covered, double rate) {
+    return ((double) covered + 4 * Math.sqrt((double) (covered + 8) * (1 - rate))) / rate;
   }
 
   /// The plan or the largest segments, whichever reaches more. In doubt it is the latter.
@@ -49,6 +52,9 @@ final class Baseline {
     Counts ours = plan.counts();
     Arc start = ours.exact() ? counter.circle() : picking;
     long[] known = counter.source().count(counter.audience(), theirs, start);
+    if (mostReach(Arrays.stream(known).sum(), start.rate()) <= (double) ours.low()) {
+      return plan;
+    }
     double guess = (double) ours.reach();
     Counts rival = counter.beyond(theirs, start, known, guess, Counts.RELIABLE);
     if (!ours.exact()) {

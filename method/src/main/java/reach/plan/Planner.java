@@ -132,8 +132,7 @@ final class Planner {
     return problem.guessHouseholds() * Math.min(1, sum / (double) problem.population());
   }
 
-  /// If the largest segments are dear to read, rows choose a better and shorter list beside the
-  /// pilot's picks.
+  /// Picks on a sample of the size that the pilot calls for.
   private Plan firstPlan(Plan pilot, int[] largest) {
     Sample sample =
         picker.deeper(pilot, 1.1 * aim / (double) (pilot.covered() + 1), problem.include());
@@ -141,21 +140,7 @@ final class Planner {
         largest.length > picker.width()
             ? SegmentLists.join(pilot.picks(), picker.contenders(pilot, 3, picker.width()))
             : largest;
-    double pairs =
-        sample.rate()
-            / pilot.sample().rate()
-            * (double) pilot.list().pairs()
-            * list.length
-            / largest.length;
-    if (largest.length < picker.width() || pairs < 2.0 * context.budgets.cheapPairs()) {
-      return picker.pick(sample, list);
-    }
-    // The pilot's last picks were mostly chance, and would set the bars too low.
-    int slots = (int) Math.ceil(0.8 * problem.slots());
-    Plan draft =
-        picker.pick(sample, slots, pilot.picks(), picker.contenders(pilot, 1.5, problem.k()));
-    int[] nominees = screen.nominate(draft, 4 * problem.k() + 64, 8 * pairs).orElse(list);
-    return picker.pick(sample, draft.picks(), nominees, draft.list().segments());
+    return picker.pick(sample, list);
   }
 
   /// Improves a plan until it passes both the screen and the test for overfit.

@@ -57,20 +57,6 @@ final class Screen {
     return rowPairs;
   }
 
-  /// The segments that look best beside a rough plan, by rows alone. Empty if the rows would cost
-  /// more than the budget.
-  Optional<int[]> nominate(Plan plan, int count, double budget) {
-    RowSample rows = rowSample(plan, 1, 0, false);
-    if (rows.cost > budget) {
-      return Optional.empty();
-    }
-    Ranking suspects = count(rows, new Steps(plan)).suspects();
-    if (suspects.size() > 2 * count) {
-      lookFurther();
-    }
-    return Optional.of(suspects.choose(count, plan.slots()).segments());
-  }
-
   /// A plan that is far from greedy's has low bars, and a full screen of it is dear. If so, this
   /// reads only the rows that are cheap, and returns the segments that they show most often.
   Optional<Ranking> scout(Plan plan) {

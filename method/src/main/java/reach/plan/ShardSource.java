@@ -154,7 +154,7 @@ final class ShardSource implements Source {
     List<? extends Page> parts = splitFor(page, weight);
     if (parts.isEmpty()) {
       double room =
-          Math.clamp(GUESS_MARGIN * weight, pageWeight / 8.0, page.mostRoom() * pageWeight);
+          Math.clamp(GUESS_MARGIN * weight, pageWeight / 3.0, page.mostRoom() * pageWeight);
       int slack = Math.min(page.unevenness(), pageWeight / shards.groups());
       int share = (int) (room / shards.groups()) + slack;
       List<Sketch> sketches = fetch(page, share, (long) share * shards.groups());

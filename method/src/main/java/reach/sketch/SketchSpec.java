@@ -11,7 +11,7 @@ import static reach.base.Checks.require;
 /// @param solver the version of the picking method
 public record SketchSpec(
     long seed, int coveredHouseholds, int degreeCap, int sketchPairs, int solver) {
-  public static final int SOLVER_VERSION = 4;
+  public static final int SOLVER_VERSION = 5;
 
   /// The spec that every cluster starts with.
   public static final SketchSpec DEFAULT = new SketchSpec(0, 40_000, 12, 600_000, SOLVER_VERSION);
