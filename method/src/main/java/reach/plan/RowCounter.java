@@ -28,7 +28,8 @@ final class RowCounter {
   private static final int BATCH_PAIRS = 16_000_000;
   private static final int BYTES_PER_SUM = 10;
 
-  /// The state of a segment that is not a suspect. A suspect's is its place in the ranking plus one.
+  /// The state of a segment that is not a suspect. A suspect's is its place in the ranking plus
+  /// one.
   private static final int UNSEEN = 0;
 
   /// The sum of a segment that cannot become a suspect.

@@ -1,0 +1,48 @@
+package reach.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+import reach.question.Tally;
+
+class SizeTableTest {
+  private static final int SEGMENTS = 2_500_000;
+  private static final int LEADERS = 30_000;
+
+  private final SplittableRandom random = new SplittableRandom(7);
+  private final int[] sizes = new int[SEGMENTS];
+  private final SizeTable table = new SizeTable();
+
+  /// The pools are served by the largest 60,000, by the largest million, and by neither.
+  @Test
+  void findsTheLargestOfAnyPoolAsSizesRiseAndFall() {
+    for (int most : new int[] {100_000, 400_000, 50_000}) {
+      resizeAll(most);
+      for (int stride : new int[] {1, 10, 70}) {
+        RoaringBitmap pool = new RoaringBitmap();
+        for (int segment = 0; segment < SEGMENTS; segment += stride) {
+          pool.add(segment);
+        }
+        int[] sorted = pool.stream().map(segment -> sizes[segment]).sorted().toArray();
+        int cutoff = sorted[sorted.length - 1 - LEADERS];
+        SizeTable.Leaders found = table.copy().leaders(pool, LEADERS);
+        assertThat(found.cutoff()).isEqualTo(cutoff);
+        int[] expected = pool.stream().filter(segment -> sizes[segment] > cutoff).toArray();
+        assertThat(Arrays.mismatch(found.segments(), expected)).isEqualTo(-1);
+      }
+    }
+  }
+
+  private void resizeAll(int most) {
+    Tally.Builder growth = new Tally.Builder();
+    for (int segment = 0; segment < SEGMENTS; segment++) {
+      int size = random.nextInt(most);
+      growth.add(segment, size - sizes[segment]);
+      sizes[segment] = size;
+    }
+    table.add(growth.build());
+  }
+}
