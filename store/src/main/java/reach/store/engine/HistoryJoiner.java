@@ -80,6 +80,6 @@ final class HistoryJoiner {
     long mask = runs.getFirst().summary().mask();
     var content =
         new NewFiles.Content(order, RunScan.of(runs), flushed.records(), mask, flushed.first() - 1);
-    return created.write(content, new long[0], _ -> false);
+    return created.write(content, new long[0], _ -> null);
   }
 }

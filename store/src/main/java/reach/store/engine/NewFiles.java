@@ -5,7 +5,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongPredicate;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import reach.store.file.StoreFile;
 import reach.store.record.BloomFilter;
 import reach.store.record.Merge;
@@ -43,14 +44,14 @@ final class NewFiles implements AutoCloseable {
   /// Writes a run for each stretch between cuts that has a record.
   ///
   /// @param cuts ascending
-  /// @param filtered whether a run of so many records gets a Bloom filter
-  List<Run> write(Content content, long[] cuts, LongPredicate filtered) throws IOException {
+  /// @param filters gives the empty Bloom filter for a run of so many records, if it gets one
+  List<Run> write(Content content, long[] cuts, LongFunction<@Nullable BloomFilter> filters) throws IOException {
     List<Run> written = new ArrayList<>();
     RecordSource source = content.source;
     long expected = Math.ceilDiv(content.records, cuts.length + 1);
     while (source.has(1)) {
       int next = Records.search(cuts, 0, cuts.length, source.records[source.at] + 1);
-      BloomFilter filter = filtered.test(expected) ? BloomFilter.ofAscending(expected) : null;
+      BloomFilter filter = filters.apply(expected);
       var writer = new RunWriter(create(StoreFile.Kind.RUN), content.mask, filter);
       writer.write(folder.disk(), source, next < cuts.length ? cuts[next] : Records.END, cancelled);
       boolean removes = writer.removals() > 0;
