@@ -114,4 +114,34 @@ public final class BlockFormat {
     }
     return at + 1;
   }
+
+  /// The block's first record from `wanted` up, or else its last. If `wanted` has a bit that the
+  /// mask lacks, it gives any record. This is [#decode] for one record, in half the time.
+  public static long find(byte[] in, int start, long first, long mask, long wanted) {
+    int header = LittleEndian.intAt(in, start);
+    int left = header & 255;
+    int k = (header >>> 8) & 255;
+    long bias = (1L << k) - 1;
+    int bit = 8 * (start + HEADER);
+    long target = Long.compress(wanted, mask);
+    long value = Long.compress(first, mask);
+    int previous = -1;
+    for (int unary = start + (header >>> 16); left > 0 && value < target; unary += 8) {
+      long word = LittleEndian.longAt(in, unary);
+      if (Long.bitCount(word) > left) {
+        word = Long.expand((1L << left) - 1, word);
+      }
+      left -= Long.bitCount(word);
+      for (; word != 0 && value < target; word &= word - 1) {
+        int one = Long.numberOfTrailingZeros(word);
+        int width = k + one - previous - 1;
+        previous = one;
+        long top = 1L << width;
+        value += ((LittleEndian.longAt(in, bit >>> 3) >>> (bit & 7)) & (top - 1)) + top - bias;
+        bit += width;
+      }
+      previous -= 64;
+    }
+    return Long.expand(value, mask);
+  }
 }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import reach.store.file.StoreFile;
 import reach.store.record.BlockFormat;
 import reach.store.record.LittleEndian;
+import reach.store.record.Probe;
 import reach.store.record.Records;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
@@ -44,17 +45,89 @@ final class RunFormat {
     return new WireReader(footer).readLongs();
   }
 
-  /// About where in the file the block that would hold a record ends. Nothing is checked, so this
-  /// serves only to warm the processor's cache.
-  static long guessBlockEnd(MemorySegment pages, int page, long record) {
-    long base = (long) page * PAGE;
-    int count = Math.min(pages.get(CHAR, base + CHECKSUM), MAX_BLOCKS);
-    long entry = base + PAGE_HEADER;
-    for (int length = count; length > 1; length -= length >>> 1) {
-      long step = (long) ENTRY * (length >>> 1);
-      entry += step & ((pages.get(LONG, entry + step) - record - 1) >> 63);
+  /// Brings what several look-ups will read into the processor's cache. Each step is taken for all
+  /// of them before the next, so that their misses overlap. It checks nothing, and no answer depends
+  /// on it.
+  static final class Prefetcher {
+    private static final int CACHE_LINE = 64;
+
+    /// The processor fetches ahead by itself in a page that is wanted more often than this.
+    private static final int KEYS_A_PAGE = 3;
+
+    /// Of a directory or a block. Few are longer.
+    private static final int MOST_LINES = 8;
+
+    private final long[] keys;
+    private final long[] pageStarts;
+    private final int[] counts;
+    private final long[] lines;
+
+    /// Keeps the loads from being optimised away.
+    @SuppressWarnings("UnusedVariable")
+    private int touched;
+
+    Prefetcher(int mostKeys) {
+      keys = new long[mostKeys];
+      pageStarts = new long[mostKeys];
+      counts = new int[mostKeys];
+      lines = new long[mostKeys * MOST_LINES];
     }
-    return base + Math.min(PAGE_HEADER + ENTRY * count + pages.get(CHAR, entry + 8), PAGE);
+
+    /// For the probe's selected keys in `[from, to)`, which it has located among the run's pages.
+    void fetch(Run run, Probe probe, int from, int to) {
+      int n = 0;
+      for (int i = from; i < to; i++) {
+        if (i < KEYS_A_PAGE || probe.place(i - KEYS_A_PAGE) != probe.place(i)) {
+          keys[n] = probe.key(i);
+          pageStarts[n++] = (long) probe.place(i) * PAGE;
+        }
+      }
+      MemorySegment pages = run.pages;
+      for (int i = 0; i < n; i++) {
+        counts[i] = pages.get(CHAR, pageStarts[i] + CHECKSUM);
+      }
+      int listed = 0;
+      for (int i = 0; i < n; i++) {
+        counts[i] = Math.clamp(counts[i], 1, MAX_BLOCKS);
+        listed = list(pageStarts[i], CACHE_LINE, PAGE_HEADER + ENTRY * counts[i], listed);
+      }
+      touch(pages, listed);
+      listed = 0;
+      for (int i = 0; i < n; i++) {
+        listed = listBlock(pages, pageStarts[i], counts[i], keys[i], listed);
+      }
+      touch(pages, listed);
+    }
+
+    private int listBlock(MemorySegment pages, long page, int count, long key, int listed) {
+      long entry = page + PAGE_HEADER;
+      for (int length = count; length > 1; length -= length >>> 1) {
+        long step = (long) ENTRY * (length >>> 1);
+        entry += step & ((pages.get(LONG, entry + step) - key - 1) >> 63);
+      }
+      int directory = PAGE_HEADER + ENTRY * count;
+      int start = entry == page + PAGE_HEADER ? 0 : pages.get(CHAR, entry - 2);
+      int end = pages.get(CHAR, entry + Long.BYTES);
+      return list(page, directory + start, Math.min(directory + end, PAGE), listed);
+    }
+
+    /// Lists the cache lines of a page's bytes in `[from, to)`. It writes as many for any range,
+    /// since a loop of varying length would be mispredicted.
+    private int list(long page, int from, int to, int listed) {
+      int first = from & -CACHE_LINE;
+      for (int i = 0; i < MOST_LINES; i++) {
+        lines[listed + i] = page + first + (long) i * CACHE_LINE;
+      }
+      return listed + Math.max(0, Math.min(MOST_LINES, (to - first + CACHE_LINE - 1) / CACHE_LINE));
+    }
+
+    private void touch(MemorySegment pages, int count) {
+      int sum = 0;
+      for (int i = 0; i < count; i++) {
+        sum += pages.get(ValueLayout.JAVA_BYTE, lines[i]);
+      }
+      touched += sum;
+    }
   }
 
   /// Fills one page after another.
@@ -185,6 +258,12 @@ final class RunFormat {
       load(run, index);
       return BlockFormat.decode(
           block, CHECKSUM, firstOf(index), run.summary().mask(), until, records, at);
+    }
+
+    /// As [BlockFormat#find].
+    long find(Run run, int index, long wanted) {
+      load(run, index);
+      return BlockFormat.find(block, CHECKSUM, firstOf(index), run.summary().mask(), wanted);
     }
 
     /// Checks every byte of the page.

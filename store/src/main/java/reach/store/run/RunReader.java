@@ -9,19 +9,11 @@ import reach.store.record.Records;
 /// Looks up pairs and reads ranges in any [Run], many at once. It decodes a block once for all the
 /// keys or ranges that lie in it.
 public final class RunReader {
-  private static final int STAGE = 32;
-  private static final int CACHE_LINE = 64;
-
-  /// About the length of a block.
-  private static final int WARMED_BYTES = 5 * CACHE_LINE - 56;
+  private static final int STAGE = 128;
 
   private final RunFormat.PageReader page = new RunFormat.PageReader();
   private final long[] decoded = new long[BlockFormat.RECORDS];
-  private final long[] blockEnds = new long[STAGE];
-
-  /// Keeps the loads that only warm the processor's cache from being optimised away.
-  @SuppressWarnings("UnusedVariable")
-  private long touched;
+  private final RunFormat.Prefetcher prefetcher = new RunFormat.Prefetcher(STAGE);
 
   /// Starts the disk reads that a [#search] would wait for.
   public static void prefetch(Run run, Probe probe) {
@@ -34,7 +26,7 @@ public final class RunReader {
     probe.locate(run.firsts);
     for (int next = 0; next < probe.count(); ) {
       int end = Math.min(probe.count(), next + STAGE);
-      warm(run, probe, next, end);
+      prefetcher.fetch(run, probe, next, end);
       while (next < end) {
         page.open(run, probe.place(next));
         next = searchBlock(run, probe, next);
@@ -49,6 +41,10 @@ public final class RunReader {
     int end = first + 1;
     while (end < probe.count() && probe.key(end) < limit) {
       end++;
+    }
+    if (end == first + 1) {
+      probe.offer(first, page.find(run, block, probe.key(first) - Records.REMOVAL));
+      return end;
     }
     int length = page.decode(run, block, probe.key(end - 1) - Records.REMOVAL, decoded, 0);
     for (int next = first, at = 0; next < end; next++) {
@@ -67,7 +63,7 @@ public final class RunReader {
     for (int next = 0; next < starts.count(); ) {
       if (next >= warmed) {
         warmed = Math.min(starts.count(), next + STAGE);
-        warm(run, starts, next, warmed);
+        prefetcher.fetch(run, starts, next, warmed);
       }
       if (from <= starts.key(next)) {
         from = starts.key(next);
@@ -122,29 +118,5 @@ public final class RunReader {
       to = Records.gallop(run.firsts, probe.place(i) + 1, run.firsts.length, probe.key(i) + span);
     }
     run.startReading(from, to);
-  }
-
-  /// Overlaps the cache misses of several look-ups: first for the directories, and then for the
-  /// blocks.
-  private void warm(Run run, Probe probe, int start, int end) {
-    long sum = 0;
-    for (int i = start; i < end; i++) {
-      long base = (long) probe.place(i) * RunFormat.PAGE;
-      sum += load(run, base) + load(run, base + CACHE_LINE) + load(run, base + 2 * CACHE_LINE);
-    }
-    for (int i = start; i < end; i++) {
-      long guess = RunFormat.guessBlockEnd(run.pages, probe.place(i), probe.key(i));
-      blockEnds[i - start] = Math.max(guess, (long) probe.place(i) * RunFormat.PAGE + WARMED_BYTES);
-    }
-    for (int back = WARMED_BYTES; back > 0; back -= CACHE_LINE) {
-      for (int i = 0; i < end - start; i++) {
-        sum += load(run, blockEnds[i] - back);
-      }
-    }
-    touched += sum;
-  }
-
-  private static long load(Run run, long offset) {
-    return run.pages.get(ValueLayout.JAVA_BYTE, offset);
   }
 }
