@@ -25,7 +25,7 @@ final class Draft {
   /// Replacing and erasing read about this many pairs at a time.
   private static final int BATCH_PAIRS = 1 << 18;
 
-  private static final int STAGE = 256;
+  private static final int STAGE = 1024;
 
   private final View view;
   private final Tables tables;
@@ -134,8 +134,9 @@ final class Draft {
   private void search(TreeName order, Probe probe) {
     probe.select(null, 0, own.isEmpty() ? 0 : probe.keys.size);
     own.forEach(delta -> probe.search(delta.in(order)));
-    view.memory().memtables().forEach(memtable -> memtable.search(order, probe));
     view.index().tree(order).search(probe, work.runs());
+    // Last, so that the filter's words are still cached when the new pairs are added to them.
+    view.memory().memtables().forEach(memtable -> memtable.search(order, probe));
   }
 
   /// The live pairs of some ascending segments or households.

@@ -34,7 +34,7 @@ final class NetChanges {
   /// Empty segments are worth finding if they have one in [#EMPTY_SHARE] of this many changes.
   private static final int SAMPLE = 64;
 
-  private static final int EMPTY_SHARE = 8;
+  private static final int EMPTY_SHARE = 4;
 
   private final Tables tables;
   private final RadixSort sorter = new RadixSort();

@@ -25,13 +25,17 @@ import reach.store.record.Records;
 public final class HouseholdTable {
   private static final int SLOTS = (1 << SLOT_BITS) - 1;
   private static final long ERASED = Long.MIN_VALUE;
-  private static final int STAGE = 256;
+  private static final int STAGE = 1024;
 
   /// Two longs a household: its position and [#ERASED]; then its placement and its degree.
   private final long[][] buckets = new long[BUCKETS][2];
 
   /// Linear probing by position. An entry is 10 low bits of the position, and the slot plus one.
   private final int[][] indexes = new int[BUCKETS][2];
+
+  /// Each index's length, for the thread that applies. Reading it from the index would be a cache
+  /// miss that the look-up's own must wait for.
+  private final int[] indexLengths = new int[BUCKETS];
 
   private final AtomicIntegerArray filled = new AtomicIntegerArray(BUCKETS);
 
@@ -42,7 +46,9 @@ public final class HouseholdTable {
   @SuppressWarnings("UnusedVariable")
   private int touched;
 
-  HouseholdTable() {}
+  HouseholdTable() {
+    Arrays.setAll(indexLengths, bucket -> indexes[bucket].length);
+  }
 
   public int numbersIn(int bucket) {
     return filled.get(bucket);
@@ -74,14 +80,16 @@ public final class HouseholdTable {
     int count = to - from;
     int sum = 0;
     for (int i = from; i < to; i++) {
-      int[] index = indexes[bucketAt(positions[i])];
-      sum += index[homeOf(positions[i], index.length)];
+      int bucket = bucketAt(positions[i]);
+      sum += indexes[bucket][homeOf(positions[i], indexLengths[bucket])];
     }
     for (int i = 0; i < count; i++) {
       numbers[i] = likelyNumber(positions[from + i]);
     }
     for (int i = 0; i < count; i++) {
-      sum += degree(numbers[i]);
+      // An entry may lie in two cache lines.
+      long[] entries = buckets[bucket(numbers[i])];
+      sum += (int) (entries[2 * slot(numbers[i])] + entries[2 * slot(numbers[i]) + 1]);
     }
     touched += sum;
     for (int i = 0; i < count; i++) {
@@ -129,6 +137,7 @@ public final class HouseholdTable {
       }
       VarHandle.releaseFence();
       indexes[bucket] = index;
+      indexLengths[bucket] = index.length;
     }
     insert(index, position, slot);
     filled.setRelease(bucket, slot + 1);

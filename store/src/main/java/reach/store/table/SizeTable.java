@@ -15,7 +15,7 @@ public final class SizeTable {
   public static final int PAGE_BITS = 14;
 
   private static final int PAGE = 1 << PAGE_BITS;
-  private static final int STAGE = 256;
+  private static final int STAGE = 1024;
 
   /// A cell from this value up gives the place of its size among its page's [#large] ones.
   private static final int LARGE = (1 << Character.SIZE) - PAGE;
