@@ -33,7 +33,9 @@ import reach.stream.StreamRoutes;
 /// The shard role. It answers each [GroupCall] from that group's store, and serves the stream.
 public final class ShardNode implements AutoCloseable {
   private static final int MAX_QUERY_THREADS = 8;
-  private static final int COMPACTORS = 3;
+
+  /// And at most one a core, or merges would take most of it from applying and queries.
+  private static final int MAX_COMPACTORS = 3;
 
   private final Host host;
   private final ManifestClient manifest;
@@ -59,7 +61,7 @@ public final class ShardNode implements AutoCloseable {
     stream = StepServer.start(routes, new StreamedReplicas(replicas, manifest.newest()));
     catchUp = host.meters().timer("reach.shard.snapshot.wait");
     compactors =
-        IntStream.range(0, COMPACTORS)
+        IntStream.range(0, Math.min(host.scheduler().cores(), MAX_COMPACTORS))
             .mapToObj(i -> new Loop(host.scheduler(), "compact-" + i))
             .toList();
     var log = new LogReader(host, manifest);

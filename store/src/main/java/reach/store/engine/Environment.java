@@ -14,10 +14,20 @@ record Environment(Disk disk, LongSupplier salts, LongSupplier nanos, Supplier<L
   /// The stores that share this process's heap.
   static final AtomicInteger OPEN_STORES = new AtomicInteger();
 
-  static final Environment NODE =
-      new Environment(
-          Disk.REAL,
-          new SecureRandom()::nextLong,
-          System::nanoTime,
-          () -> Limits.of(Runtime.getRuntime().maxMemory(), OPEN_STORES.get()));
+  /// Each store's memtables are larger or smaller by a random share of up to this.
+  private static final double MEMTABLE_SPREAD = 0.2;
+
+  /// For a store of a running node. A group's replicas take the same changes, so with equal
+  /// memtables they would all flush and merge at once, and leave queries no quick one to turn to.
+  static Environment ofNode() {
+    var random = new SecureRandom();
+    double scale = 1 + random.nextDouble(-MEMTABLE_SPREAD, MEMTABLE_SPREAD);
+    return new Environment(
+        Disk.REAL,
+        random::nextLong,
+        System::nanoTime,
+        () ->
+            Limits.of(Runtime.getRuntime().maxMemory(), OPEN_STORES.get())
+                .withMemtablesScaled(scale));
+  }
 }

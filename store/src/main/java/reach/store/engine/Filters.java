@@ -1,14 +1,10 @@
 package reach.store.engine;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Arrays;
-import java.util.PriorityQueue;
-import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import reach.store.record.BloomFilter;
@@ -16,15 +12,14 @@ import reach.store.run.Run;
 import reach.store.run.RunScan;
 import reach.store.tree.TreeName;
 
-/// Decides which runs have Bloom filters, and how large. Only the lists do. Each filter saves about
-/// as many reads as any other, so to meet the budget the largest is folded first, and dropped once it
-/// can be folded no more.
+/// Keeps the runs' Bloom filters near their [FilterShares], and within the budget. Only the lists
+/// have them.
 final class Filters {
-  /// A filter is built again only if that leaves a tenth of the budget, or it would soon be folded.
-  private static final double REBUILD_SHARE = 0.9;
+  /// The shares leave a tenth of the budget, or a new filter would soon be dropped.
+  private static final double PLANNED_SHARE = 0.9;
 
-  /// Stands for no filter, among counts of folds.
-  static final int DROPPED = BloomFilter.MOST_FOLDS + 1;
+  /// A filter is built again once its share is this many times its size.
+  private static final double WORTH_GROWING = 1.5;
 
   private final Folder folder;
   private final Views views;
@@ -37,44 +32,42 @@ final class Filters {
 
   /// The empty filter for a new run of so many records, once these others are gone.
   LongFunction<@Nullable BloomFilter> wanted(TreeName tree, List<Run> replaced) {
+    if (!tree.equals(TreeName.LISTS)) {
+      return _ -> null;
+    }
     return records -> {
-      if (!tree.equals(TreeName.LISTS)) {
-        return null;
-      }
-      LongStream others =
-          bySize(views.index()).stream().filter(run -> !replaced.contains(run)).mapToLong(Run::records);
-      long[] sizes = LongStream.concat(LongStream.of(records), others).toArray();
-      int folds = foldsWithin(folder.limits().filterRecords(), sizes)[0];
-      return folds == DROPPED ? null : BloomFilter.ofAscending(records, folds);
+      List<Run> others =
+          bySize(views.index()).stream().filter(run -> !replaced.contains(run)).toList();
+      long bits = sharesOf(others, records).bitsFor(records);
+      return bits == 0 ? null : BloomFilter.ofAscending(records, bits);
     };
   }
 
-  /// Folds and drops filters until they are within the budget.
+  /// Drops the filters that are furthest over their shares, until the rest are within the budget.
   void trim() {
     List<Run> runs = bySize(views.index());
-    int[] folds = foldsWithin(folder.limits().filterRecords(), sizesOf(runs));
-    for (int i = 0; i < folds.length; i++) {
-      BloomFilter filter = runs.get(i).filter();
-      if (filter != null && filter.folds() < folds[i]) {
-        runs.get(i).setFilter(folds[i] == DROPPED ? null : filter.foldedTo(folds[i]));
-      }
+    while (room(runs) < 0) {
+      FilterShares shares = sharesOf(runs);
+      Collections.max(
+              runs, Comparator.comparingLong(run -> bitsOf(run) - shares.bitsFor(run.records())))
+          .setFilter(null);
     }
   }
 
-  /// Builds one filter that is missing, as all are after a restart, or that could be larger. It says
-  /// whether it did.
+  /// Builds one filter that is missing, as all are after a restart, or too small. It says whether
+  /// it did.
   boolean rebuildOne() {
     if (!rebuilding.compareAndSet(false, true)) {
       return false;
     }
     try (View view = views.open()) {
       List<Run> runs = bySize(view.index());
-      long budget = (long) (REBUILD_SHARE * folder.limits().filterRecords());
-      int[] folds = foldsWithin(budget, sizesOf(runs));
-      for (int i = 0; i < folds.length; i++) {
-        BloomFilter filter = runs.get(i).filter();
-        if (folds[i] < (filter == null ? DROPPED : filter.folds())) {
-          build(runs.get(i), folds[i]);
+      FilterShares shares = sharesOf(runs);
+      long room = room(runs);
+      for (Run run : runs) {
+        long share = shares.bitsFor(run.records());
+        if (share > WORTH_GROWING * (double) bitsOf(run) && share - bitsOf(run) <= room) {
+          build(run, share);
           return true;
         }
       }
@@ -84,34 +77,32 @@ final class Filters {
     }
   }
 
-  /// How often to fold the filter of each run.
-  ///
-  /// @param budget how many records may have whole filters
-  static int[] foldsWithin(long budget, long[] records) {
-    int[] folds = new int[records.length];
-    IntToLongFunction cost = run -> folds[run] == DROPPED ? 0 : Math.ceilDiv(records[run], 1 << folds[run]);
-    var dearest = new PriorityQueue<>(Comparator.comparingLong((Integer run) -> -cost.applyAsLong(run)));
-    IntStream.range(0, records.length).forEach(dearest::add);
-    for (long total = Arrays.stream(records).sum(); total > budget; ) {
-      int run = dearest.remove();
-      total -= cost.applyAsLong(run);
-      folds[run]++;
-      total += cost.applyAsLong(run);
-      dearest.add(run);
-    }
-    return folds;
+  /// @param more the records of runs that are not written yet
+  private FilterShares sharesOf(List<Run> runs, long... more) {
+    return FilterShares.within(
+        (long) (PLANNED_SHARE * (double) budgetBits()),
+        LongStream.concat(runs.stream().mapToLong(Run::records), LongStream.of(more)).toArray());
   }
 
-  private static void build(Run run, int folds) {
-    BloomFilter filter = BloomFilter.ofAscending(run.records(), folds);
+  private long room(List<Run> runs) {
+    return budgetBits() - runs.stream().mapToLong(Filters::bitsOf).sum();
+  }
+
+  private long budgetBits() {
+    return folder.limits().filterRecords() * BloomFilter.BITS_PER_RECORD;
+  }
+
+  private static long bitsOf(Run run) {
+    BloomFilter filter = run.filter();
+    return filter == null ? 0 : filter.bits();
+  }
+
+  private static void build(Run run, long bits) {
+    BloomFilter filter = BloomFilter.ofAscending(run.records(), bits);
     for (var scan = new RunScan(run); scan.has(1); scan.at = scan.end) {
       filter.addAscending(scan.records, scan.at, scan.end);
     }
     run.setFilter(filter);
-  }
-
-  private static long[] sizesOf(List<Run> runs) {
-    return runs.stream().mapToLong(Run::records).toArray();
   }
 
   private static List<Run> bySize(Index index) {

@@ -37,6 +37,11 @@ record Limits(
         2048);
   }
 
+  Limits withMemtablesScaled(double scale) {
+    return new Limits(
+        (int) (scale * memtableRecords), partitionRecords, filterRecords, minLogBytes, historyRuns);
+  }
+
   /// On a small disk, a merge and a flush must each take only a few hundredths of it. Otherwise the
   /// merges that give space back would no longer fit once it is mostly full.
   Limits onDiskOf(long bytes) {

@@ -62,7 +62,7 @@ public final class LsmStore implements Store {
   ///
   /// @param identity the cluster's ID, `/`, and the group
   public static LsmStore open(Path dir, String identity) throws IOException {
-    return open(dir, identity, Environment.NODE);
+    return open(dir, identity, Environment.ofNode());
   }
 
   static LsmStore open(Path dir, String identity, Environment environment) throws IOException {
@@ -80,7 +80,7 @@ public final class LsmStore implements Store {
 
   /// Checks a store that no node has open, and changes nothing.
   public static void verify(Path dir, String identity) throws IOException {
-    try (var store = new LsmStore(new Folder(dir, identity, Environment.NODE))) {
+    try (var store = new LsmStore(new Folder(dir, identity, Environment.ofNode()))) {
       store.verify();
     }
   }

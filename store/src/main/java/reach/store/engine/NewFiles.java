@@ -45,7 +45,8 @@ final class NewFiles implements AutoCloseable {
   ///
   /// @param cuts ascending
   /// @param filters gives the empty Bloom filter for a run of so many records, if it gets one
-  List<Run> write(Content content, long[] cuts, LongFunction<@Nullable BloomFilter> filters) throws IOException {
+  List<Run> write(Content content, long[] cuts, LongFunction<@Nullable BloomFilter> filters)
+      throws IOException {
     List<Run> written = new ArrayList<>();
     RecordSource source = content.source;
     long expected = Math.ceilDiv(content.records, cuts.length + 1);

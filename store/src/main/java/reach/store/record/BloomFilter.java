@@ -2,69 +2,69 @@ package reach.store.record;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /// Says which pairs may have a record, of either sign. It is never stored.
 ///
-/// A pair sets four bits of one word. A run's filter is cut by key range into pieces that fit the
-/// processor's cache, so building it in order takes no cache misses.
+/// A pair sets up to five bits of one word. A run's filter is cut by key range into pieces that fit
+/// the processor's cache, so building it in order takes no cache misses.
 ///
-/// A filter may be *folded* to half its size, and once more. It then passes 11% and 42% of absent
-/// pairs, where a whole one passes 2%.
+/// With 10 bits a record it passes 2% of absent pairs, with 5 it passes 10%, and with 1, 63%.
 public final class BloomFilter {
+  /// What a whole filter takes.
   public static final int BITS_PER_RECORD = 10;
-  public static final int MOST_FOLDS = 2;
 
   private static final int PIECE_RECORDS = 1 << 17;
   private static final int STAGE = 512;
-  private static final int BITS_PER_PAIR = 4;
+  private static final int MOST_BITS_SET = 5;
 
-  /// Rotating one of these takes a fifth of the instructions of setting each bit by itself.
-  private static final long[] PATTERNS = patterns();
+  /// Random words with one bit set, with two, and so on. Rotating one takes a fifth of the
+  /// instructions of setting each bit by itself.
+  private static final long[][] PATTERNS =
+      IntStream.rangeClosed(1, MOST_BITS_SET)
+          .mapToObj(BloomFilter::patterns)
+          .toArray(long[][]::new);
 
+  private final long bits;
+  private final int pieces;
   private final int pieceRecords;
-  private final int folds;
   private final int pieceWords;
-  private final Longs firsts;
+  private final long[] patterns;
   private final long[] hashes;
+  private final Longs firsts = new Longs();
   private long[] words;
   private int room;
 
-  private BloomFilter(int pieces, int pieceRecords, int folds, Longs firsts) {
+  private BloomFilter(long records, int pieceRecords, long bits) {
+    this.bits = bits;
     this.pieceRecords = pieceRecords;
-    this.folds = folds;
-    this.firsts = firsts;
-    long fewestWords = Math.ceilDiv((long) pieceRecords * BITS_PER_RECORD, Long.SIZE << MOST_FOLDS);
-    pieceWords = (int) fewestWords << (MOST_FOLDS - folds);
+    pieces = Math.toIntExact(Math.ceilDiv(records, pieceRecords));
+    pieceWords = Math.toIntExact(Math.ceilDiv(bits, (long) pieces * Long.SIZE));
     words = new long[Math.multiplyExact(pieces, pieceWords)];
+    // A filter passes fewest when about half its bits are set.
+    patterns =
+        PATTERNS[
+            Math.clamp(Math.round(0.6 * (double) bits / (double) records), 1, MOST_BITS_SET) - 1];
     hashes = new long[Math.min(STAGE, pieceRecords)];
   }
 
   /// For [#addAscending]. It grows if it gets more records than expected.
-  public static BloomFilter ofAscending(long expected, int folds) {
-    long records = Math.max(Long.SIZE, expected);
-    int pieces = Math.toIntExact(Math.ceilDiv(records, PIECE_RECORDS));
-    return new BloomFilter(pieces, (int) Math.ceilDiv(records, pieces), folds, new Longs());
+  public static BloomFilter ofAscending(long expected, long bits) {
+    long pieces = Math.ceilDiv(expected, PIECE_RECORDS);
+    return new BloomFilter(expected, (int) Math.ceilDiv(expected, pieces), bits);
   }
 
   /// For [#addInAnyOrder]. It passes more pairs if it gets more records than expected.
   public static BloomFilter ofAnyOrder(int expected) {
-    var filter = new BloomFilter(1, expected, 0, new Longs());
+    var filter = new BloomFilter(expected, expected, (long) BITS_PER_RECORD * expected);
     filter.firsts.add(0);
     return filter;
   }
 
-  public int folds() {
-    return folds;
-  }
-
-  /// A smaller copy of a complete filter.
-  public BloomFilter foldedTo(int moreFolds) {
-    var folded = new BloomFilter(firsts.size, pieceRecords, moreFolds, firsts);
-    for (int i = 0; i < firsts.size * pieceWords; i++) {
-      folded.words[i >>> (moreFolds - folds)] |= words[i];
-    }
-    return folded;
+  /// Its size with the records that it expected, and more if it has grown.
+  public long bits() {
+    return bits + (long) Math.max(0, firsts.size - pieces) * pieceWords * Long.SIZE;
   }
 
   public void addAscending(long[] records, int from, int to) {
@@ -98,7 +98,7 @@ public final class BloomFilter {
     }
     long[] all = words;
     for (int i = 0; i < count; i++) {
-      all[firstWord + wordOf(staged[i])] |= bits(staged[i]);
+      all[firstWord + wordOf(staged[i])] |= patternOf(staged[i]);
     }
   }
 
@@ -119,12 +119,11 @@ public final class BloomFilter {
     int count = 0;
     for (int i = from; i < to; i++) {
       selected[count] = i;
-      count += (Long.bitCount(bits(hash(keys[i])) & ~scratch[i]) - 1) >>> 31;
+      count += (Long.bitCount(patternOf(hash(keys[i])) & ~scratch[i]) - 1) >>> 31;
     }
     return count;
   }
 
-  /// With half as many words, it is half as large. So folding joins neighbouring words.
   private int wordOf(long hash) {
     return (int) (((hash >>> 32) * pieceWords) >>> 32);
   }
@@ -134,15 +133,20 @@ public final class BloomFilter {
     return (mixed ^ (mixed >>> 32)) * 0xD6E8FEB86659FD93L;
   }
 
-  private static long bits(long hash) {
-    return Long.rotateLeft(PATTERNS[(int) hash >>> 24], (int) hash >>> 18);
+  private long patternOf(long hash) {
+    return Long.rotateLeft(patterns[(int) hash >>> 24], (int) hash >>> 18);
   }
 
-  private static long[] patterns() {
+  private static long[] patterns(int bitsSet) {
     var random = new SplittableRandom(0);
     return LongStream.generate(
             () ->
-                random.ints(0, Long.SIZE).distinct().limit(BITS_PER_PAIR).mapToLong(bit -> 1L << bit).sum())
+                random
+                    .ints(0, Long.SIZE)
+                    .distinct()
+                    .limit(bitsSet)
+                    .mapToLong(bit -> 1L << bit)
+                    .sum())
         .limit(1 << Byte.SIZE)
         .toArray();
   }

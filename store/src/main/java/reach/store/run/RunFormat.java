@@ -46,8 +46,8 @@ final class RunFormat {
   }
 
   /// Brings what several look-ups will read into the processor's cache. Each step is taken for all
-  /// of them before the next, so that their misses overlap. It checks nothing, and no answer depends
-  /// on it.
+  /// of them before the next, so that their misses overlap. It checks nothing, and no answer
+  /// depends on it.
   static final class Prefetcher {
     private static final int CACHE_LINE = 64;
 

@@ -1,6 +1,5 @@
 package reach.store.run;
 
-import java.lang.foreign.ValueLayout;
 import reach.store.record.BlockFormat;
 import reach.store.record.Longs;
 import reach.store.record.Probe;

@@ -86,8 +86,10 @@ class UpkeepTest {
         store.apply(List.of(randomPairs(seed, 3_000, 500, 5_000, false)));
         store.flush();
       }
-      disk.capacityBytes = disk.usedBytes() + 1_000;
-      assertThat(store.compact(0)).isFalse();
+      long used = disk.usedBytes();
+      disk.capacityBytes = used + 1_000;
+      settle(store, 0);
+      assertThat(disk.usedBytes()).isEqualTo(used);
 
       disk.capacityBytes = disk.usedBytes() * 10 / 7;
       settle(store, store.applied());
@@ -285,7 +287,7 @@ class UpkeepTest {
   }
 
   private Views reopened() throws IOException {
-    return Recovery.read(new Folder(dir, IDENTITY, Environment.NODE), new Tables());
+    return Recovery.read(new Folder(dir, IDENTITY, Environment.ofNode()), new Tables());
   }
 
   private int mostRuns() throws IOException {

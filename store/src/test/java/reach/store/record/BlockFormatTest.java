@@ -26,6 +26,12 @@ class BlockFormatTest {
       for (int at = 0; at < records.length; ) {
         int count = BlockFormat.fitting(records, at, records.length, mask);
         assertThat(format.encode(records, at, count, mask, bytes, 0)).isPositive();
+        for (int i = at; i < at + count; i++) {
+          assertThat(BlockFormat.find(bytes, 0, records[at], mask, records[i]))
+              .isEqualTo(records[i]);
+        }
+        assertThat(BlockFormat.find(bytes, 0, records[at], mask, mask))
+            .isEqualTo(records[at + count - 1]);
         at = BlockFormat.decode(bytes, 0, records[at], mask, Records.END, decoded, at);
       }
       assertThat(decoded).as("seed %d", seed).isEqualTo(records);

@@ -1,0 +1,59 @@
+package reach.store.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reach.store.record.BloomFilter.BITS_PER_RECORD;
+
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import reach.store.record.BloomFilter;
+import reach.store.record.Probe;
+import reach.store.record.Records;
+
+class FilterSharesTest {
+  private static final long[] RUNS = {200_000_000, 20_000_000, 4_000_000, 1};
+
+  @Test
+  void everyFilterIsWholeIfThatFits() {
+    var shares = FilterShares.within(BITS_PER_RECORD * Arrays.stream(RUNS).sum(), RUNS);
+    for (long run : RUNS) {
+      assertThat(shares.bitsFor(run)).isEqualTo(BITS_PER_RECORD * run);
+    }
+  }
+
+  @Test
+  void aRunTooLargeForAWholeFilterGetsWhatIsLeft() {
+    long budget = 1_000_000_000;
+    var shares = FilterShares.within(budget, RUNS);
+    assertThat(Arrays.stream(RUNS).map(shares::bitsFor).sum()).isBetween(budget * 99 / 100, budget);
+    assertThat(shares.bitsFor(RUNS[0])).isBetween(3 * RUNS[0], 5 * RUNS[0]);
+    assertThat(shares.bitsFor(RUNS[2])).isEqualTo(BITS_PER_RECORD * RUNS[2]);
+  }
+
+  @Test
+  void noBudgetGivesNoFilter() {
+    assertThat(Arrays.stream(RUNS).map(FilterShares.within(0, RUNS)::bitsFor)).containsOnly(0L);
+  }
+
+  @Test
+  void aFilterOfAnySizePassesAllItsPairsAndFewOthers() {
+    long[] records =
+        new Random(1).longs(300_000, 0, 1L << 40).map(pair -> pair << 2).sorted().toArray();
+    int[] bits = {1, 2, 5, 10};
+    double[] passed = {0.65, 0.42, 0.11, 0.02};
+    for (int i = 0; i < bits.length; i++) {
+      var filter = BloomFilter.ofAscending(records.length, (long) bits[i] * records.length);
+      filter.addAscending(records, 0, records.length);
+      assertThat(passing(filter, records, 0)).isEqualTo(1);
+      assertThat(passing(filter, records, 2)).as("%d bits", bits[i]).isLessThan(passed[i]);
+    }
+  }
+
+  private static double passing(BloomFilter filter, long[] records, long offset) {
+    var probe = new Probe();
+    Arrays.stream(records).forEach(record -> probe.keys.add(record + offset + Records.REMOVAL));
+    probe.start();
+    probe.select(filter, 0, records.length);
+    return (double) probe.count() / records.length;
+  }
+}
