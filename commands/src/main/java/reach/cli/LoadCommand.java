@@ -13,7 +13,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,6 +22,7 @@ import picocli.CommandLine.Parameters;
 import reach.api.BatchOption;
 import reach.base.Clock;
 import reach.client.ReachClient;
+import reach.load.Census;
 import reach.load.LoadReport;
 import reach.load.Loader;
 import reach.load.ReadOptions;
@@ -94,17 +95,18 @@ public final class LoadCommand implements Callable<Integer> {
       report.errors().forEach(Terminal::error);
       return Terminal.FAILED;
     }
-    Terminal.result(outcome.summary().apply(amount(report, seconds)));
+    outcome.summary().apply(amount(report, seconds)).forEach(Terminal::result);
     return 0;
   }
 
   /// @param summary says what was done, given how much was read
-  private record Outcome(LoadReport report, UnaryOperator<String> summary) {}
+  private record Outcome(LoadReport report, Function<String, List<String>> summary) {}
 
   private Outcome load() {
     try (var bar = new LoadBar(progress == null ? onTerminal() : progress)) {
       if (check) {
-        return new Outcome(loader().check(bar), "Checked %s. Nothing was saved."::formatted);
+        var census = new Census();
+        return new Outcome(loader().check(census, bar), amount -> checked(census, amount));
       }
       try (ReachClient client = connection.open()) {
         Duration timeout = Duration.ofSeconds(retrySeconds);
@@ -116,11 +118,11 @@ public final class LoadCommand implements Callable<Integer> {
         if (replace) {
           var cluster = Replacer.Cluster.of(client, timeout, meant);
           Replacer.Result result = new Replacer(loader(), cluster, parallel, bar).run();
-          return new Outcome(result.read(), amount -> replaced(result, amount));
+          return new Outcome(result.read(), amount -> List.of(replaced(result, amount)));
         }
         LoadReport report =
             loader().load(csv -> client.ingest(csv, timeout, meant).snapshot(), parallel, bar);
-        return new Outcome(report, amount -> loaded(report, amount));
+        return new Outcome(report, amount -> List.of(loaded(report, amount)));
       }
     }
   }
@@ -136,6 +138,24 @@ public final class LoadCommand implements Callable<Integer> {
         AnswerText.count(report.pairs(), options.mayRemove() ? "change" : "pair"),
         AnswerText.count(report.inputs().size(), "file"),
         seconds);
+  }
+
+  private static List<String> checked(Census census, String amount) {
+    var lines = new ArrayList<String>();
+    lines.add("Checked %s. Nothing was saved.".formatted(amount));
+    if (!census.samples().isEmpty()) {
+      lines.add(
+          "They have %s and %s, as in:"
+              .formatted(
+                  distinct(census.segments(), "segment"),
+                  distinct(census.households(), "household")));
+      census.samples().forEach(pair -> lines.add("  " + pair));
+    }
+    return lines;
+  }
+
+  private static String distinct(Census.DistinctCount count, String noun) {
+    return (count.isExact() ? "" : "about ") + AnswerText.count(count.value(), "distinct " + noun);
   }
 
   private static String replaced(Replacer.Result result, String amount) {

@@ -5,6 +5,7 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
 import reach.io.Gzip;
@@ -40,8 +41,9 @@ enum Format {
   /// Reads every row of an input into `sink`.
   static void read(Input input, ReadOptions options, RowSink sink) throws IOException {
     var schema = new Schema(input, options);
-    try (var in = new PushbackInputStream(new Metered(input.open(), sink), MAGIC_BYTES)) {
-      switch (of(in)) {
+    try (var in =
+        new PushbackInputStream(new Metered(input.open(sink::flush), sink), MAGIC_BYTES)) {
+      switch (of(in, input)) {
         case PARQUET -> ParquetRows.read(input.seekable(), schema, sink);
         case GZIP -> readUnpacked(input, Gzip.inflating(in), schema, sink);
         case ZSTD ->
@@ -55,8 +57,8 @@ enum Format {
   private static void readUnpacked(Input input, InputStream unpacked, Schema schema, RowSink sink)
       throws IOException {
     try (var in = new PushbackInputStream(unpacked, MAGIC_BYTES)) {
-      switch (of(in)) {
-        case TEXT -> TextRows.read(in, schema, sink);
+      switch (of(in, input)) {
+        case TEXT -> TextRows.read(in, input.sampleBytes(), schema, sink);
         case JSON_LINES -> JsonRows.read(in, schema, sink);
         case EMPTY -> {
           if (!(input instanceof Input.Stored stored && stored.inFolder())) {
@@ -77,9 +79,20 @@ enum Format {
     }
   }
 
-  private static Format of(PushbackInputStream in) throws IOException {
-    byte[] start = in.readNBytes(MAGIC_BYTES);
+  /// False once the first bytes rule it out. UTF-16 counts as not plain.
+  static boolean mayBePlainText(byte[] start) {
+    Format format = of(Arrays.copyOf(start, Math.min(start.length, MAGIC_BYTES)));
+    boolean utf16 = Byte.toUnsignedInt(start[0]) >= 0xFE;
+    return !utf16 && (format == TEXT || format == JSON_LINES || format == EMPTY);
+  }
+
+  private static Format of(PushbackInputStream in, Input input) throws IOException {
+    byte[] start = in.readNBytes(Math.min(MAGIC_BYTES, input.sampleBytes()));
     in.unread(start);
+    return of(start);
+  }
+
+  private static Format of(byte[] start) {
     String hex = HexFormat.of().formatHex(start);
     for (Format format : values()) {
       boolean mayGoOn = format == EMPTY && start.length == MAGIC_BYTES;

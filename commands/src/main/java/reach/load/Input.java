@@ -4,7 +4,6 @@ import dev.hardwood.InputFile;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,12 +23,16 @@ sealed interface Input {
   /// The same bytes with random access.
   InputFile seekable();
 
-  /// Reads a pipe up to `limit` bytes, so that a short one can be treated like a file.
-  static Input ofPipe(String name, InputStream pipe, int limit) throws IOException {
-    byte[] start = pipe.readNBytes(limit);
-    return start.length < limit
-        ? new Held(name, ByteBuffer.wrap(start))
-        : new Piped(name, new SequenceInputStream(new ByteArrayInputStream(start), pipe));
+  /// As [#open], for a reader that holds rows back.
+  ///
+  /// @param flush runs now and then while the reader may have to wait for more
+  default InputStream open(Runnable flush) throws IOException {
+    return open();
+  }
+
+  /// How much may be read, to tell the format and the header, without waiting for a slow writer.
+  default int sampleBytes() {
+    return Integer.MAX_VALUE;
   }
 
   /// @param inFolder whether it was found in a folder, and not named
@@ -46,6 +49,10 @@ sealed interface Input {
   }
 
   record Held(String name, ByteBuffer bytes) implements Input {
+    static Held of(String name, byte[] bytes) {
+      return new Held(name, ByteBuffer.wrap(bytes));
+    }
+
     @Override
     public long size() {
       return bytes.capacity();
@@ -76,7 +83,11 @@ sealed interface Input {
     }
   }
 
-  record Piped(String name, InputStream pipe) implements Input {
+  /// A pipe that is long or slow.
+  ///
+  /// @param start what has been read of it
+  @SuppressWarnings("ArrayRecordComponent")
+  record Piped(String name, Pipe pipe, byte[] start, int sampleBytes) implements Input {
     @Override
     public long size() {
       return UNKNOWN_SIZE;
@@ -84,7 +95,12 @@ sealed interface Input {
 
     @Override
     public InputStream open() {
-      return pipe;
+      return open(() -> {});
+    }
+
+    @Override
+    public InputStream open(Runnable flush) {
+      return pipe.after(start, flush);
     }
 
     @Override

@@ -25,14 +25,14 @@ final class Inputs {
     for (Path path : paths) {
       try {
         if (path.equals(STANDARD_INPUT)) {
-          inputs.add(Input.ofPipe("standard input", stdin, Loader.CHECKED_BYTES));
+          inputs.add(new Pipe(stdin).toInput("standard input", Loader.CHECKED_BYTES));
         } else if (Files.isDirectory(path)) {
           inputs.addAll(Folder.inputs(path, notes));
         } else if (Files.isRegularFile(path)) {
           inputs.add(new Input.Stored(path.toString(), path, Files.size(path), false));
         } else {
           InputStream pipe = Files.newInputStream(path);
-          inputs.add(Input.ofPipe(path.toString(), pipe, Loader.CHECKED_BYTES));
+          inputs.add(new Pipe(pipe).toInput(path.toString(), Loader.CHECKED_BYTES));
         }
       } catch (IOException e) {
         throw FileErrors.cannotRead(path.toString(), e);

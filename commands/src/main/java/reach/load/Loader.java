@@ -43,14 +43,19 @@ public final class Loader {
   }
 
   /// Reads everything and saves nothing.
-  public LoadReport check(Progress progress) {
-    return check(inputs, progress);
+  public LoadReport check(Census census, Progress progress) {
+    Lanes.Chooser counting =
+        (segment, household) -> {
+          census.add(segment, household);
+          return 0;
+        };
+    return check(inputs, new Lanes(1, false, counting), progress);
   }
 
   /// @param save saves a batch of CSV and returns a snapshot that holds it
   /// @param parallel the most batches to have in flight
   public LoadReport load(ToLongFunction<byte[]> save, int parallel, Progress progress) {
-    LoadReport checked = check(smallest(), Progress.NONE);
+    LoadReport checked = check(smallest(), Lanes.ONE, Progress.NONE);
     Lanes lanes = options.isOrdered() ? Lanes.byHousehold(parallel) : Lanes.ONE;
     return checked.succeeded()
         ? read(
@@ -85,8 +90,8 @@ public final class Loader {
     return read(inputs, uploader, false, progress);
   }
 
-  private LoadReport check(List<Input> some, Progress progress) {
-    return read(some, new Uploader((_, _) -> 0, Lanes.ONE, MOST_READERS), false, progress);
+  private LoadReport check(List<Input> some, Lanes lanes, Progress progress) {
+    return read(some, new Uploader((_, _) -> 0, lanes, MOST_READERS), false, progress);
   }
 
   private List<Input> smallest() {

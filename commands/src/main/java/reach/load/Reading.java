@@ -36,7 +36,11 @@ final class Reading {
     }
     var rows = new Rows(options);
     try {
-      problem = read(options, rows);
+      String cause = read(options, rows);
+      if (rows.stopped) {
+        throw new Uploader.Stopped();
+      }
+      problem = cause;
       whole = problem == null;
       // Once part of a bad input is saved, saving every good row gives a boundary that is easy to
       // state. Until then, saving nothing is better.
@@ -95,6 +99,9 @@ final class Reading {
     private long lastTaken;
     private long bytesRead;
 
+    /// A parser may report what [#flush] throws as a fault of its input.
+    private boolean stopped;
+
     Rows(ReadOptions options) {
       batcher = new Batcher(ids, options, uploader.lanes(), Reading.this::send);
     }
@@ -114,6 +121,18 @@ final class Reading {
     public void row(String household, List<String> segments, boolean removes) {
       batcher.add(household, segments, removes);
       lastTaken = position;
+    }
+
+    @Override
+    public void flush() {
+      try {
+        batcher.flush();
+      } finally {
+        stopped = uploader.failure() != null;
+      }
+      if (stopped) {
+        throw new Uploader.Stopped();
+      }
     }
 
     @Override

@@ -15,6 +15,9 @@ interface RowSink {
   /// @param removes whether its op column says so
   void row(String household, List<String> segments, boolean removes);
 
+  /// Sends the rows that it has taken, since the next may be long in coming.
+  void flush();
+
   /// Tells the user how something unusual was read.
   void note(String text);
 

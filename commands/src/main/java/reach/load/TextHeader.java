@@ -1,5 +1,7 @@
 package reach.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvReader.CsvReaderBuilder;
@@ -30,6 +32,25 @@ record TextHeader(
       Pattern.compile(
           "(?i)[a-z_ ]*[_ ](id|code|key|name|hash)s?"
               + "|(u|hh|user|device|customer|ma)?ids?|e-?mails?|households?|segments?");
+
+  private static final Pattern WORDS =
+      Pattern.compile("(?i)[\\p{L}_ -]+(md5|sha-?1|sha-?256)?[\\p{L}_ -]*|md5|sha1");
+
+  /// How many bytes the whole lines at the start of a slow pipe take, or 0 if they are too few to
+  /// find the header. Only the next line can tell whether a lone word is a header or a household.
+  static int usableLines(byte[] start) {
+    int end = start.length;
+    while (end > 0 && start[end - 1] != '\n') {
+      end--;
+    }
+    List<String> lines =
+        new String(start, 0, end, UTF_8).lines().filter(line -> !line.isBlank()).limit(2).toList();
+    boolean tooFew =
+        lines.isEmpty()
+            || (lines.size() == 1
+                && WORDS.matcher(lines.getFirst().replaceAll("[\"\uFEFF]", "")).matches());
+    return tooFew ? 0 : end;
+  }
 
   /// The delimiter is the one that splits a line into the wanted column names.
   static TextHeader find(byte[] start, Schema schema, RowSink sink) {
@@ -173,7 +194,7 @@ record TextHeader(
     }
 
     private static boolean isWords(CsvRecord row) {
-      return row.getField(0).matches("(?i)[\\p{L}_ -]+(md5|sha-?1|sha-?256)?[\\p{L}_ -]*|md5|sha1");
+      return WORDS.matcher(row.getField(0)).matches();
     }
 
     private TextHeader supplied(List<String> names) {

@@ -54,8 +54,9 @@ final class TextRows {
     this.padded = options.trim == null && header.padded();
   }
 
-  static void read(InputStream in, Schema schema, RowSink sink) throws IOException {
-    byte[] start = in.readNBytes(TextHeader.SAMPLE_BYTES);
+  static void read(InputStream in, int sampleBytes, Schema schema, RowSink sink)
+      throws IOException {
+    byte[] start = in.readNBytes(Math.min(TextHeader.SAMPLE_BYTES, sampleBytes));
     new TextRows(TextHeader.find(start, schema, sink), schema, sink)
         .readRows(new SequenceInputStream(new ByteArrayInputStream(start), in));
   }

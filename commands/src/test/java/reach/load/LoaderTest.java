@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -156,6 +157,31 @@ class LoaderTest {
                     + " and none after. Fix it, and repeat the command.")
                 .formatted(bad, MANY + 2, MANY + 1, MANY),
             "Every other file was saved whole.");
+  }
+
+  @Test
+  void checkCountsDistinctIdsAcrossFilesAndShowsSomePairs() throws IOException {
+    Files.writeString(folder.resolve("1.csv"), HEADER + "a,1\na,1\n\"b,c\",1\n");
+    Files.writeString(folder.resolve("2.csv"), HEADER + "a,1\n");
+    Census census = censusOfFolder();
+    assertThat(census.segments().value()).isEqualTo(2);
+    assertThat(census.households().value()).isOne();
+    assertThat(census.samples()).contains("segment a, household 1", "segment \"b,c\", household 1");
+
+    Files.write(
+        folder.resolve("2.csv"),
+        IntStream.range(0, 1_500_000).mapToObj(i -> i == 0 ? HEADER : "a,h" + i).toList());
+    census = censusOfFolder();
+    assertThat(census.segments().isExact()).isTrue();
+    assertThat(census.households().isExact()).isFalse();
+    assertThat(census.households().value()).isBetween(1_492_000L, 1_508_000L);
+  }
+
+  private Census censusOfFolder() {
+    var census = new Census();
+    var loader = new Loader(List.of(folder), InputStream.nullInputStream(), Loaded.options());
+    assertThat(loader.check(census, Progress.NONE).errors()).isEmpty();
+    return census;
   }
 
   @Test

@@ -1,0 +1,122 @@
+package reach.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.github.luben.zstd.Zstd;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.ToLongFunction;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reach.base.Reason;
+import reach.base.Refusal;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SlowPipeTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private final List<String> saved = new CopyOnWriteArrayList<>();
+  private OutputStream producer;
+
+  @AfterEach
+  void endThePipe() throws IOException {
+    producer.close();
+  }
+
+  /// Each first part ends inside a row, which must wait for its end.
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          segment,household/a,1/a,2        | 2/          | --fold-case
+          segment,household/a,1/a,2        | 2/          | --trim
+          household,segments/1,a/2         | 2,a/        | --fold-case
+          segment,household,op/a,1,add/a,2 | 2,add/      | --op-column=op
+          1/22                             | /           | --segment=a
+          {"segment":"a","household":1}/{" | segment":"a","household":22}/ | --fold-case
+          """)
+  void rowsAreSavedWhileThePipeStaysOpen(String first, String second, String option)
+      throws IOException {
+    var load = start(csv -> Loaded.save(csv, saved), option);
+    write(first);
+    await().atMost(PATIENCE).until(() -> saved.equals(List.of("a>1")));
+    write(second);
+    await().atMost(PATIENCE).until(() -> saved.equals(List.of("a>1", "a>22")));
+    producer.close();
+    assertThat(load.join().errors()).isEmpty();
+  }
+
+  @Test
+  void aLoneWordWaitsForTheLineThatShowsItToBeAHeader() throws IOException {
+    var load = start(csv -> Loaded.save(csv, saved), "--segment=a");
+    write("subscriber/");
+    linger();
+    write("1/");
+    assertThat(load.join().errors()).singleElement().asString().contains("subscriber");
+    assertThat(saved).isEmpty();
+  }
+
+  @Test
+  void aBadRowSaysHowMuchWasSaved() throws IOException {
+    var load = start(csv -> Loaded.save(csv, saved));
+    write("segment,household/a,1/");
+    await().atMost(PATIENCE).until(() -> saved.size() == 1);
+    write("a,2/a,/");
+    assertThat(load.join().errors()).singleElement().asString().contains("through line 3");
+    assertThat(saved).containsExactly("a>1", "a>2");
+  }
+
+  @Test
+  void aRefusedBatchEndsTheLoadThoughThePipeIsSilent() throws IOException {
+    var load =
+        start(
+            _ -> {
+              throw new Refusal(Reason.UNAUTHENTICATED, "wrong token");
+            });
+    write("segment,household/a,1/");
+    assertThat(load.join().errors()).containsExactly("wrong token. Nothing was saved.");
+  }
+
+  @Test
+  void aCompressedPipeIsStillCheckedWhole() throws IOException {
+    var load = start(csv -> Loaded.save(csv, saved));
+    producer.write(Zstd.compress("segment,household\na,1\na,2\n".getBytes(UTF_8)));
+    linger();
+    producer.write(Zstd.compress("a,\n".getBytes(UTF_8)));
+    producer.close();
+    assertThat(load.join().errors()).singleElement().asString().endsWith("Nothing was saved.");
+  }
+
+  private CompletableFuture<LoadReport> start(ToLongFunction<byte[]> save, String... options)
+      throws IOException {
+    var pipe = java.nio.channels.Pipe.open();
+    producer = Channels.newOutputStream(pipe.sink());
+    var stdin = Channels.newInputStream(pipe.source());
+    return CompletableFuture.supplyAsync(
+        () ->
+            new Loader(List.of(Path.of("-")), stdin, Loaded.options(options))
+                .load(save, 1, Progress.NONE),
+        Thread::startVirtualThread);
+  }
+
+  /// A slash ends a line.
+  private void write(String text) throws IOException {
+    producer.write(text.replace('/', '\n').getBytes(UTF_8));
+  }
+
+  private static void linger() {
+    await().pollDelay(Pipe.LINGER.multipliedBy(3)).until(() -> true);
+  }
+}
