@@ -142,7 +142,7 @@ public final class Node implements AutoCloseable {
                 config,
                 machine,
                 unfenced.transport(),
-                losses.watching(tracker.markReader()),
+                losses.watching(tracker.markReader(() -> machine.layout().view())),
                 forks::endHistory,
                 VoterSettings.DEFAULT));
     var coordinator =

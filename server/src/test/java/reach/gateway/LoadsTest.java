@@ -50,6 +50,22 @@ class LoadsTest extends WithGateway {
   }
 
   @Test
+  void dailyRefreshesUseNoNewNames() {
+    json(server.upload("segment,household\na,0\nb,0\n"), 200);
+    long logged = server.catalog.namesLogged();
+    for (int day = 1; day <= 30; day++) {
+      String load = openLoad();
+      json(stage(load, "a,%d\nb,%d\n".formatted(day, day)), 200);
+      json(day % 5 == 0 ? abandon(load) : server.post("/v1/loads/" + load + "/commit", ""), 200);
+      if (day % 7 == 0) {
+        json(server.post("/v1/deletions", "{\"segments\": [\"a\"]}"), 200);
+      }
+    }
+    assertThat(server.dictionary.names().size()).isEqualTo(2);
+    assertThat(server.catalog.namesLogged()).isEqualTo(logged);
+  }
+
+  @Test
   void aLoadThatHasEndedTakesOnlyRetries() {
     String load = json(keyed("/v1/loads", "open", REPLACE), 200).get("load").asString();
     String batch = "segment,household\na,1\n";

@@ -19,8 +19,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.eclipse.jetty.server.handler.GracefulHandler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import reach.admission.HeapShares;
 
 class OverloadTest extends WithGateway {
 
@@ -45,6 +47,52 @@ class OverloadTest extends WithGateway {
     json(server.upload(SMALL_BATCH), 200);
     release();
     plans.forEach(plan -> json(plan.join(), 200));
+  }
+
+  @Test
+  void aCrowdedGatewayThatFallsBehindRefusesThoughItsQueueHasRoom() throws IOException {
+    server.beforeAnswer = released::join;
+    List<CompletableFuture<HttpResponse<String>>> plans = inBackground(150, this::plan);
+    await().atMost(PATIENCE).until(() -> server.asked.size() == 150);
+
+    assertThat(statusesOfPlansDuringAStall(100)).hasSize(100).containsOnly("HTTP/1.1 429");
+    assertThat(server.asked).hasSize(150);
+    release();
+    plans.forEach(plan -> json(plan.join(), 200));
+    json(plan(), 200);
+  }
+
+  @Test
+  void theWaitForAGatewayThatIsBehindCountsAgainstTheTimeout() throws IOException {
+    var left = new CompletableFuture<Duration>();
+    server.beforeAnswer = () -> left.complete(server.deadlines.getLast().remaining());
+    assertThat(statusesOfPlansDuringAStall(1)).containsExactly("HTTP/1.1 200");
+    assertThat(left.join()).isLessThan(Duration.ofSeconds(28));
+  }
+
+  /// As on a node so busy that requests which have arrived get no processor time for seconds.
+  private List<String> statusesOfPlansDuringAStall(int count) throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      // Every request needs this lock before it is admitted.
+      synchronized (HeapShares.REQUESTS) {
+        long before = requestsInProgress();
+        for (int i = 0; i < count; i++) {
+          sockets.add(server.unfinished("/v1/plans", 8, "{\"k\": 1}"));
+        }
+        await().atMost(PATIENCE).until(() -> requestsInProgress() == before + count);
+        await().pollDelay(Duration.ofMillis(2_100)).until(() -> true);
+      }
+      List<String> statuses = new ArrayList<>();
+      for (Socket socket : sockets) {
+        statuses.add(statusOf(socket));
+      }
+      return statuses;
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 
   @Test
@@ -168,7 +216,11 @@ class OverloadTest extends WithGateway {
     for (int left = announced - SMALL_BATCH.length(); left > 0; left -= row.length) {
       upload.getOutputStream().write(row, 0, Math.min(left, row.length));
     }
-    return new String(upload.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8);
+    return statusOf(upload);
+  }
+
+  private static String statusOf(Socket request) throws IOException {
+    return new String(request.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8);
   }
 
   @Test
@@ -192,6 +244,11 @@ class OverloadTest extends WithGateway {
   private HttpResponse<String> longPlan(int ids) {
     String list = String.join(",", Collections.nCopies(ids, '"' + "x".repeat(200) + '"'));
     return server.post("/v1/plans", "{\"k\": 1, \"exclude\": {\"segments\": [" + list + "]}}");
+  }
+
+  private long requestsInProgress() {
+    var jetty = server.gateway.server().jettyServer().server();
+    return jetty.getDescendant(GracefulHandler.class).getCurrentRequestCount();
   }
 
   private HttpResponse<String> plan() {

@@ -1,16 +1,20 @@
 package reach.ops;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import reach.base.Refusal;
+import reach.client.ReachClient;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.faults.TestPorts;
@@ -21,7 +25,7 @@ class DrainedFoundersIT extends WithCluster {
   private static final int[] DRAINED = {3, 4, 5};
 
   @Test
-  void aRestartedCatalogDoesNotWaitForDrainedLogNodes() throws Exception {
+  void aRestartedCatalogDoesNotWaitForDrainedLogNodesEvenWithoutItsRosters() throws Exception {
     found();
     up().succeeded();
     ingest("early");
@@ -36,9 +40,19 @@ class DrainedFoundersIT extends WithCluster {
           .until(() -> Files.exists(saved) && Files.readString(saved, ISO_8859_1).contains("n5"));
     }
     kill(VOTERS);
+    startVotersAndCount();
 
+    // Now only the voters' checkpoints tell which nodes were drained.
+    addNamesUntilAllHaveCheckpoints();
+    kill(VOTERS);
+    for (int voter : VOTERS) {
+      Files.delete(marks(voter).resolve("roster"));
+    }
+    startVotersAndCount();
+  }
+
+  private void startVotersAndCount() throws Exception {
     start(VOTERS);
-
     await()
         .atMost(WAIT)
         .ignoreExceptionsInstanceOf(Refusal.class)
@@ -60,5 +74,23 @@ class DrainedFoundersIT extends WithCluster {
             .toList();
     ClusterFolder.at(dir())
         .build(new ClusterOptions().found(founders, /* local= */ true, /* https= */ false));
+  }
+
+  /// A checkpoint is due after 64 MiB of entries, and random names hardly compress.
+  private void addNamesUntilAllHaveCheckpoints() throws IOException {
+    var random = new Random(1);
+    byte[] name = new byte[180];
+    try (ReachClient client = client()) {
+      for (int voter : VOTERS) {
+        while (!Files.exists(data(voter).resolve("catalog/checkpoint"))) {
+          var csv = new StringBuilder("segment,household\n");
+          for (int row = 0; row < 20_000; row++) {
+            random.nextBytes(name);
+            csv.append(Base64.getEncoder().encodeToString(name)).append(",h\n");
+          }
+          client.ingest(csv.toString().getBytes(UTF_8));
+        }
+      }
+    }
   }
 }

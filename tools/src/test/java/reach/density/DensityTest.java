@@ -65,7 +65,8 @@ class DensityTest {
     assertThat(run("plans")).isEqualTo(1);
     assertThat(output.toString()).contains("run the step `load` first");
 
-    assertThat(run("load", "plans", "live")).isZero();
+    int exitCode = run("load", "plans", "live");
+    assertThat(exitCode).as(output::toString).isZero();
     assertThat(output.toString())
         .contains("ns a pair", "all sizes", "columns", "in all: ", "blocks read");
   }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Refusal;
@@ -17,6 +18,7 @@ import reach.cluster.NodeConfig;
 import reach.manifest.CommitMarker;
 import reach.manifest.History;
 import reach.manifest.ManifestClient;
+import reach.manifest.View;
 import reach.rpc.IncarnationTransport;
 import reach.rpc.Transport;
 import reach.runtime.Host;
@@ -119,8 +121,11 @@ public final class IncarnationTracker implements AutoCloseable {
   }
 
   /// Reads every node's commit mark, for this node's voter.
-  public CommitMarks markReader() {
-    return new CommitMarkQuery(host, service::membership);
+  ///
+  /// @param checkpointed the voter's own view, which stands in for a lost or damaged membership
+  public CommitMarks markReader(Supplier<View> checkpointed) {
+    return new CommitMarkQuery(
+        host, () -> service.membership().union(Membership.of(checkpointed.get())));
   }
 
   /// What the node's roles must call and serve through.
