@@ -200,6 +200,12 @@ public final class ReachClient implements AutoCloseable {
     return WireForm.read(failover.once(call.withRandomKey()), type);
   }
 
+  /// Posts a request that asks how some work stands, and so may be sent many times.
+  public <T> T poll(String path, Object body, Class<T> type, Duration timeout) {
+    var call = new Call("POST", path, Call.JSON, WireForm.write(body), timeout);
+    return WireForm.read(failover.repeatable(call), type);
+  }
+
   /// Deletes a resource through one gateway at a time.
   public void delete(String path) {
     failover.once(Call.bodiless("DELETE", path, USUAL_TIMEOUT).withRandomKey());

@@ -9,8 +9,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
-import reach.base.Deadline;
-import reach.base.Refusal;
 import reach.client.ReachClient;
 import tools.jackson.databind.JsonNode;
 
@@ -21,8 +19,10 @@ final class BackupOrder {
           + " AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, AWS_REGION and"
           + " AWS_ENDPOINT_URL.";
 
+  private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(15);
+
   /// How long the gateways may be out of reach once the work has begun.
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
 
   private BackupOrder() {}
 
@@ -65,7 +65,7 @@ final class BackupOrder {
   /// Returns the final answer, and prints each new stage on the way.
   static JsonNode await(
       ReachClient client, String path, Map<String, Object> body, PrintWriter log) {
-    JsonNode answer = client.post(path, body, JsonNode.class);
+    JsonNode answer = client.poll(path, body, JsonNode.class, FIRST_TIMEOUT);
     String shown = "";
     while (answer.has("progress")) {
       String progress = answer.get("progress").asString();
@@ -73,21 +73,8 @@ final class BackupOrder {
         log.println(progress + "...");
         shown = progress;
       }
-      answer = repeat(client, path, body);
+      answer = client.poll(path, body, JsonNode.class, PATIENCE);
     }
     return answer;
-  }
-
-  private static JsonNode repeat(ReachClient client, String path, Map<String, Object> body) {
-    Deadline deadline = Deadline.after(PATIENCE);
-    while (true) {
-      try {
-        return client.post(path, body, JsonNode.class);
-      } catch (Refusal refusal) {
-        if (!refusal.reason().retryable() || deadline.passed()) {
-          throw refusal;
-        }
-      }
-    }
   }
 }

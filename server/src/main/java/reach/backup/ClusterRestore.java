@@ -2,13 +2,14 @@ package reach.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,9 @@ final class ClusterRestore {
   /// The restore fails once every shard node has failed this often in a row.
   private static final int MAX_FAILURES = 12;
 
+  /// A quarter of the saved groups are loaded at once, but at least this many.
+  private static final int MIN_AT_ONCE = 4;
+
   /// @param snapshot the first that this cluster answers from
   record Result(long snapshot, long backupSnapshot, long pairs) {}
 
@@ -47,8 +51,8 @@ final class ClusterRestore {
   private final Location location;
   private final Backup backup;
   private final Job job;
-  private final Queue<Integer> waiting = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger left = new AtomicInteger();
+  private final Queue<Integer> waiting = new ArrayDeque<>();
+  private int loading;
   private final CompletableFuture<Void> loaded = new CompletableFuture<>();
 
   /// The shard nodes that have not yet failed [#MAX_FAILURES] times in a row.
@@ -137,7 +141,7 @@ final class ClusterRestore {
     IntStream.range(0, backup.groups().size())
         .filter(group -> !restore.loadedGroups().contains(group))
         .forEach(waiting::add);
-    report(left.addAndGet(waiting.size()));
+    report();
     List<Member> workers = manifest.shardNodes();
     hopeful.set(workers.size());
     var _ = Parallel.map(workers, worker -> work(worker, restore.origin(), segments), job::stop);
@@ -148,7 +152,7 @@ final class ClusterRestore {
     int failures = 0;
     while (!loaded.isDone()) {
       job.check();
-      Integer group = waiting.poll();
+      Integer group = take();
       if (group == null) {
         scheduler.await(loaded, Retry.LATER);
         continue;
@@ -159,7 +163,7 @@ final class ClusterRestore {
             new GroupRestore.Request(location, store, backup.snapshot(), origin, segments);
         var _ = node.jobs().call(worker, GroupRestore.METHOD, request, Boolean.class, job::check);
         submit(() -> new Command.AdvanceRestore(origin, group));
-        report(left.decrementAndGet());
+        finish();
         hopeful.addAndGet(failures >= MAX_FAILURES ? 1 : 0);
         failures = 0;
       } catch (Refusal refusal) {
@@ -167,7 +171,7 @@ final class ClusterRestore {
             || (++failures == MAX_FAILURES && hopeful.decrementAndGet() == 0)) {
           throw refusal;
         }
-        waiting.add(group);
+        giveBack(group);
         job.report("trying again, after: " + refusal.detail());
         scheduler.await(loaded, Timing.IDLE_PERIOD);
       }
@@ -175,8 +179,29 @@ final class ClusterRestore {
     return true;
   }
 
-  private void report(int groupsLeft) {
+  /// A few nodes can keep the log busy. If all groups were loaded at once, they would finish
+  /// together at the end, and a crash before then would lose all the work.
+  private synchronized @Nullable Integer take() {
+    if (waiting.isEmpty() || loading >= Math.max(MIN_AT_ONCE, backup.groups().size() / 4)) {
+      return null;
+    }
+    loading++;
+    return waiting.remove();
+  }
+
+  private synchronized void giveBack(int group) {
+    loading--;
+    waiting.add(group);
+  }
+
+  private synchronized void finish() {
+    loading--;
+    report();
+  }
+
+  private synchronized void report() {
     int groups = backup.groups().size();
+    int groupsLeft = waiting.size() + loading;
     job.report("%d of %d saved shard groups are loaded".formatted(groups - groupsLeft, groups));
     if (groupsLeft == 0) {
       loaded.complete(null);

@@ -35,7 +35,7 @@ public final class ReplicaBackup {
   private final ShardNode shards;
 
   /// Sending takes a core and the disk's time, so a node sends one replica at a time.
-  private final Semaphore sending = new Semaphore(1, true);
+  private final Semaphore sending = new Semaphore(1);
 
   private ReplicaBackup(Host host, ShardNode shards) {
     this.host = host;
@@ -55,7 +55,10 @@ public final class ReplicaBackup {
         Archive archive = request.location().open()) {
       String identity = ReplicaFolders.identity(host.config().clusterId(), request.group());
       SavedStore saved;
-      sending.acquireUninterruptibly();
+      while (!sending.tryAcquire()) {
+        check(job, checkpoint);
+        host.scheduler().pause(Timing.RETRY_PERIOD);
+      }
       try {
         saved = SavedStore.send(checkpoint, identity, archive, () -> check(job, checkpoint));
       } finally {

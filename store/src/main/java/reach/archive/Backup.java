@@ -45,7 +45,7 @@ public record Backup(
   }
 
   public long bytes() {
-    return groups.stream().mapToLong(Group::bytes).sum()
+    return groups.stream().mapToLong(group -> group.bytes() + group.store().bytes()).sum()
         + segmentNames.stream().mapToLong(Chunk::bytes).sum();
   }
 

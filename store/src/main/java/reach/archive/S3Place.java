@@ -24,8 +24,8 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.utils.Md5Utils;
 
-/// The keys under a prefix of an S3 bucket. It uses only the endpoint, region and keys that it is
-/// given, and never looks for others on this machine or its network.
+/// The keys under a prefix of an S3 bucket. It signs with the keys that it is given, and never
+/// looks for others on this machine or its network.
 final class S3Place implements Place {
   private static final int ATTEMPTS = 6;
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(2);

@@ -26,9 +26,12 @@ class BackupIT extends WithModel {
       s3 = server;
       up("--port", TestPorts.reserve(), "--nodes", 4, "--groups", 3).succeeded();
       List<Pair> first = pairs("a/", 20, 50_000);
-      launch("load", file(first)).succeeded();
+      launch("load", file(first), file(pairs("gone/", 5, 1_000))).succeeded();
       first.forEach(this::add);
       String older = withS3("backup", "--to", PLACE).succeeded().split("[ :]", -1)[2];
+
+      String olderKey = largestObject();
+      launch("delete", "--prefix", "gone/").succeeded();
 
       // Its groups are saved from other replicas. The voters are n0 to n2.
       kill(3);
@@ -43,6 +46,11 @@ class BackupIT extends WithModel {
       up("--port", TestPorts.reserve(), "--nodes", 3, "--groups", 1).succeeded();
       assertThat(withS3("restore", "--from", PLACE + "x").err()).contains("there is no backup");
       assertThat(get(0, "/v1/snapshot").statusCode()).isEqualTo(200);
+
+      // What is loaded of the older backup must not outlast the turn to the newer.
+      s3.client().deleteObject(delete -> delete.bucket(S3Server.BUCKET).key(olderKey));
+      assertThat(withS3("restore", "--from", PLACE, "--snapshot", older).err())
+          .contains("is missing");
 
       // Only the newer backup has chunks this large.
       String key = largestObject();
