@@ -10,7 +10,8 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/// A short fault run in which pairs are also removed, replaced, deleted and erased.
+/// A short fault run in which pairs are also removed, replaced, deleted and erased, and the cluster
+/// is backed up and restored.
 @EnabledOnOs(OS.LINUX)
 class ChangesIT {
   private static final List<Mishap> MISHAPS =
@@ -25,23 +26,28 @@ class ChangesIT {
     load.thinkMillis = 500;
     load.households = 300_000;
     load.changes = List.of(Change.Operation.values());
+    load.restores = 1;
     Path file = dir.resolve("history.jsonl");
     try (var cluster = new LocalCluster(dir, 6, 600, TestPorts.reserve())) {
       load.record(
           cluster.http(),
           cluster.urls(),
           file,
-          workload -> {
-            Nemesis nemesis = new Nemesis(cluster, workload, load.seed);
-            for (Mishap mishap : MISHAPS) {
-              nemesis.play(mishap);
-            }
-          });
+          load.withBackups(
+              cluster,
+              dir,
+              workload -> {
+                Nemesis nemesis = new Nemesis(cluster, workload, load.seed);
+                for (Mishap mishap : MISHAPS) {
+                  nemesis.play(mishap);
+                }
+              }));
     }
     List<Event> history = History.read(file);
     Verdict verdict = Checker.check(history);
     System.out.println(verdict);
     assertThat(verdict.broken()).as("%s", verdict).isSubsetOf(Promise.SHORT_WAIT);
+    assertThat(Checker.only(Event.Restored.class, history)).hasSize(1);
     assertThat(Checker.only(Event.ChangeCall.class, history)).anyMatch(Event.ChangeCall::replayed);
   }
 }

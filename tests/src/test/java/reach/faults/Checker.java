@@ -47,6 +47,7 @@ final class Checker {
     changes.check(start.dataset().changing(), order, verdict);
     Waits.check(everyCall, only(Event.Fault.class, events), verdict);
 
+    checkBackups(events, order, verdict);
     only(Event.Stuck.class, events).forEach(s -> verdict.broke(Promise.PROGRESS, s.detail()));
     List<Call> unjudged = answers.stream().filter(c -> !arrivals.settled(c.snapshot())).toList();
     verdict.note("answers left unjudged: " + unjudged.size());
@@ -93,6 +94,29 @@ final class Checker {
       }
     }
     verdict.note("repeated questions: %d, %d at another gateway".formatted(repeats, elsewhere));
+  }
+
+  private static void checkBackups(List<Event> events, SnapshotOrder order, Verdict verdict) {
+    List<Call> backups = only(Event.Backup.class, events).stream().map(Event.Backup::call).toList();
+    List<Event.Restored> restores = only(Event.Restored.class, events);
+    backups.forEach(backup -> order.check(backup, verdict));
+    for (Event.Restored restored : restores) {
+      restored
+          .faults()
+          .forEach(
+              fault ->
+                  verdict.broke(
+                      Promise.DURABILITY, "restored from " + restored.snapshot() + ": " + fault));
+    }
+    if (!backups.isEmpty()) {
+      verdict.note(
+          "backups: %d, of which %d finished and %d failed; restored: %d"
+              .formatted(
+                  backups.size(),
+                  backups.stream().filter(backup -> backup.reply().ok()).count(),
+                  backups.stream().filter(backup -> backup.reply().refused()).count(),
+                  restores.size()));
+    }
   }
 
   private static void checkSpecs(List<Call> answers, Verdict verdict) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.Intent.class),
   @JsonSubTypes.Type(Event.ChangeCall.class),
   @JsonSubTypes.Type(Event.ChangeRead.class),
+  @JsonSubTypes.Type(Event.Backup.class),
+  @JsonSubTypes.Type(Event.Restored.class),
   @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.Upgrade.class),
   @JsonSubTypes.Type(Event.Stuck.class),
@@ -61,6 +63,15 @@ sealed interface Event {
 
   /// A question about the data that changes.
   record ChangeRead(Call call) implements Event {}
+
+  /// One run of `reach backup`. Its reply has the snapshot, or 503 if it failed, or silence if it
+  /// was killed.
+  record Backup(Call call) implements Event {}
+
+  /// A backup was restored into a new cluster.
+  ///
+  /// @param faults how that differed from the old cluster at the backup's snapshot
+  record Restored(long snapshot, List<String> faults) implements Event {}
 
   /// Lasts from the injection until the cluster is whole again.
   ///

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,13 @@ public final class Harness {
         description = "Adds data that is changed with keys, by: ${COMPLETION-CANDIDATES}.")
     List<Change.Operation> changes = List.of();
 
+    @Option(
+        names = "--restores",
+        description = "For `run`: makes backups throughout, and restores this many at the end.")
+    int restores = 0;
+
+    private final List<Questions> asked = new ArrayList<>();
+
     /// Set when an older build runs first, since it would refuse the changes.
     boolean changesWait;
 
@@ -66,6 +74,18 @@ public final class Harness {
       }
     }
 
+    /// Questions about each dataset that is being loaded.
+    List<Questions> questions() {
+      return asked;
+    }
+
+    /// The same script, with backups if they were asked for.
+    Workload.Script withBackups(LocalCluster cluster, Path dir, Workload.Script script) {
+      return restores == 0
+          ? script
+          : BackupWorkload.around(script, cluster, this, dir.resolve("backups"));
+    }
+
     Duration duration() {
       return Duration.ofSeconds(Math.round(60 * minutes));
     }
@@ -75,11 +95,13 @@ public final class Harness {
       Dataset data = new Dataset("run" + first + "/", seed, households, longTail);
       try (History history = new History(file, data)) {
         Questions questions = new Questions(data, first == 0 && changes.isEmpty());
+        asked.add(questions);
         Workload workload =
             new Workload(http, urls, history, questions, planners, Duration.ofMillis(thinkMillis));
         if (changes.isEmpty()) {
           workload.run(script);
         } else {
+          asked.add(new Questions(data.changing(), false));
           runWithChanges(
               workload, new ChangeWorkload(http, urls, history, data.changing(), changes), script);
         }
@@ -132,16 +154,19 @@ public final class Harness {
           cluster.http(),
           cluster.urls(),
           file,
-          workload -> {
-            Nemesis nemesis = new Nemesis(cluster, workload, load.seed);
-            Duration before = older == null ? Duration.ZERO : load.duration().dividedBy(3);
-            nemesis.playFor(before, mishaps);
-            if (older != null) {
-              nemesis.upgrade();
-              load.startChanges();
-            }
-            nemesis.playFor(load.duration().minus(before), mishaps);
-          });
+          load.withBackups(
+              cluster,
+              dir,
+              workload -> {
+                Nemesis nemesis = new Nemesis(cluster, workload, load.seed);
+                Duration before = older == null ? Duration.ZERO : load.duration().dividedBy(3);
+                nemesis.playFor(before, mishaps);
+                if (older != null) {
+                  nemesis.upgrade();
+                  load.startChanges();
+                }
+                nemesis.playFor(load.duration().minus(before), mishaps);
+              }));
     }
     return check(file, null);
   }

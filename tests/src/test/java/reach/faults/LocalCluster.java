@@ -162,6 +162,17 @@ final class LocalCluster implements AutoCloseable {
     signal("CONT", name);
   }
 
+  /// Starts a command of `./reach` on this cluster, with its output in a new file.
+  Process launch(Path output, String... arguments) throws IOException {
+    List<String> command = new ArrayList<>(List.of(LAUNCHER));
+    command.addAll(List.of(arguments));
+    command.addAll(List.of("--dir", dir.toString()));
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(output.toFile())
+        .start();
+  }
+
   /// Posts an operator's request until it is accepted.
   void command(String path, Object body) throws InterruptedException {
     Reply reply = Recorder.insist(() -> http.post(urls().getFirst() + path, body), each -> each);
