@@ -1,5 +1,6 @@
 package reach.store.engine;
 
+import reach.store.record.RecordIndex;
 import java.util.ArrayList;
 import java.util.List;
 import reach.store.record.Merge;
@@ -14,17 +15,19 @@ final class Counts {
   /// A merge copies arrays for one reader, so it leaves out those that are large and shared.
   private static final int LARGEST_COPY = 1 << 15;
 
-  private static final int STAGE = 128;
+  private static final int STAGE = RecordIndex.STAGE;
 
   private static final int LARGEST_MERGE = 1 << 18;
 
   /// Later changes in memory. It remembers where it was last asked, as questions often ascend.
   private static final class Cursor {
+    final RecordIndex index;
     final long[] records;
     int at;
 
-    Cursor(long[] records) {
-      this.records = records;
+    Cursor(RecordIndex index) {
+      this.index = index;
+      records = index.records();
     }
 
     int sum(int major) {
@@ -48,11 +51,8 @@ final class Counts {
   private final List<Cursor> inMemory = new ArrayList<>();
   private Tables.Update seen;
 
-  // A stage of many counts: the first record that each could have, and where that is in an array.
-  private final long[] wanted = new long[STAGE];
-  private final int[] places = new int[STAGE];
-  private long lowest;
-  private long highest;
+  /// For a stage of many counts, it wants the first record that each could have.
+  private final RecordIndex.Search search = new RecordIndex.Search();
 
   /// The cursors from this one on are of consecutive times, so they can be merged.
   private int firstMergeable;
@@ -70,9 +70,9 @@ final class Counts {
     sizes = order.equals(TreeName.LISTS);
     for (Layer layer : later) {
       switch (layer) {
-        case Delta delta when delta.records() <= LARGEST_COPY -> add(delta.in(order));
+        case Delta delta when delta.records() <= LARGEST_COPY -> add(delta.indexOf(order));
         case Delta delta -> {
-          inMemory.add(new Cursor(delta.in(order)));
+          inMemory.add(new Cursor(delta.indexOf(order)));
           firstMergeable = inMemory.size();
         }
         case Flushed flushed -> {
@@ -114,7 +114,7 @@ final class Counts {
         merge();
       }
       for (Cursor later : inMemory) {
-        takeBack(later.records, count, counts, first);
+        takeBack(later.index, count, counts, first);
       }
       for (SignCounter later : inRuns) {
         for (int i = first; i < first + count; i++) {
@@ -128,43 +128,39 @@ final class Counts {
   /// Begins a stage, and says whether no update came meanwhile.
   private boolean readNewest(int[] majors, int first, int count, int[] counts) {
     int signs = 0;
-    lowest = Records.END;
-    highest = 0;
     for (int i = 0; i < count; i++) {
       counts[first + i] = tables.count(sizes, majors[first + i], seen);
       signs |= counts[first + i];
-      wanted[i] = Records.of(majors[first + i], 0);
-      lowest = Math.min(lowest, wanted[i]);
-      highest = Math.max(highest, wanted[i]);
+      search.wanted[i] = Records.of(majors[first + i], 0);
     }
     return signs >= 0;
   }
 
   /// Takes some later changes out of the stage's counts.
-  private void takeBack(long[] records, int count, int[] counts, int first) {
-    int from = Records.search(records, 0, records.length, lowest);
-    int to = Records.gallop(records, from, records.length, highest);
-    if (from < records.length) {
-      Records.searchAll(records, from, Math.max(to, from + 1), wanted, count, places);
-      for (int i = 0; i < count; i++) {
-        for (int at = places[i];
-            at < records.length && (records[at] & Records.MAJOR) == wanted[i];
-            at++) {
-          counts[first + i] -= Records.sign(records[at]);
-        }
-      }
+  private void takeBack(RecordIndex later, int count, int[] counts, int first) {
+    long[] records = later.records();
+    later.search(search, count);
+    int filled = search.selectFilled(records, count, Records.of(1, 0));
+    for (int next = 0; next < filled; next++) {
+      int i = search.selected(next);
+      int at = search.places[i];
+      int sum = 0;
+      do {
+        sum += Records.sign(records[at++]);
+      } while (at < records.length && (records[at] & Records.MAJOR) == search.wanted[i]);
+      counts[first + i] -= sum;
     }
   }
 
   private void catchUp() {
     for (Tables.Update next; (next = seen.next()) != null; seen = next) {
-      add(next.records(order));
+      add(new RecordIndex(next.records(order)));
     }
   }
 
-  private void add(long[] records) {
-    inMemory.add(new Cursor(records));
-    unmerged += records.length;
+  private void add(RecordIndex index) {
+    inMemory.add(new Cursor(index));
+    unmerged += index.records().length;
   }
 
   /// Merges neighbours in rounds, so that many questions search few arrays.
@@ -176,7 +172,7 @@ final class Counts {
         long[] older = cursors.get(i).records;
         long[] newer = cursors.get(i + 1).records;
         if ((long) older.length + newer.length <= LARGEST_MERGE) {
-          cursors.set(i, new Cursor(Merge.SUM.of(older, newer)));
+          cursors.set(i, new Cursor(new RecordIndex(Merge.SUM.of(older, newer))));
           cursors.remove(i + 1);
         }
       }

@@ -1,5 +1,6 @@
 package reach.store.engine;
 
+import reach.store.record.RecordIndex;
 import java.util.ArrayList;
 import java.util.List;
 import reach.store.log.LogEntry;
@@ -9,12 +10,15 @@ import reach.store.tree.RangeReader;
 import reach.store.tree.TreeName;
 
 /// A [Layer] in memory.
-@SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-record Delta(long first, long last, long[] lists, long[] rows, long gained) implements Layer {
+record Delta(long first, long last, RecordIndex listIndex, RecordIndex rowIndex, long gained) implements Layer {
   /// Merges in memory delay the next snapshot, so they stay small.
   private static final int LARGEST_MERGE = 1 << 20;
 
   private static final long[] NONE = {};
+
+  Delta(long first, long last, long[] lists, long[] rows, long gained) {
+    this(first, last, new RecordIndex(lists), new RecordIndex(rows), gained);
+  }
 
   /// What one snapshot's entries did to the live pairs.
   static Delta of(long snapshot, List<LogEntry> entries) {
@@ -57,27 +61,39 @@ record Delta(long first, long last, long[] lists, long[] rows, long gained) impl
     return new Delta(
         first,
         next.last,
-        Merge.SUM.of(lists, next.lists),
-        Merge.SUM.of(rows, next.rows),
+        Merge.SUM.of(lists(), next.lists()),
+        Merge.SUM.of(rows(), next.rows()),
         gained + next.gained);
   }
 
+  long[] lists() {
+    return listIndex.records();
+  }
+
+  long[] rows() {
+    return rowIndex.records();
+  }
+
   long[] in(TreeName order) {
-    return order.equals(TreeName.LISTS) ? lists : rows;
+    return indexOf(order).records();
+  }
+
+  RecordIndex indexOf(TreeName order) {
+    return order.equals(TreeName.LISTS) ? listIndex : rowIndex;
   }
 
   @Override
   public long records() {
-    return lists.length;
+    return lists().length;
   }
 
   @Override
   public void addTo(RangeReader reader, TreeName order) {
-    reader.add(in(order));
+    reader.add(indexOf(order));
   }
 
   @Override
   public RecordSource scanLists() {
-    return RecordSource.of(lists);
+    return RecordSource.of(lists());
   }
 }

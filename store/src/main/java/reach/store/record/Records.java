@@ -52,6 +52,15 @@ public final class Records {
     return mask;
   }
 
+  /// Of the numbers that have only a mask's bits, the least that is at least a value, with the
+  /// other bits [dropped][Long#compress]. It is one above the highest if there is none.
+  public static long ceilingIn(long mask, long value) {
+    long stray = value & ~mask;
+    return stray == 0
+        ? Long.compress(value, mask)
+        : Long.compress(value | (-1L >>> Long.numberOfLeadingZeros(stray)), mask) + 1;
+  }
+
   /// How many lists or rows the first `count` of some ascending records belong to.
   public static int majorsIn(long[] records, int count) {
     int majors = Math.min(1, count);

@@ -1,5 +1,6 @@
 package reach.store.tree;
 
+import reach.store.record.RecordIndex;
 import java.util.List;
 import reach.store.record.Longs;
 import reach.store.record.Merge;
@@ -11,11 +12,9 @@ import reach.store.run.RunReader;
 /// Reads the same part of many lists or rows, and adds up what each place has of them. Places must
 /// be added in order of age, newest or oldest first. It is reused, by one thread.
 public final class RangeReader {
-  private static final int STAGE = 64;
   private static final int MOST_KEPT_RECORDS = 1 << 19;
 
-  private final long[] wanted = new long[STAGE];
-  private final int[] places = new int[STAGE];
+  private final RecordIndex.Search search = new RecordIndex.Search();
   private final RunReader reader = new RunReader();
   private final Probe starts = new Probe();
   private final Longs sum = new Longs();
@@ -34,35 +33,28 @@ public final class RangeReader {
     span = 2 * (last + 1L - first);
   }
 
-  public void add(long[] records) {
-    long[] keys = starts.keys.values;
-    int count = starts.keys.size;
+  public void add(RecordIndex index) {
     part.size = 0;
-    for (int first = 0, from = 0; first < count && from < records.length; first += STAGE) {
-      int end = Math.min(count, first + STAGE);
-      int to = Records.gallop(records, from, records.length, keys[end - 1] + span);
-      if (from < to) {
-        addRanges(records, from, to, first, end);
-      }
-      from = to;
+    for (int first = 0; first < starts.keys.size; first += RecordIndex.STAGE) {
+      int count = Math.min(RecordIndex.STAGE, starts.keys.size - first);
+      System.arraycopy(starts.keys.values, first, search.wanted, 0, count);
+      index.search(search, count);
+      addRanges(index.records(), count);
     }
     addPart();
   }
 
-  /// Adds what a stretch of records has of some ranges.
-  private void addRanges(long[] records, int from, int to, int first, int end) {
-    System.arraycopy(starts.keys.values, first, wanted, 0, end - first);
-    Records.searchAll(records, from, to, wanted, end - first, places);
-    for (int i = 0; i < end - first; i++) {
-      long key = wanted[i];
-      int start = places[i];
-      int stop = start;
-      while (stop < to && records[stop] < key + span) {
+  /// Adds what some records have of the ranges that were just searched for.
+  private void addRanges(long[] records, int count) {
+    for (int next = 0, filled = search.selectFilled(records, count, span); next < filled; next++) {
+      int i = search.selected(next);
+      long limit = search.wanted[i] + span;
+      int start = search.places[i];
+      int stop = start + 1;
+      while (stop < records.length && records[stop] < limit) {
         stop++;
       }
-      if (start < stop) {
-        part.addAll(records, start, stop);
-      }
+      part.addAll(records, start, stop);
     }
   }
 
