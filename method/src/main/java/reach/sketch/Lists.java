@@ -18,6 +18,8 @@ public record Lists(int[] starts, int[] entries) {
   /// Shorter lists gain less from gaps than their first entries cost.
   private static final int MIN_MEAN_FOR_GAPS = 4;
 
+  private static final int GAPS_AT_ONCE = 64 * WireWriter.PACKED_BLOCK;
+
   /// Puts each of the first `count` values in the list that its key names, keeping their order.
   public static Lists grouping(int lists, int[] keys, int[] values, int count) {
     int[] starts = new int[lists + 1];
@@ -110,26 +112,48 @@ public record Lists(int[] starts, int[] entries) {
   public void write(WireWriter out) {
     int[] lengths = new int[size()];
     int[] firsts = new int[size()];
-    int[] gaps = new int[entries.length];
-    for (int i = 1; i < gaps.length; i++) {
-      gaps[i] = entries[i] - entries[i - 1] - 1;
-    }
     int filled = 0;
+    int descents = 0;
+    for (int i = 1; i < entries.length; i++) {
+      descents += (entries[i] - entries[i - 1] - 1) >>> 31;
+    }
     for (int list = 0; list < lengths.length; list++) {
       lengths[list] = length(list);
       if (lengths[list] > 0) {
-        firsts[filled++] = entries[start(list)];
-        gaps[start(list)] = 0;
+        int start = start(list);
+        firsts[filled++] = entries[start];
+        descents -= start == 0 ? 0 : (entries[start] - entries[start - 1] - 1) >>> 31;
       }
     }
-    int signs = 0;
-    for (int gap : gaps) {
-      signs |= gap;
-    }
-    boolean asGaps = signs >= 0 && entries.length >= MIN_MEAN_FOR_GAPS * (long) filled;
+    boolean asGaps = descents == 0 && entries.length >= MIN_MEAN_FOR_GAPS * (long) filled;
     out.writePacked(lengths, lengths.length);
-    out.writePacked(asGaps ? gaps : entries, entries.length);
+    if (asGaps) {
+      writeGaps(out);
+    } else {
+      out.writePacked(entries, entries.length);
+    }
     out.writePacked(firsts, asGaps ? filled : 0);
+  }
+
+  /// Works in parts that stay in the processor's cache.
+  private void writeGaps(WireWriter out) {
+    out.writeVarint(entries.length);
+    int[] gaps = new int[Math.min(entries.length, GAPS_AT_ONCE)];
+    int[] before = new int[gaps.length];
+    for (int from = 0, list = 0; from < entries.length; from += gaps.length) {
+      int count = Math.min(gaps.length, entries.length - from);
+      // The compiler vectorises the subtraction only if both sides have the same index.
+      int skipped = from == 0 ? 1 : 0;
+      System.arraycopy(entries, from, gaps, 0, count);
+      System.arraycopy(entries, from + skipped - 1, before, skipped, count - skipped);
+      for (int i = 0; i < count; i++) {
+        gaps[i] -= before[i] + 1;
+      }
+      for (; start(list) < from + count; list++) {
+        gaps[start(list) - from] = 0;
+      }
+      out.writePackedPart(gaps, count);
+    }
   }
 
   public static Lists read(WireReader in) {

@@ -10,7 +10,11 @@ import java.util.Arrays;
 
 /// Builds a little-endian message that [WireReader] reads. Arrays and text carry their length.
 public final class WireWriter {
-  static final int PACKED_BLOCK = 32;
+  public static final int PACKED_BLOCK = 32;
+
+  /// Two values this wide fit in a long beside the part of a byte that is pending.
+  private static final int WIDEST_IN_PAIRS = 28;
+
 
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -77,6 +81,12 @@ public final class WireWriter {
   /// Writes non-negative values in blocks, each with as few bits a value as its largest needs.
   public void writePacked(int[] values, int count) {
     writeVarint(count);
+    writePackedPart(values, count);
+  }
+
+  /// Writes some of the values of [#writePacked], after their count. Every part but the last must
+  /// be whole blocks.
+  public void writePackedPart(int[] values, int count) {
     for (int from = 0; from < count; from += PACKED_BLOCK) {
       writeBlock(values, from, Math.min(count, from + PACKED_BLOCK));
     }
@@ -90,12 +100,20 @@ public final class WireWriter {
     int width = 32 - Integer.numberOfLeadingZeros(any);
     int length = packedBytes(to - from, width);
     ByteBuffer out = room(1 + length + Long.BYTES).put((byte) width);
-    byte[] bytes = buffer.array();
     int at = out.position();
     out.position(at + length);
+    if (to - from == PACKED_BLOCK && width <= WIDEST_IN_PAIRS) {
+      packPairs(values, from, width, out.array(), at);
+    } else {
+      pack(values, from, to, width, out.array(), at);
+    }
+  }
+
+  /// Every turn writes what is pending, so that no branch depends on the width.
+  private static void pack(int[] values, int from, int to, int width, byte[] bytes, int start) {
+    int at = start;
     long pending = 0;
     int bits = 0;
-    // Every turn writes what is pending, so that no branch depends on the width.
     for (int i = from; i < to; i++) {
       pending |= (long) values[i] << bits;
       LONGS.set(bytes, at, pending);
@@ -104,6 +122,18 @@ public final class WireWriter {
       at += done >>> 3;
       pending >>>= done;
       bits -= done;
+    }
+  }
+
+  /// As [#pack] for a whole block, in half the turns.
+  private static void packPairs(int[] values, int from, int width, byte[] bytes, int start) {
+    long pending = 0;
+    int bit = 0;
+    for (int i = 0; i < PACKED_BLOCK; i += 2) {
+      pending |= (values[from + i] | (long) values[from + i + 1] << width) << (bit & 7);
+      LONGS.set(bytes, start + (bit >>> 3), pending);
+      pending >>>= ((bit & 7) + 2 * width) & ~7;
+      bit += 2 * width;
     }
   }
 

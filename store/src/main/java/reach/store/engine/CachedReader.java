@@ -107,8 +107,9 @@ final class CachedReader {
     }
     cache.keep(majors, places, out, layers.memory().snapshot());
     for (int place : places) {
-      out.starts[place] = range.startIn(out.values, out.starts[place], out.ends[place]);
-      out.ends[place] = range.endIn(out.values, out.starts[place], out.ends[place]);
+      int from = out.starts[place];
+      out.starts[place] = range.startIn(out.values, from, out.ends[place]);
+      out.ends[place] = range.endIn(out.values, from, out.ends[place]);
     }
   }
 

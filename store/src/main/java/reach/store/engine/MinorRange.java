@@ -35,13 +35,21 @@ record MinorRange(int first, int last) {
     return last == Integer.MAX_VALUE ? to : search(minors, from, to, last + 1);
   }
 
+  /// Where a value would be if the minor numbers in `[from, to)` were evenly spread, as a list's
+  /// nearly are.
+  static int guess(int from, int to, int wanted) {
+    return from + (int) (((long) (to - from) * wanted) >>> 31);
+  }
+
+  /// A walk from the guess stays within a few cache lines, which a bisection would not.
   private static int search(int[] minors, int from, int to, int wanted) {
-    int start = from;
-    int length = to - from;
-    for (; length > 1; length -= length >>> 1) {
-      int half = length >>> 1;
-      start += half & ((minors[start + half - 1] - wanted) >> 31);
+    int at = guess(from, to, wanted);
+    while (at < to && minors[at] < wanted) {
+      at++;
     }
-    return length == 1 && minors[start] < wanted ? start + 1 : start;
+    while (at > from && minors[at - 1] >= wanted) {
+      at--;
+    }
+    return at;
   }
 }

@@ -144,9 +144,10 @@ final class PairCache {
       int entry = entries[i];
       if (entry != NONE) {
         int end = entry + ring.sizeOf(entry);
-        long length = ints[entry + LENGTH];
-        sum += ints[end - 1 - (int) (length - ((length * range.first()) >>> 31))];
-        sum += ints[end - 1 - (int) (length - ((length * range.last()) >>> 31))];
+        int start = end - ints[entry + LENGTH];
+        sum += ints[entry + LOG + 2 * ints[entry + CHANGES] - 1];
+        sum += ints[Math.min(end - 1, MinorRange.guess(start, end, range.first()))];
+        sum += ints[Math.min(end - 1, MinorRange.guess(start, end, range.last()))];
       }
     }
     touched += sum;
@@ -173,7 +174,7 @@ final class PairCache {
     }
     int end = entry + ring.sizeOf(entry);
     int first = range.startIn(ints, end - length, end);
-    int last = range.endIn(ints, first, end);
+    int last = range.endIn(ints, end - length, end);
     out.reserve(last - first + patch.size);
     out.finish(
         place, Patch.apply(ints, first, last, patch.values, 0, patch.size, out.values, out.size));
@@ -183,16 +184,12 @@ final class PairCache {
   /// Where an entry's changes through a snapshot end.
   private int endOfLog(int entry, int snapshot) {
     int[] ints = ring.ints;
-    int low = 0;
-    for (int high = ints[entry + CHANGES]; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (ints[entry + LOG + 2 * middle] <= snapshot) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+    int end = entry + LOG + 2 * ints[entry + CHANGES];
+    // Most snapshots that are read are among the newest.
+    while (end > entry + LOG && ints[end - 2] > snapshot) {
+      end -= 2;
     }
-    return entry + LOG + 2 * low;
+    return end;
   }
 
   private int roomIn(int entry) {

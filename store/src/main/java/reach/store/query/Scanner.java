@@ -86,28 +86,44 @@ final class Scanner {
   /// Visits households by their numbers. It cuts a read into stretches of the segments, and a long
   /// list into ranges of buckets.
   private void wholeLists(int[] segments, BitSet buckets, ListVisitor visitor) {
+    if (buckets.isEmpty()) {
+      return;
+    }
     int[] sizes = reader.approximateSizes(segments);
+    long most = (long) BATCH_PAIRS * BUCKETS / buckets.cardinality();
+    for (int from = 0, to; from < segments.length; from = to) {
+      to = endOfBatch(sizes, from, most);
+      long parts = Math.ceilDiv(to - from == 1 ? sizes[from] : 1, most);
+      readBatch(Arrays.copyOfRange(segments, from, to), from, buckets, parts, visitor);
+    }
+  }
+
+  /// Where a batch of lists or rows ends. It has one, or else at most so many pairs.
+  private static int endOfBatch(int[] lengths, int from, long most) {
+    long pairs = lengths[from];
+    int last = Math.min(lengths.length, from + BATCH_LISTS);
+    int to = from + 1;
+    for (; to < last && pairs + lengths[to] <= most; to++) {
+      pairs += lengths[to];
+    }
+    return to;
+  }
+
+  /// @param wantedParts how many parts to cut each range of buckets into
+  private void readBatch(
+      int[] segments, int firstPlace, BitSet buckets, long wantedParts, ListVisitor visitor) {
     Buckets.forEachRange(
         buckets,
         (first, end) -> {
-          long most = (long) BATCH_PAIRS * BUCKETS / (end - first);
-          for (int from = 0, to; from < segments.length; from = to) {
-            long pairs = sizes[from];
-            int last = Math.min(segments.length, from + BATCH_LISTS);
-            for (to = from + 1; to < last && pairs + sizes[to] <= most; to++) {
-              pairs += sizes[to];
-            }
-            int[] some = Arrays.copyOfRange(segments, from, to);
-            int parts = Math.clamp(Math.ceilDiv(pairs, most), 1, end - first);
-            for (int part = 0; part < parts; part++) {
-              checkpoint.run();
-              reader.readLists(
-                  some,
-                  first + (end - first) * part / parts,
-                  first + (end - first) * (part + 1) / parts,
-                  batch);
-              visitBatch(from, some.length, visitor);
-            }
+          int parts = Math.clamp(wantedParts, 1, end - first);
+          for (int part = 0; part < parts; part++) {
+            checkpoint.run();
+            reader.readLists(
+                segments,
+                first + (end - first) * part / parts,
+                first + (end - first) * (part + 1) / parts,
+                batch);
+            visitBatch(firstPlace, segments.length, visitor);
           }
         });
   }
@@ -143,11 +159,7 @@ final class Scanner {
   void rows(int[] households, ListVisitor visitor) {
     int[] degrees = reader.approximateDegrees(households);
     for (int from = 0, to; from < households.length; from = to) {
-      long pairs = degrees[from];
-      int last = Math.min(households.length, from + BATCH_LISTS);
-      for (to = from + 1; to < last && pairs + degrees[to] <= BATCH_PAIRS; to++) {
-        pairs += degrees[to];
-      }
+      to = endOfBatch(degrees, from, BATCH_PAIRS);
       checkpoint.run();
       reader.readRows(Arrays.copyOfRange(households, from, to), batch);
       visitBatch(from, to - from, visitor);
