@@ -113,30 +113,25 @@ public record Lists(int[] starts, int[] entries) {
     int[] lengths = new int[size()];
     int[] firsts = new int[size()];
     int filled = 0;
-    int descents = 0;
-    for (int i = 1; i < entries.length; i++) {
-      descents += (entries[i] - entries[i - 1] - 1) >>> 31;
-    }
     for (int list = 0; list < lengths.length; list++) {
       lengths[list] = length(list);
       if (lengths[list] > 0) {
-        int start = start(list);
-        firsts[filled++] = entries[start];
-        descents -= start == 0 ? 0 : (entries[start] - entries[start - 1] - 1) >>> 31;
+        firsts[filled++] = entries[start(list)];
       }
     }
-    boolean asGaps = descents == 0 && entries.length >= MIN_MEAN_FOR_GAPS * (long) filled;
     out.writePacked(lengths, lengths.length);
-    if (asGaps) {
-      writeGaps(out);
-    } else {
+    int mark = out.size();
+    boolean asGaps = entries.length >= MIN_MEAN_FOR_GAPS * (long) filled && writeGaps(out);
+    if (!asGaps) {
+      out.truncate(mark);
       out.writePacked(entries, entries.length);
     }
     out.writePacked(firsts, asGaps ? filled : 0);
   }
 
-  /// Works in parts that stay in the processor's cache.
-  private void writeGaps(WireWriter out) {
+  /// Works in parts that stay in the processor's cache. It gives up, and returns false, at a list
+  /// that does not ascend.
+  private boolean writeGaps(WireWriter out) {
     out.writeVarint(entries.length);
     int[] gaps = new int[Math.min(entries.length, GAPS_AT_ONCE)];
     int[] before = new int[gaps.length];
@@ -152,8 +147,16 @@ public record Lists(int[] starts, int[] entries) {
       for (; start(list) < from + count; list++) {
         gaps[start(list) - from] = 0;
       }
+      int signs = 0;
+      for (int i = 0; i < count; i++) {
+        signs |= gaps[i];
+      }
+      if (signs < 0) {
+        return false;
+      }
       out.writePackedPart(gaps, count);
     }
+    return true;
   }
 
   public static Lists read(WireReader in) {

@@ -15,7 +15,6 @@ public final class WireWriter {
   /// Two values this wide fit in a long beside the part of a byte that is pending.
   private static final int WIDEST_IN_PAIRS = 28;
 
-
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -103,9 +102,9 @@ public final class WireWriter {
     int at = out.position();
     out.position(at + length);
     if (to - from == PACKED_BLOCK && width <= WIDEST_IN_PAIRS) {
-      packPairs(values, from, width, out.array(), at);
+      packPairs(values, from, width, buffer.array(), at);
     } else {
-      pack(values, from, to, width, out.array(), at);
+      pack(values, from, to, width, buffer.array(), at);
     }
   }
 
@@ -144,6 +143,11 @@ public final class WireWriter {
 
   public int size() {
     return buffer.position();
+  }
+
+  /// Takes back what was written since it had this [#size].
+  public void truncate(int size) {
+    buffer.position(size);
   }
 
   public byte[] toBytes() {

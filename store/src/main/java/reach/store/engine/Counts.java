@@ -1,9 +1,9 @@
 package reach.store.engine;
 
-import reach.store.record.RecordIndex;
 import java.util.ArrayList;
 import java.util.List;
 import reach.store.record.Merge;
+import reach.store.record.RecordIndex;
 import reach.store.record.Records;
 import reach.store.run.SignCounter;
 import reach.store.table.Tables;

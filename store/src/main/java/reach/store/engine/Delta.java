@@ -1,16 +1,17 @@
 package reach.store.engine;
 
-import reach.store.record.RecordIndex;
 import java.util.ArrayList;
 import java.util.List;
 import reach.store.log.LogEntry;
 import reach.store.record.Merge;
+import reach.store.record.RecordIndex;
 import reach.store.record.RecordSource;
 import reach.store.tree.RangeReader;
 import reach.store.tree.TreeName;
 
 /// A [Layer] in memory.
-record Delta(long first, long last, RecordIndex listIndex, RecordIndex rowIndex, long gained) implements Layer {
+record Delta(long first, long last, RecordIndex listIndex, RecordIndex rowIndex, long gained)
+    implements Layer {
   /// Merges in memory delay the next snapshot, so they stay small.
   private static final int LARGEST_MERGE = 1 << 20;
 

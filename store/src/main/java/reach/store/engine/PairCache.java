@@ -46,6 +46,10 @@ final class PairCache {
 
   private static final int LOG = OLDEST + 1;
   private static final int STAGE = 64;
+
+  /// The ints in a line of the processor's cache.
+  private static final int LINE = 16;
+
   private static final int LONGEST_DISTANCE = 1 << 30;
 
   private final TreeName order;
@@ -146,8 +150,12 @@ final class PairCache {
         int end = entry + ring.sizeOf(entry);
         int start = end - ints[entry + LENGTH];
         sum += ints[entry + LOG + 2 * ints[entry + CHANGES] - 1];
-        sum += ints[Math.min(end - 1, MinorRange.guess(start, end, range.first()))];
-        sum += ints[Math.min(end - 1, MinorRange.guess(start, end, range.last()))];
+        int first = Math.max(start, MinorRange.guess(start, end, range.first()) - LINE / 2);
+        int last = Math.min(end - 1, MinorRange.guess(start, end, range.last()) + LINE / 2);
+        for (int at = first; at < last; at += LINE) {
+          sum += ints[at];
+        }
+        sum += ints[last];
       }
     }
     touched += sum;

@@ -7,22 +7,25 @@ import java.util.BitSet;
 import reach.store.SnapshotReader;
 
 /// Rough nanoseconds for reading lists and rows, for choosing between them. The figures are from
-/// journal/shard-path.md.
+/// journal/live-reads.md.
 final class Costs {
   /// For looking up one list.
-  static final double LIST = 1_200;
+  static final double LIST = 800;
 
   static final double PAIR = 8;
 
   /// For a segment that is asked for, even if it is empty here.
   static final double SEGMENT = 20;
 
-  /// About how many of a plan's rounds use a target's lists or rows, once they are kept.
+  /// About how many of a plan's rounds use a target's lists or rows, once they are cached.
   static final double ROUNDS = 3;
 
-  private static final double ROW = 800;
-  private static final double KEPT_ROW = 80;
-  private static final double KEPT_PAIR = 2;
+  private static final double ROW = 1_200;
+
+  /// For a list or row that is cached.
+  private static final double CACHED_LOOK_UP = 200;
+
+  private static final double CACHED_PAIR = 3;
 
   /// Many lists or rows are judged by about this many of them.
   private static final int SAMPLED = 64;
@@ -30,7 +33,8 @@ final class Costs {
   /// What some segments hold in the whole store.
   ///
   /// @param lists those that are not empty
-  record Extent(double lists, double pairs) {
+  /// @param cached the share of those that are in the cache
+  record Extent(double lists, double pairs, double cached) {
     static Extent of(SnapshotReader reader, int[] segments) {
       IntArrayList sample = new IntArrayList();
       IntArrayList strides = new IntArrayList();
@@ -42,21 +46,26 @@ final class Costs {
       int[] sizes = reader.approximateSizes(sample.toIntArray());
       double lists = 0;
       double pairs = 0;
+      int filled = 0;
       for (int i = 0; i < sizes.length; i++) {
         lists += sizes[i] > 0 ? strides.getInt(i) : 0;
+        filled += Integer.signum(sizes[i]);
         pairs += (double) strides.getInt(i) * sizes[i];
       }
-      return new Extent(lists, pairs);
+      int cached = reader.cachedLists(sample.toIntArray());
+      return new Extent(lists, pairs, Math.min(1, (double) cached / Math.max(1, filled)));
     }
 
     double costIn(BitSet buckets) {
-      return buckets.isEmpty() ? 0 : LIST * lists + PAIR * pairs * buckets.cardinality() / BUCKETS;
+      double list = cached * CACHED_LOOK_UP + (1 - cached) * LIST;
+      double pair = cached * CACHED_PAIR + (1 - cached) * PAIR;
+      return buckets.isEmpty() ? 0 : list * lists + pair * pairs * buckets.cardinality() / BUCKETS;
     }
   }
 
   private Costs() {}
 
-  /// @param uses how many rounds will share the cost of reading them, if they can be kept
+  /// @param uses how many rounds will share the cost of reading them, if they can be cached
   static double ofRows(Scanner scanner, HouseholdSet households, double uses) {
     int size = households.size();
     int[] sample = households.everyNth(1 + size / SAMPLED);
@@ -66,7 +75,7 @@ final class Costs {
     }
     double unread = 1 - (double) scanner.reader.cachedRows(sample) / Math.max(1, sample.length);
     double share = size * degree <= scanner.reader.cacheablePairs() ? unread / uses : unread;
-    return size * (KEPT_ROW + KEPT_PAIR * degree + share * (ROW + PAIR * degree));
+    return size * (CACHED_LOOK_UP + CACHED_PAIR * degree + share * (ROW + PAIR * degree));
   }
 
   static boolean rowsAreCheaper(

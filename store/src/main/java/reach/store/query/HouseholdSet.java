@@ -55,6 +55,21 @@ final class HouseholdSet {
     return (int) (words[index >>> 6] >>> index) & 1;
   }
 
+  /// Replaces the front of a stretch of numbers with the indexes of those that are in the set, and
+  /// returns the end of those.
+  int keepAsIndexes(int[] numbers, int from, int to) {
+    for (int i = from; i < to; i++) {
+      numbers[i] = buckets.indexOf(numbers[i]);
+    }
+    int kept = from;
+    for (int i = from; i < to; i++) {
+      int index = numbers[i];
+      numbers[kept] = index;
+      kept += bit(index);
+    }
+    return kept;
+  }
+
   void add(int index) {
     words[index >>> 6] |= 1L << index;
   }

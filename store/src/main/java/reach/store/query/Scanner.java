@@ -66,17 +66,11 @@ final class Scanner {
   /// household comes with its segments in their order. The visitor may remove households from the
   /// set, and may then still be shown them.
   void lists(int[] segments, HouseholdSet among, ListVisitor visitor) {
-    Buckets buckets = among.buckets;
     wholeLists(
         segments,
-        buckets.chosen(),
+        among.buckets.chosen(),
         (place, households, from, to) -> {
-          int kept = from;
-          for (int i = from; i < to; i++) {
-            int index = buckets.indexOf(households[i]);
-            households[kept] = index;
-            kept += among.bit(index);
-          }
+          int kept = among.keepAsIndexes(households, from, to);
           if (from < kept) {
             visitor.visit(place, households, from, kept);
           }

@@ -144,4 +144,45 @@ public final class BlockFormat {
     }
     return Long.expand(value, mask);
   }
+
+  /// As [#decode] for just the records in `[from, until)`. Those before them cost half as much.
+  public static int decodeRange(
+      byte[] in, int start, long first, long mask, long from, long until, long[] records, int to) {
+    int header = LittleEndian.intAt(in, start);
+    int left = header & 255;
+    int k = (header >>> 8) & 255;
+    long bias = (1L << k) - 1;
+    int bit = 8 * (start + HEADER);
+    long low = Records.ceilingIn(mask, from);
+    long high = Records.ceilingIn(mask, until);
+    long value = Long.compress(first, mask);
+    int at = to;
+    if (value >= low && value < high) {
+      records[at++] = first;
+    }
+    int previous = -1;
+    for (int unary = start + (header >>> 16); left > 0 && value < high; unary += 8) {
+      long word = LittleEndian.longAt(in, unary);
+      if (Long.bitCount(word) > left) {
+        word = Long.expand((1L << left) - 1, word);
+      }
+      left -= Long.bitCount(word);
+      for (; word != 0; word &= word - 1) {
+        int one = Long.numberOfTrailingZeros(word);
+        int width = k + one - previous - 1;
+        previous = one;
+        long top = 1L << width;
+        value += ((LittleEndian.longAt(in, bit >>> 3) >>> (bit & 7)) & (top - 1)) + top - bias;
+        bit += width;
+        if (value >= low) {
+          if (value >= high) {
+            return at;
+          }
+          records[at++] = Long.expand(value, mask);
+        }
+      }
+      previous -= 64;
+    }
+    return at;
+  }
 }

@@ -266,6 +266,13 @@ final class RunFormat {
       return BlockFormat.find(block, CHECKSUM, firstOf(index), run.summary().mask(), wanted);
     }
 
+    /// As [BlockFormat#decodeRange].
+    int decodeRange(Run run, int index, long from, long until, long[] records, int at) {
+      load(run, index);
+      return BlockFormat.decodeRange(
+          block, CHECKSUM, firstOf(index), run.summary().mask(), from, until, records, at);
+    }
+
     /// Checks every byte of the page.
     void verify(Run run) {
       for (int index = 0; index < blocks; index++) {

@@ -92,14 +92,19 @@ public final class RunReader {
     while (end < starts.count() && starts.key(end) < limit) {
       end++;
     }
-    int length = page.decode(run, block, starts.key(end - 1) + span, decoded, 0);
+    long until = starts.key(end - 1) + span;
+    if (end == first + 1) {
+      out.size = page.decodeRange(run, block, starts.key(first), until, out.values, out.size);
+      return limit < until ? first : end;
+    }
+    int length = page.decodeRange(run, block, starts.key(first), until, decoded, 0);
     for (int next = first, at = 0; next < end; next++) {
       at = Records.gallop(decoded, at, length, starts.key(next));
       for (long to = starts.key(next) + span; at < length && decoded[at] < to; at++) {
         out.values[out.size++] = decoded[at];
       }
     }
-    return limit < starts.key(end - 1) + span ? end - 1 : end;
+    return limit < until ? end - 1 : end;
   }
 
   /// Starts all the disk reads together, in a store that outgrows the page cache.

@@ -1,10 +1,10 @@
 package reach.store.tree;
 
-import reach.store.record.RecordIndex;
 import java.util.List;
 import reach.store.record.Longs;
 import reach.store.record.Merge;
 import reach.store.record.Probe;
+import reach.store.record.RecordIndex;
 import reach.store.record.Records;
 import reach.store.run.Run;
 import reach.store.run.RunReader;

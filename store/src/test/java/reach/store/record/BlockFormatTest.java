@@ -2,6 +2,7 @@ package reach.store.record;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,15 @@ class BlockFormatTest {
         }
         assertThat(BlockFormat.find(bytes, 0, records[at], mask, mask))
             .isEqualTo(records[at + count - 1]);
+        long from = records[at + random.nextInt(count)] ^ random.nextInt(4);
+        long until = records[at + random.nextInt(count)] ^ random.nextInt(4);
+        long[] range = new long[count];
+        int end = BlockFormat.decodeRange(bytes, 0, records[at], mask, from, until, range, 0);
+        assertThat(Arrays.copyOf(range, end))
+            .isEqualTo(
+                Arrays.stream(records, at, at + count)
+                    .filter(r -> r >= from && r < until)
+                    .toArray());
         at = BlockFormat.decode(bytes, 0, records[at], mask, Records.END, decoded, at);
       }
       assertThat(decoded).as("seed %d", seed).isEqualTo(records);
