@@ -46,11 +46,7 @@ public final class Jobs implements AutoCloseable {
   }
 
   <I> void serve(String method, Class<I> type, Work<I> work) {
-    host.transport()
-        .serve(
-            method,
-            (request, _) ->
-                Versioned.write(poll(method, Versioned.read(request, Poll.class), type, work)));
+    host.serve(method, Poll.class, poll -> poll(method, poll, type, work));
   }
 
   private <I> JobStatus poll(String method, Poll poll, Class<I> type, Work<I> work) {

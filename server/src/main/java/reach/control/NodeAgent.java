@@ -13,7 +13,6 @@ import reach.manifest.ManifestClient;
 import reach.runtime.Host;
 import reach.runtime.Loop;
 import reach.runtime.Timing;
-import reach.runtime.Versioned;
 import reach.shard.ShardNode;
 import reach.shard.ShardReport;
 
@@ -63,11 +62,7 @@ public final class NodeAgent implements AutoCloseable {
       BooleanSupplier otherRolesReady) {
     var agent = new NodeAgent(host, manifest, boot, log, shards, otherRolesReady);
     agent.booting.start(agent::keepCurrent);
-    host.transport()
-        .serve(
-            Heartbeat.METHOD,
-            (request, _) ->
-                Versioned.write(agent.answer(Versioned.read(request, Heartbeat.class))));
+    host.serve(Heartbeat.METHOD, Heartbeat.class, agent::answer);
     agent.export(
         "reach.cluster.missing.block.copies",
         "Copies of blocks that log nodes lack",

@@ -50,8 +50,7 @@ record BackupRoutes(Backend.Backups backups) {
   }
 
   private Reply poll(Exchange exchange, Order.Kind kind, Fields shape) throws IOException {
-    JsonBody body =
-        exchange.read(Limits.CONTROL_BYTES, json -> JsonBody.read(json, shape, _ -> {}));
+    JsonBody body = exchange.readJson(shape);
     require(
         !body.text("id").isEmpty(), "id is required: a new one each time, such as a random UUID");
     body.require("place");

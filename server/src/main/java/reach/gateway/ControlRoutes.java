@@ -65,7 +65,7 @@ record ControlRoutes(ManifestClient manifest) {
 
   /// Settings that the request leaves out keep their current values.
   Reply changeSpec(Exchange exchange) throws IOException {
-    JsonBody body = read(exchange, SPEC);
+    JsonBody body = exchange.readJson(SPEC);
     UnaryOperator<SketchSpec> change =
         current ->
             new SketchSpec(
@@ -88,7 +88,7 @@ record ControlRoutes(ManifestClient manifest) {
   }
 
   Reply issueToken(Exchange exchange) throws IOException {
-    JsonBody body = read(exchange, TOKEN);
+    JsonBody body = exchange.readJson(TOKEN);
     String name = body.text("name");
     String role = body.text("role");
     Token.Role known =
@@ -121,9 +121,5 @@ record ControlRoutes(ManifestClient manifest) {
 
   Reply status(Exchange exchange) {
     return Reply.ok(manifest.status(exchange.deadline()));
-  }
-
-  private static JsonBody read(Exchange exchange, Fields shape) throws IOException {
-    return exchange.read(Limits.CONTROL_BYTES, json -> JsonBody.read(json, shape, _ -> {}));
   }
 }

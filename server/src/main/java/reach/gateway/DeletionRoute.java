@@ -23,11 +23,7 @@ record DeletionRoute(Backend backend, Sharding sharding) {
 
   Reply delete(Exchange exchange) {
     var idempotency = new Idempotency(exchange.context());
-    JsonBody body =
-        exchange.parseLists(
-            json ->
-                JsonBody.read(
-                    idempotency.digesting(json), DELETION, exchange.reservation()::growTo));
+    JsonBody body = idempotency.parseLists(exchange, DELETION);
     require(
         !body.ids("segments").isEmpty() || !body.ids("prefixes").isEmpty(),
         "name what to delete in segments or prefixes");

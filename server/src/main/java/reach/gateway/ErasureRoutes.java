@@ -16,29 +16,13 @@ import reach.manifest.Outcome;
 import reach.sketch.Sharding;
 
 /// Erases households, and tells when their pairs have left every disk.
-final class ErasureRoutes {
+record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
   static final Fields ERASURE = new Fields(Map.of("households", new JsonBody.Ids(1, 0)));
-
-  private final Backend backend;
-  private final Sharding sharding;
-  private final ChangeIds ids;
-
-  ErasureRoutes(Backend backend, Sharding sharding, ClusterName cluster) {
-    this.backend = backend;
-    this.sharding = sharding;
-    ids = ChangeIds.ofErasures(cluster);
-  }
 
   /// IDs are taken as written, since any that was ever loaded must be erasable.
   Reply erase(Exchange exchange) {
     var idempotency = new Idempotency(exchange.context());
-    List<String> households =
-        exchange
-            .parseLists(
-                json ->
-                    JsonBody.read(
-                        idempotency.digesting(json), ERASURE, exchange.reservation()::growTo))
-            .ids("households");
+    List<String> households = idempotency.parseLists(exchange, ERASURE).ids("households");
     require(!households.isEmpty(), "households must list at least one ID");
     Saved saved =
         backend

@@ -177,6 +177,11 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
     return hasShortBody(context) ? Uncheck.get(parser) : Offload.call(parser.asSupplier());
   }
 
+  /// Reads a short JSON object.
+  JsonBody readJson(JsonBody.Fields shape) throws IOException {
+    return read(Limits.CONTROL_BYTES, json -> JsonBody.read(json, shape, _ -> {}));
+  }
+
   /// Parses JSON that may hold long lists of IDs.
   <T> T parseLists(IOFunction<InputStream, T> reader) {
     long length = Math.clamp(context.req().getContentLengthLong(), 0, Limits.QUERY_BYTES);

@@ -114,14 +114,14 @@ public final class Gateway implements AutoCloseable {
         queues.batches(),
         new Ingest(config, backend, cluster, meters)::accept);
 
-    var loads = new LoadRoutes(backend, config.sharding(), cluster);
+    var loads = new LoadRoutes(backend, config.sharding(), ChangeIds.ofLoads(cluster));
     router.add(POST, "/v1/loads", PRODUCE, queues.control(), loads::open);
     router.add(GET, "/v1/loads/{id}", PRODUCE, queues.control(), loads::measure);
     router.add(POST, "/v1/loads/{id}/commit", PRODUCE, queues.control(), loads::commit);
     router.add(DELETE, "/v1/loads/{id}", PRODUCE, queues.control(), loads::abandon);
     var deletions = new DeletionRoute(backend, config.sharding());
     router.add(POST, "/v1/deletions", OPERATE, queues.batches(), deletions::delete);
-    var erasures = new ErasureRoutes(backend, config.sharding(), cluster);
+    var erasures = new ErasureRoutes(backend, config.sharding(), ChangeIds.ofErasures(cluster));
     router.add(POST, "/v1/erasures", OPERATE, queues.batches(), erasures::erase);
     router.add(GET, "/v1/erasures/{id}", OPERATE, queues.control(), erasures::status);
 

@@ -59,6 +59,12 @@ final class Idempotency {
     };
   }
 
+  /// Parses a change whose JSON may hold long lists of IDs, and digests it on the way.
+  JsonBody parseLists(Exchange exchange, JsonBody.Fields shape) {
+    return exchange.parseLists(
+        json -> JsonBody.read(digesting(json), shape, exchange.reservation()::growTo));
+  }
+
   /// Call it once the whole body has been read.
   @Nullable IdempotencyKey key() {
     if (name == null) {

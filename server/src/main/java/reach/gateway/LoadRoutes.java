@@ -25,18 +25,8 @@ import reach.sketch.Sharding;
 
 /// Opens, measures and ends loads, each of which replaces whole segments. [Ingest] takes their
 /// batches.
-final class LoadRoutes {
+record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
   static final Fields OPENING = new Fields(Map.of("mode", new JsonBody.Text()));
-
-  private final Backend backend;
-  private final Sharding sharding;
-  private final ChangeIds ids;
-
-  LoadRoutes(Backend backend, Sharding sharding, ClusterName cluster) {
-    this.backend = backend;
-    this.sharding = sharding;
-    ids = ChangeIds.ofLoads(cluster);
-  }
 
   Reply open(Exchange exchange) throws IOException {
     var idempotency = new Idempotency(exchange.context());

@@ -9,16 +9,8 @@ import reach.base.Deadline;
 import reach.solver.Queries;
 
 /// Serves the endpoints that the solver answers.
-final class QueryRoutes {
+record QueryRoutes(Queries queries, ClusterName cluster) {
   private static final int BYTES_PER_PICK = 192;
-
-  private final Queries queries;
-  private final ClusterName cluster;
-
-  QueryRoutes(Queries queries, ClusterName cluster) {
-    this.queries = queries;
-    this.cluster = cluster;
-  }
 
   Reply plan(Exchange exchange) {
     PlanRequest request =

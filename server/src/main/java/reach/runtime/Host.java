@@ -1,6 +1,7 @@
 package reach.runtime;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import org.apache.commons.io.function.IOFunction;
 import reach.cluster.NodeConfig;
 import reach.rpc.Transport;
 
@@ -30,6 +31,13 @@ public record Host(NodeConfig config, Hedger hedger, MeterRegistry meters, Disk 
 
   public Scheduler scheduler() {
     return hedger.scheduler();
+  }
+
+  /// Serves a method whose request and reply are both [Versioned].
+  public <Q> void serve(String method, Class<Q> type, IOFunction<Q, Object> answer) {
+    transport()
+        .serve(
+            method, (request, _) -> Versioned.write(answer.apply(Versioned.read(request, type))));
   }
 
   public String name() {

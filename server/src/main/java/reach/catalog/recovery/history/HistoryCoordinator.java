@@ -74,11 +74,7 @@ public final class HistoryCoordinator implements AutoCloseable {
   }
 
   public void start() {
-    host.transport()
-        .serve(
-            DivergenceDetector.METHOD,
-            (request, _) ->
-                Versioned.write(answer(Versioned.read(request, DivergenceDetector.Request.class))));
+    host.serve(DivergenceDetector.METHOD, DivergenceDetector.Request.class, this::answer);
     loop.start(this::step);
   }
 
@@ -154,12 +150,7 @@ public final class HistoryCoordinator implements AutoCloseable {
     if (!leads()) {
       uninformed = List.of();
     }
-    var woken =
-        broadcast.call(
-            uninformed,
-            IncarnationTracker.WAKE,
-            _ -> new Command.Read(),
-            IncarnationTracker.Followed.class);
+    var woken = askFollowed(uninformed, IncarnationTracker.WAKE);
     uninformed = uninformed.stream().filter(node -> !woken.containsKey(node.name())).toList();
   }
 
@@ -171,12 +162,7 @@ public final class HistoryCoordinator implements AutoCloseable {
     if (current.isEmpty() || tracker.history().isEmpty() || tracker.history().equals(current)) {
       return;
     }
-    var voters =
-        broadcast.call(
-            host.config().voters(),
-            IncarnationTracker.FOLLOWED,
-            _ -> new Command.Read(),
-            IncarnationTracker.Followed.class);
+    var voters = askFollowed(host.config().voters(), IncarnationTracker.FOLLOWED);
     if (voters.containsValue(new IncarnationTracker.Followed(current.get()))) {
       voter.abstainFor(Timing.ATTEMPT_TIMEOUT);
       if (leads() && forks.isEmpty()) {
@@ -187,12 +173,7 @@ public final class HistoryCoordinator implements AutoCloseable {
 
   private void foundIfAllAreBlank() {
     List<Member> founders = host.config().founders();
-    var answers =
-        broadcast.call(
-            founders,
-            IncarnationTracker.FOLLOWED,
-            _ -> new Command.Read(),
-            IncarnationTracker.Followed.class);
+    var answers = askFollowed(founders, IncarnationTracker.FOLLOWED);
     Optional<String> remembers =
         answers.entrySet().stream()
             .filter(node -> !node.getValue().id().isEmpty())
@@ -213,6 +194,11 @@ public final class HistoryCoordinator implements AutoCloseable {
               .formatted(silent.size(), silent.getFirst()));
     }
     commit(new Command.Found(PendingForks.randomHistoryId(host)));
+  }
+
+  private Map<String, IncarnationTracker.Followed> askFollowed(List<Member> nodes, String method) {
+    return broadcast.call(
+        nodes, method, _ -> new Command.Read(), IncarnationTracker.Followed.class);
   }
 
   private boolean commit(Command command) {

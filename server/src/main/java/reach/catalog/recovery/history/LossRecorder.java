@@ -1,10 +1,10 @@
 package reach.catalog.recovery.history;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Predicate;
+import org.apache.commons.io.function.Uncheck;
 import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
 import reach.catalog.recovery.CommitMarks;
@@ -42,11 +42,7 @@ public final class LossRecorder {
 
   synchronized void keep(LogPosition mark) {
     if (!mark.equals(LogPosition.NONE) && !unsettled.contains(mark)) {
-      try {
-        files.add(flagOf(mark));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      Uncheck.run(() -> files.add(flagOf(mark)));
       unsettled.add(mark);
     }
   }

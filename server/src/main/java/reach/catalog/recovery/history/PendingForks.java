@@ -10,7 +10,6 @@ import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.runtime.Broadcast;
 import reach.runtime.Host;
-import reach.runtime.Versioned;
 
 /// The new histories that a voter has promised to begin, because some voter is accepting a loss.
 /// While it has any, it serves no client. Safe to share between threads.
@@ -36,7 +35,7 @@ public final class PendingForks {
     files = FlagFiles.of(host, "fork");
     pending.addAll(files.list());
     proposed = randomHistoryId(host);
-    host.transport().serve(METHOD, (request, _) -> promise(Versioned.read(request, Fork.class)));
+    host.serve(METHOD, Fork.class, this::promise);
   }
 
   static String randomHistoryId(Host host) {
@@ -68,9 +67,9 @@ public final class PendingForks {
     pending.remove(id);
   }
 
-  private byte[] promise(Fork fork) throws IOException {
+  private Fork promise(Fork fork) throws IOException {
     files.add(fork.id());
     pending.add(fork.id());
-    return Versioned.write(fork);
+    return fork;
   }
 }
