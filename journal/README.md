@@ -13,6 +13,7 @@ then. [The manual](../README.md#documentation) describes it as it is.
 | The catalog | [starting a voter](catalog-gate.md), [load](catalog-load.md), [slow leaders](slow-leaders.md), [old disks](old-disks.md), [histories](histories.md), [restores and outages](restores-and-outages.md), [segment numbers](segment-numbers.md) |
 | Interfaces | [loading](loading.md), [reading batches](csv-parsing.md), [unmatched names](unmatched-and-cluster-names.md), [running nodes](running-nodes.md) |
 | Testing | [fault tests](fault-tests.md), [simulation](simulation.md), [the workload](workload.md) |
+| The code | [the server's size](server-size.md) |
 | Past figures | [the baseline](00-baseline.md), [going up in size](scale.md), [0.3.0](figures-0.3.0.md) |
 
 Older entries use words that the code has since dropped:
