@@ -55,7 +55,7 @@ Each row is the net growth of the server's files in that feature's main commits.
 
 Getting under 0.3.0's size would take removing features or promises. The largest that a small cluster could do without are the defence against voters' old
 disks (`catalog.recovery.history`, about 1,400 lines) and the deputies (about 700). The first is a published guarantee, and the second was
-[needed at 1,000 nodes](catalog-load.md).
+[built because the leader was saturated on 281 machines](catalog-load.md).
 
 ## Wrong guesses
 
