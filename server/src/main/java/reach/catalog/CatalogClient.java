@@ -2,6 +2,7 @@ package reach.catalog;
 
 import static reach.base.Checks.require;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import reach.base.Deadline;
@@ -23,7 +24,8 @@ public final class CatalogClient implements Catalog {
   private final Hedger hedger;
   private volatile int leader;
 
-  /// The voter that serves this client's names. Clients start at random ones, to spread the load.
+  /// The voter that serves this client's names in bulk. Clients start at random ones, to spread the
+  /// load.
   private volatile int reader;
 
   /// The size of recent replies with names. It rises at once and falls slowly.
@@ -62,33 +64,29 @@ public final class CatalogClient implements Catalog {
 
   @Override
   public List<byte[]> readNames(long from, Deadline deadline) {
+    return readNames(from, Duration.ZERO, deadline);
+  }
+
+  /// The same as a long poll: the leader waits up to `hold` for an entry if it has none.
+  public List<byte[]> readNames(long from, Duration hold, Deadline deadline) {
     require(from >= 0, "from must not be negative, got " + from);
+    int usual = replyBytes;
     // Every gateway reads every name, which in bulk would starve the leader's own work.
-    boolean bulk = replyBytes > BULK_BYTES;
-    int first = bulk && reader == leader ? anyFollower() : reader;
-    Reply reply = askForNames(first, from, deadline);
-    reader = voterOf(reply);
-    List<byte[]> entries = CatalogProtocol.decodeList(reply.bytes());
-    int newest = leader;
-    if (!entries.isEmpty() || bulk || voterOf(reply) == newest) {
-      return entries;
-    }
-    // A follower hears of a commit only with the leader's next message.
-    reply = askForNames(newest, from, deadline);
-    if (voterOf(reply) != newest) {
+    boolean bulk = usual > BULK_BYTES;
+    int first = !bulk ? leader : reader == leader ? anyFollower() : reader;
+    byte[] request = new CatalogProtocol.NamesRequest(from, bulk ? Duration.ZERO : hold).encode();
+    Duration delay = LeaderCall.delayFor(usual).plus(bulk ? Duration.ZERO : hold);
+    Reply reply =
+        new LeaderCall(
+                voters, hedger, new Hedger.Call(CatalogProtocol.NAMES, request, delay, deadline))
+            .fromAnyVoter(first);
+    replyBytes = Math.max(reply.bytes().length, usual - usual / 16);
+    if (bulk) {
+      reader = voterOf(reply);
+    } else if (voterOf(reply) != first) {
       leader = voterOf(reply);
     }
     return CatalogProtocol.decodeList(reply.bytes());
-  }
-
-  private Reply askForNames(int first, long from, Deadline deadline) {
-    byte[] request = CatalogProtocol.encodeNumber(from);
-    int usual = replyBytes;
-    Reply reply =
-        new LeaderCall(voters, hedger, CatalogProtocol.NAMES, request, usual, deadline)
-            .fromAnyVoter(first);
-    replyBytes = Math.max(reply.bytes().length, usual - usual / 16);
-    return reply;
   }
 
   private int anyFollower() {
@@ -97,9 +95,11 @@ public final class CatalogClient implements Catalog {
   }
 
   private byte[] commit(Entry entry, Deadline deadline) {
-    Reply reply =
-        new LeaderCall(voters, hedger, CatalogProtocol.COMMIT, entry.encode(), 0, deadline)
-            .committed(leader);
+    byte[] request = entry.encode();
+    var call =
+        new Hedger.Call(
+            CatalogProtocol.COMMIT, request, LeaderCall.delayFor(request.length), deadline);
+    Reply reply = new LeaderCall(voters, hedger, call).committed(leader);
     leader = voterOf(reply);
     return CommitReply.decode(reply.bytes()).result();
   }

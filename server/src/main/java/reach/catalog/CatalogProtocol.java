@@ -2,6 +2,7 @@ package reach.catalog;
 
 import static reach.base.Checks.require;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import reach.base.Reason;
@@ -19,7 +20,7 @@ public final class CatalogProtocol {
   /// As [#COMMIT], but a follower passes the entry on, for a caller that cannot reach the leader.
   public static final String RELAY = "catalog.relay";
 
-  /// An index in, entries of the name log out.
+  /// A [NamesRequest] in, entries of the name log out.
   public static final String NAMES = "catalog.names";
 
   /// As [#NAMES], for a voter that is catching up.
@@ -116,6 +117,24 @@ public final class CatalogProtocol {
     public static CommitReply decode(byte[] message) {
       WireReader in = reader(message);
       return new CommitReply(in.readBoolean(), in.readText(), in.readBytes());
+    }
+  }
+
+  /// It begins as [#encodeNumber] does, and release 0.4.0 sends and reads no more than that.
+  ///
+  /// @param hold how long the leader may wait for an entry, if it has none from that index on
+  public record NamesRequest(long from, Duration hold) {
+    byte[] encode() {
+      WireWriter out = writer(0);
+      out.writeVarint(from);
+      out.writeVarint(hold.toMillis());
+      return out.toBytes();
+    }
+
+    public static NamesRequest decode(byte[] message) {
+      WireReader in = reader(message);
+      return new NamesRequest(
+          in.readVarint(), Duration.ofMillis(in.hasMore() ? in.readVarint() : 0));
     }
   }
 

@@ -34,20 +34,16 @@ final class LeaderCall {
   private Duration relayGap = RELAY_AFTER;
   private Deadline nextRelay;
 
-  /// @param replyBytes about how large the reply will be
-  LeaderCall(
-      List<Member> voters,
-      Hedger hedger,
-      String method,
-      byte[] request,
-      int replyBytes,
-      Deadline deadline) {
+  LeaderCall(List<Member> voters, Hedger hedger, Hedger.Call call) {
     this.voters = voters;
     this.hedger = hedger;
-    long nanos = DELAY_NANOS_PER_BYTE * (request.length + replyBytes);
-    Duration delay = Duration.ofNanos(Math.min(nanos, MAX_DELAY.toNanos()));
-    call = new Hedger.Call(method, request, delay, deadline);
+    this.call = call;
     nextRelay = relayTime();
+  }
+
+  /// The time that a voter gets, beyond the usual, for a call that carries this much.
+  static Duration delayFor(int bytes) {
+    return Duration.ofNanos(Math.min(DELAY_NANOS_PER_BYTE * bytes, MAX_DELAY.toNanos()));
   }
 
   /// The first reply from any voter.

@@ -2,11 +2,15 @@ package reach.catalog;
 
 import java.util.function.Supplier;
 
-/// The state that the voters replicate. Calls never overlap, apart from [#check].
+/// The state that the voters replicate. Calls never overlap, apart from [#check] and [#isRead].
 public interface StateMachine {
   /// Refuses a command that this build cannot read. The leader calls it before it logs a command,
   /// from any thread, so it must not read the state.
   void check(byte[] command);
+
+  /// Whether a command never changes the state, so that the leader may apply it alone, without
+  /// logging it. As with [#check], any thread may ask.
+  boolean isRead(byte[] command);
 
   /// Applies one committed command. Reads no clock, disk or network. It stops the node if it cannot
   /// read the command, since a voter that skipped one would diverge from the others.

@@ -71,7 +71,7 @@ public final class DeputyCatalog implements Catalog {
         deputies.ask(
             new Hedger.Call(method, CatalogProtocol.encodeNumber(from), hedgeDelay, deadline),
             CatalogProtocol::decodeList,
-            () -> voters.readNames(from, deadline));
+            () -> voters.readNames(from, NAMES_HOLD, deadline));
     lastReplyBytes = entries.stream().mapToInt(entry -> entry.length).sum();
     return entries;
   }

@@ -86,6 +86,11 @@ public final class ManifestMachine implements StateMachine {
   }
 
   @Override
+  public boolean isRead(byte[] command) {
+    return decode(command).command() instanceof Command.Read;
+  }
+
+  @Override
   public synchronized byte[] apply(byte[] command) {
     Envelope envelope;
     try {

@@ -18,7 +18,6 @@ import reach.runtime.Timing;
 /// be read is tried again, and those who wait for it are told why.
 final class Follower {
   private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
-  private static final Duration IDLE_PAUSE = Duration.ofMillis(200);
   private static final Duration LAG_PAUSE = Duration.ofMillis(1);
 
   private final Catalog catalog;
@@ -55,7 +54,8 @@ final class Follower {
           throw new Refusal(Reason.UNAVAILABLE, "the gateway is stopping");
         }
         deadline.check("segment names" + trouble);
-        advanced.await(deadline.atMost(IDLE_PAUSE).remaining().toNanos(), TimeUnit.NANOSECONDS);
+        advanced.await(
+            deadline.atMost(Catalog.NAMES_HOLD).remaining().toNanos(), TimeUnit.NANOSECONDS);
       }
     } finally {
       lock.unlock();
@@ -71,16 +71,20 @@ final class Follower {
   private void run() {
     while (!stopped) {
       try {
-        if (!replay()) {
-          idle();
-        }
+        // Counted from the start of the read, so there is no pause after one that was held.
+        Deadline nextRead = Deadline.after(Catalog.NAMES_HOLD);
+        boolean found = replay();
         trouble = "";
+        sort();
+        if (!found) {
+          LockSupport.parkNanos((wanted > applied ? LAG_PAUSE : nextRead.remaining()).toNanos());
+        }
       } catch (RuntimeException e) {
         if (trouble.isEmpty() && !stopped) {
           LOG.warn("cannot replay entry {} of the name log: {}", applied, e.toString());
         }
         trouble = ": " + e.getMessage();
-        LockSupport.parkNanos(IDLE_PAUSE.toNanos());
+        LockSupport.parkNanos(Timing.RETRY_PERIOD.toNanos());
       }
     }
   }
@@ -95,10 +99,9 @@ final class Follower {
   }
 
   /// Sorting only speeds up prefix searches, so it takes the time in which nobody waits.
-  private void idle() {
-    Deadline nextRead = Deadline.after(IDLE_PAUSE);
-    while (wanted <= applied && !nextRead.passed() && table.sortChunk()) {}
-    LockSupport.parkNanos((wanted > applied ? LAG_PAUSE : nextRead.remaining()).toNanos());
+  private void sort() {
+    Deadline end = Deadline.after(Timing.CHECK_PERIOD);
+    while (wanted <= applied && !stopped && !end.passed() && table.sortChunk()) {}
   }
 
   private void advance(long length) {

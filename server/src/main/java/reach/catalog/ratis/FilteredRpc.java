@@ -146,6 +146,14 @@ final class FilteredRpc implements RpcType {
       }
     }
 
+    /// Ratis wakes the appender for every reply and commit too, which leaves it nothing to send.
+    @Override
+    public void notifyLogAppender() {
+      if (!isRunning() || shouldSendAppendEntries()) {
+        super.notifyLogAppender();
+      }
+    }
+
     @Override
     public GrpcServicesImpl getServerRpc() {
       Object filtered = getServer().getRaftServer().getServerRpc();

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -13,6 +14,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongPredicate;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -34,6 +36,7 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.CatalogProtocol.CommitReply;
+import reach.catalog.CommitResult;
 import reach.catalog.Era;
 import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
@@ -152,6 +155,11 @@ public final class RatisInstance implements Closeable {
     return state.names();
   }
 
+  /// Completes when the next entry of the name log is applied.
+  public CompletableFuture<Void> nextNames() {
+    return state.nextNames();
+  }
+
   public Lineage lineage() {
     return state.lineage();
   }
@@ -219,6 +227,25 @@ public final class RatisInstance implements Closeable {
     } catch (IOException | ExecutionException | TimeoutException | RuntimeException e) {
       throw new Refusal(Reason.UNAVAILABLE, "the catalog's leader could not commit: " + e);
     }
+  }
+
+  /// Answers reads without logging them, as in section 6.4 of the Raft thesis. The result is empty
+  /// if this voter cannot prove that its state is current.
+  ///
+  /// Ratis's own read index does not serve: it asks the followers only once for each commit index,
+  /// so a deposed leader would go on answering.
+  ///
+  /// @param majorityIsIn asks the other voters now whether enough of them are still in a term
+  public Optional<CommitResult> read(List<byte[]> reads, LongPredicate majorityIsIn) {
+    long term = info().getCurrentTerm();
+    // A leader knows of every earlier commit only once it has applied an entry of its own.
+    if (!isLeader() || state.applied().term() != term) {
+      return Optional.empty();
+    }
+    long committed = division.getRaftLog().getLastCommittedIndex();
+    return majorityIsIn.test(term) && info().getCurrentTerm() == term
+        ? state.read(reads, committed)
+        : Optional.empty();
   }
 
   /// Writes a checkpoint and has Ratis purge its log, if this much has been applied since the last.

@@ -31,6 +31,7 @@ import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
 import reach.catalog.StateMachine;
 import reach.catalog.storage.Checkpoint;
+import reach.runtime.Signal;
 
 /// Applies committed entries to the [StateMachine] and the [NameLog], for one run of Ratis.
 ///
@@ -49,6 +50,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private volatile Lineage lineage = Lineage.START;
 
   private volatile long names;
+  private final Signal namesAdded = new Signal();
   private long bytesSinceCapture;
   private long indexAtCapture;
 
@@ -88,6 +90,11 @@ final class RatisStateMachine extends BaseStateMachine {
   /// How many entries of the name log are applied. A copy in progress may have stored more.
   long names() {
     return names;
+  }
+
+  /// Completes when the next entry of the name log is applied.
+  CompletableFuture<Void> nextNames() {
+    return namesAdded.next();
   }
 
   LogPosition applied() {
@@ -212,6 +219,15 @@ final class RatisStateMachine extends BaseStateMachine {
     }
   }
 
+  /// Applies commands that change nothing, unless the state is older than the entry at `index`.
+  synchronized Optional<CommitResult> read(List<byte[]> reads, long index) {
+    return applied().index() < index ? Optional.empty() : Optional.of(applyAll(reads));
+  }
+
+  private CommitResult applyAll(List<byte[]> commands) {
+    return new CommitResult(commands.stream().map(this::applyCommand).toList(), names);
+  }
+
   /// Any failure here but the disk's would happen again at each replay, so it stops the node.
   private byte[] applyCommand(byte[] command) {
     try {
@@ -225,15 +241,14 @@ final class RatisStateMachine extends BaseStateMachine {
   private byte[] apply(Entry entry) {
     return switch (entry.kind()) {
       case UNCHECKED_COMMAND -> applyCommand(entry.payload());
-      case COMMANDS, UNCHECKED_COMMANDS -> {
-        List<byte[]> commands = CatalogProtocol.decodeList(entry.payload());
-        yield new CommitResult(commands.stream().map(this::applyCommand).toList(), names).toBytes();
-      }
+      case COMMANDS, UNCHECKED_COMMANDS ->
+          applyAll(CatalogProtocol.decodeList(entry.payload())).toBytes();
       case NAME_COUNT -> CatalogProtocol.encodeNumber(names);
       case NAMES -> {
         Uncheck.run(() -> disk.names().put(names, entry.payload()));
         long length = names + 1;
         names = length;
+        namesAdded.fire();
         yield CatalogProtocol.encodeNumber(length);
       }
     };

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -26,15 +27,8 @@ record OtherVoters(NodeConfig config, Transport transport) {
   ///
   /// @param fenceTerm a term that each moves to first, or 0
   List<VoterReport> poll(long fenceTerm) {
-    Deadline deadline = Deadline.after(Timing.QUICK_TIMEOUT);
-    byte[] request = CatalogProtocol.encodeNumber(fenceTerm);
-    List<CompletableFuture<byte[]>> calls =
-        config.voters().stream()
-            .filter(voter -> !voter.name().equals(config.self().name()))
-            .map(voter -> transport.call(voter.rpc(), CatalogProtocol.POLL, request, deadline))
-            .toList();
     List<VoterReport> reports = new ArrayList<>();
-    for (CompletableFuture<byte[]> call : calls) {
+    for (CompletableFuture<byte[]> call : askAll(fenceTerm)) {
       try {
         reports.add(Versioned.read(Refusals.await(call), VoterReport.class));
       } catch (Refusal _) {
@@ -42,6 +36,39 @@ record OtherVoters(NodeConfig config, Transport transport) {
       }
     }
     return reports;
+  }
+
+  /// Whether enough others to make a majority with this voter are in a term, and remember all that
+  /// they promised. Then no later leader had committed anything when this call began. It returns as
+  /// soon as enough have said so.
+  boolean majorityIsIn(long term) {
+    var missing = new AtomicInteger(config.voters().size() / 2);
+    var enough = new CompletableFuture<Boolean>();
+    CompletableFuture<?>[] counted =
+        askAll(0).stream()
+            .map(
+                call ->
+                    call.thenAccept(
+                        reply -> {
+                          VoterReport report = Versioned.read(reply, VoterReport.class);
+                          if (report.diskState() == VoterReport.DiskState.CURRENT
+                              && report.term() == term
+                              && missing.decrementAndGet() == 0) {
+                            enough.complete(true);
+                          }
+                        }))
+            .toArray(CompletableFuture[]::new);
+    var _ = CompletableFuture.allOf(counted).handle((_, _) -> enough.complete(missing.get() <= 0));
+    return enough.join();
+  }
+
+  private List<CompletableFuture<byte[]>> askAll(long fenceTerm) {
+    Deadline deadline = Deadline.after(Timing.QUICK_TIMEOUT);
+    byte[] request = CatalogProtocol.encodeNumber(fenceTerm);
+    return config.voters().stream()
+        .filter(voter -> !voter.name().equals(config.self().name()))
+        .map(voter -> transport.call(voter.rpc(), CatalogProtocol.POLL, request, deadline))
+        .toList();
   }
 
   /// Gets a voter's checkpoint, and adds the names that it counts and `names` lacks.

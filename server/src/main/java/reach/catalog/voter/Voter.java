@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.apache.commons.io.function.IOFunction;
 import reach.base.Deadline;
@@ -28,6 +29,8 @@ import reach.catalog.recovery.CommitMarks;
 import reach.cluster.NodeConfig;
 import reach.rpc.Transport;
 import reach.runtime.Deputies;
+import reach.runtime.Scheduler;
+import reach.runtime.SystemScheduler;
 import reach.runtime.Versioned;
 
 /// One voter of the catalog. It repairs itself from the others after any fault of its own.
@@ -39,11 +42,16 @@ public final class Voter implements AutoCloseable {
   /// command in it, so waiting for more commands saves work.
   private static final Duration LARGE_CLUSTER_SPACING = Duration.ofMillis(15);
 
+  private final Scheduler scheduler = new SystemScheduler();
   private final StateMachine machine;
   private final OtherVoters others;
   private final Supervisor supervisor;
   private final Thread thread;
   private final GroupCommit groups;
+
+  /// Apart from the writes, so that a read never waits for a disk.
+  private final GroupCommit reads;
+
   private final Semaphore nameBytes = new Semaphore(NAME_BYTES_IN_FLIGHT, true);
 
   /// @param machine must not have applied any command. It is restored to an earlier state, and
@@ -65,7 +73,9 @@ public final class Voter implements AutoCloseable {
     others = new OtherVoters(config, voters);
     supervisor = new Supervisor(others, machine, marks, beforeLoss, settings);
     boolean large = !new Deputies(config).all().isEmpty();
-    groups = new GroupCommit(large ? LARGE_CLUSTER_SPACING : Duration.ZERO, this::commitGroup);
+    Duration spacing = large ? LARGE_CLUSTER_SPACING : Duration.ZERO;
+    groups = new GroupCommit(spacing, this::commitGroup);
+    reads = new GroupCommit(spacing, this::readGroup);
     thread = Thread.ofPlatform().daemon().name("catalog-supervisor").unstarted(supervisor);
   }
 
@@ -76,7 +86,7 @@ public final class Voter implements AutoCloseable {
     var relays = new OtherVoters(others.config(), clients);
     clients.serve(CatalogProtocol.COMMIT, this::commit);
     clients.serve(CatalogProtocol.RELAY, (request, deadline) -> relay(relays, request, deadline));
-    clients.serve(CatalogProtocol.NAMES, (request, _) -> names(request));
+    clients.serve(CatalogProtocol.NAMES, this::awaitNames);
     others.transport().serve(CatalogProtocol.COPY_NAMES, (request, _) -> names(request));
     others.transport().serve(CatalogProtocol.CHECKPOINT, (_, _) -> checkpoint());
     others.transport().serve(CatalogProtocol.POLL, (request, _) -> poll(request));
@@ -164,7 +174,8 @@ public final class Voter implements AutoCloseable {
     if (entry.kind() == Kind.COMMANDS) {
       List<byte[]> commands = CatalogProtocol.decodeList(entry.payload());
       commands.forEach(machine::check);
-      CommitResult receipt = groups.submit(commands, deadline);
+      GroupCommit queue = commands.stream().allMatch(machine::isRead) ? reads : groups;
+      CommitResult receipt = queue.submit(commands, deadline);
       return new CommitReply(true, ratis.leader(), receipt.toBytes()).encode();
     }
     require(entry.kind() == Kind.NAMES, "a caller cannot commit an entry of kind " + entry.kind());
@@ -178,6 +189,14 @@ public final class Voter implements AutoCloseable {
     } finally {
       nameBytes.release(bytes);
     }
+  }
+
+  /// The log takes over when too few voters have caught up to vouch for the leader, since those can
+  /// still acknowledge an entry.
+  private CommitResult readGroup(List<byte[]> commands, Deadline deadline) {
+    return running()
+        .read(commands, others::majorityIsIn)
+        .orElseGet(() -> commitGroup(commands, deadline));
   }
 
   private CommitResult commitGroup(List<byte[]> commands, Deadline deadline) {
@@ -212,6 +231,17 @@ public final class Voter implements AutoCloseable {
     } catch (IOException e) {
       throw new Refusal(Reason.UNAVAILABLE, "the voter cannot report: " + e);
     }
+  }
+
+  /// A follower hears of a commit only with the leader's next message, so it holds no request.
+  private byte[] awaitNames(byte[] request, Deadline deadline) {
+    var asked = CatalogProtocol.NamesRequest.decode(request);
+    RatisInstance ratis = running();
+    CompletableFuture<Void> added = ratis.nextNames();
+    if (ratis.isLeader() && asked.from() >= ratis.appliedNames()) {
+      scheduler.await(added, deadline.atMost(asked.hold()).remaining());
+    }
+    return names(request);
   }
 
   private byte[] names(byte[] request) {

@@ -170,6 +170,27 @@ final class CatalogFaultTest {
   }
 
   @Test
+  void aDeposedLeaderThatStillReachesTheVotersLearnsThatItsStateIsOld() throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.write(1);
+      voters.assertRepaired(voters.all());
+      int old = voters.leader();
+      assertThat(readFrom(voters, Voters.TIMEOUT, old)).hasSize(1);
+      synchronized (voters.server(old).ratis().orElseThrow().division()) {
+        voters.isolate(old);
+        voters.write(5);
+        // Only Raft's own messages stay cut.
+        voters.network.heal();
+        assertThat(voters.server(old).isLeader()).isTrue();
+        assertThatThrownBy(() -> readFrom(voters, Duration.ofSeconds(2), old))
+            .isInstanceOf(Refusal.class);
+      }
+      voters.heal();
+      voters.assertNothingLost();
+    }
+  }
+
+  @Test
   void aLostMajorityHaltsUntilTheOperatorAcceptsTheLoss() throws IOException {
     try (Voters voters = new Voters(root, 3)) {
       voters.write(10);

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +17,7 @@ import reach.base.Refusal;
 import reach.catalog.Catalog;
 import reach.catalog.CatalogClient;
 import reach.catalog.CatalogProtocol;
+import reach.catalog.voter.Voter;
 import reach.cluster.Address;
 import reach.rpc.Refusals;
 import reach.rpc.Transport;
@@ -37,6 +39,34 @@ final class CatalogTest {
       voters.write(1);
       voters.assertNothingLost();
       voters.assertRepaired(voters.all());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aReadAddsNothingToTheLog(int count) throws IOException {
+    try (Voters voters = new Voters(root, count)) {
+      voters.write(3);
+      voters.assertRepaired(voters.all());
+      Voter leader = voters.server(voters.leader());
+      long before = leader.lineage().head().index();
+      for (int i = 0; i < 20; i++) {
+        voters.assertNothingLost();
+      }
+      // An election on a busy machine would add an entry or two.
+      assertThat(leader.lineage().head().index()).isLessThan(before + 10);
+    }
+  }
+
+  @Test
+  void theLeaderHoldsAPollForNamesUntilItHasSome() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      voters.write(1);
+      var poll =
+          CompletableFuture.supplyAsync(() -> voters.client.readNames(0, Voters.TIMEOUT, soon()));
+      voters.write(5);
+      voters.writeNames(1, 10);
+      assertThat(poll.join()).isNotEmpty();
     }
   }
 

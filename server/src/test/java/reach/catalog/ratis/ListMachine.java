@@ -23,6 +23,11 @@ final class ListMachine implements StateMachine {
   }
 
   @Override
+  public boolean isRead(byte[] command) {
+    return command.length == 0;
+  }
+
+  @Override
   public synchronized byte[] apply(byte[] command) {
     if (command.length == 0) {
       return save();
