@@ -12,12 +12,24 @@ import reach.sketch.Sharding;
 /// thread-safe.
 public final class PairBatch {
   // Consecutive rows of one household share one place in these three lists.
-  private final LongArrayList positions = new LongArrayList();
-  private final IntArrayList placements = new IntArrayList();
-  private final IntArrayList starts = new IntArrayList();
+  private final LongArrayList positions;
+  private final IntArrayList placements;
+  private final IntArrayList starts;
 
   /// As in [Change.Pairs].
-  private final IntArrayList entries = new IntArrayList();
+  private final IntArrayList entries;
+
+  public PairBatch() {
+    this(0);
+  }
+
+  /// Makes room for this many rows at once, which saves copying them as it grows.
+  public PairBatch(int expectedRows) {
+    positions = new LongArrayList(expectedRows);
+    placements = new IntArrayList(expectedRows);
+    starts = new IntArrayList(expectedRows);
+    entries = new IntArrayList(expectedRows);
+  }
 
   public void add(Household household, int segment) {
     append(household, segment);
@@ -49,10 +61,15 @@ public final class PairBatch {
         entries.intStream().filter(entry -> entry >= 0).toArray());
   }
 
-  /// Replaces each row's segment, for a caller who added rows before it knew their numbers.
-  public void renumber(IntUnaryOperator segments) {
-    entries.replaceAll(
-        entry -> entry < 0 ? ~segments.applyAsInt(~entry) : segments.applyAsInt(entry));
+  /// Replaces the segment of each row from `firstRow` on, for a caller who added rows before it
+  /// knew their numbers.
+  public void renumber(int firstRow, IntUnaryOperator segments) {
+    int[] all = entries.elements();
+    for (int row = firstRow; row < entries.size(); row++) {
+      // All ones for a removal, whose segment is complemented.
+      int sign = all[row] >> 31;
+      all[row] = segments.applyAsInt(all[row] ^ sign) ^ sign;
+    }
   }
 
   /// One slice of live pairs for each group. A group without pairs gets an empty array.

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -45,12 +46,20 @@ public final class SliceFormat {
     if (changes.length == 0) {
       return new byte[0];
     }
-    var out = new WireWriter();
+    var out = new WireWriter(Arrays.stream(changes).mapToInt(SliceFormat::expectedBytes).sum());
     out.writeVarint(VERSION);
     for (Change change : changes) {
       write(change, out);
     }
     return out.toBytes();
+  }
+
+  /// A guess that spares the writer from growing. Most households' counts take a few bits.
+  private static int expectedBytes(Change change) {
+    int header = 64;
+    return change instanceof Change.Pairs pairs
+        ? header + 13 * pairs.households().size() + Integer.BYTES * pairs.entries().length
+        : header;
   }
 
   private static void write(Change change, WireWriter out) {

@@ -75,7 +75,7 @@ class SliceFormatTest {
           batch.add(row.household(), row.segment() + 100);
         }
       }
-      batch.renumber(segment -> segment - 100);
+      batch.renumber(0, segment -> segment - 100);
       batches.add(batch.slices(sharding));
     }
     for (int each = 0; each < sharding.groups(); each++) {

@@ -12,10 +12,10 @@ import reach.sketch.Household;
 
 /// Turns one upload's rows into pairs of numbers. Not thread-safe.
 ///
-/// Rows gather in a small window, whose segments are looked up together. Each becomes a pair at
-/// once, so the rows keep their order. A segment that is not known gets a provisional number until
-/// [#finish], the only step with an effect outside. That commits a removal's name too, since this
-/// gateway may merely not have heard of it yet.
+/// The newest rows form a small window, whose segments are looked up together. Until then each has
+/// its name's place in the window for a number. A segment that is not known gets a provisional
+/// number until [#finish], the only step with an effect outside. That commits a removal's name too,
+/// since this gateway may merely not have heard of it yet.
 final class Batch implements BatchCsv.Sink, AutoCloseable {
   /// The most that a row costs, counting growing arrays and the slices made from them.
   static final int BYTES_PER_ROW = 96;
@@ -29,20 +29,26 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
   private final Dictionary dictionary;
   private final Runnable checkOpColumn;
   private final LongConsumer charge;
-  private final PairBatch pairs = new PairBatch();
+  private final PairBatch pairs;
   private final NameList windowNames = new NameList();
-  private final Rows window = new Rows();
   private final NameList waitingNames = new NameList();
   private final NewNames queuedNames;
   private int provisionalNumbers;
-  private long rows;
+  private int windowStart;
 
+  /// @param expectedRows a guess, for which the caller has reserved memory
   /// @param charge told, as it grows, how much memory the batch needs
   /// @param checkOpColumn refuses if this request may not have an `op` column
-  Batch(Dictionary dictionary, Path scratch, LongConsumer charge, Runnable checkOpColumn) {
+  Batch(
+      Dictionary dictionary,
+      Path scratch,
+      int expectedRows,
+      LongConsumer charge,
+      Runnable checkOpColumn) {
     this.checkOpColumn = checkOpColumn;
     this.dictionary = dictionary;
     this.charge = charge;
+    pairs = new PairBatch(expectedRows);
     queuedNames = new NewNames(scratch);
   }
 
@@ -62,8 +68,13 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
     if (!windowNames.endsWith(bytes, segment, segmentLength)) {
       windowNames.add(bytes, segment, segmentLength);
     }
-    window.add(Household.of(bytes, household, householdLength), windowNames.size() - 1, removes);
-    if (window.size() == WINDOW_ROWS) {
+    Household fingerprint = Household.of(bytes, household, householdLength);
+    if (removes) {
+      pairs.remove(fingerprint, windowNames.size() - 1);
+    } else {
+      pairs.add(fingerprint, windowNames.size() - 1);
+    }
+    if (pairs.size() - windowStart == WINDOW_ROWS) {
       lookUpWindow();
     }
   }
@@ -78,7 +89,7 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
     }
     if (!numbers.isEmpty()) {
       pairs.renumber(
-          segment -> segment < PROVISIONAL ? segment : numbers.getInt(segment - PROVISIONAL));
+          0, segment -> segment < PROVISIONAL ? segment : numbers.getInt(segment - PROVISIONAL));
     }
     return pairs;
   }
@@ -89,7 +100,7 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
   }
 
   private void lookUpWindow() {
-    rows += window.size();
+    long rows = pairs.size();
     charge.accept(FIXED_BYTES + rows * BYTES_PER_ROW + queuedNames.heapBytes());
     int[] numbers = dictionary.findAll(windowNames);
     for (int name = 0; name < numbers.length; name++) {
@@ -101,14 +112,8 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
         numbers[name] = PROVISIONAL + provisionalNumbers++;
       }
     }
-    for (int row = 0; row < window.size(); row++) {
-      if (window.removes(row)) {
-        pairs.remove(window.household(row), numbers[window.name(row)]);
-      } else {
-        pairs.add(window.household(row), numbers[window.name(row)]);
-      }
-    }
-    window.clear();
+    pairs.renumber(windowStart, name -> numbers[name]);
+    windowStart = pairs.size();
     windowNames.clear();
   }
 

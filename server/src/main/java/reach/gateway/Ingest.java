@@ -68,11 +68,6 @@ final class Ingest {
     acknowledged = meters.counter("reach.ingest.pairs");
   }
 
-  private static long expectedBytes(long contentLength) {
-    long rows = Math.clamp(contentLength / TYPICAL_ROW_BYTES, 0, Limits.BATCH_ROWS);
-    return Batch.FIXED_BYTES + rows * Batch.BYTES_PER_ROW;
-  }
-
   Reply accept(Exchange exchange) throws IOException {
     String type = exchange.context().header("Content-Type");
     if (type != null && !type.equals(UNLABELLED) && !CSV.matcher(type).matches()) {
@@ -80,8 +75,10 @@ final class Ingest {
           "Content-Type must be text/csv in UTF-8, got " + Limits.quoted(type));
     }
     long length = exchange.context().req().getContentLengthLong();
+    int expectedRows = Math.clamp(length / TYPICAL_ROW_BYTES, 0, Limits.BATCH_ROWS);
+    long expectedBytes = Batch.FIXED_BYTES + (long) expectedRows * Batch.BYTES_PER_ROW;
     var idempotency = new Idempotency(exchange.context());
-    Sliced sliced = exchange.parse(expectedBytes(length), () -> read(exchange, idempotency));
+    Sliced sliced = exchange.parse(expectedBytes, () -> read(exchange, expectedRows, idempotency));
     exchange.reservation().shrinkTo(COPIES_IN_FLIGHT * sliced.parts.bytes());
     Deadline deadline = exchange.deadline();
     var request = new ChangeRequest(idempotency.key(), sliced.stage);
@@ -93,7 +90,8 @@ final class Ingest {
     return Idempotency.reply(saved, new Receipt(saved.snapshot(), sliced.rows));
   }
 
-  private Sliced read(Exchange exchange, Idempotency idempotency) throws IOException {
+  private Sliced read(Exchange exchange, int expectedRows, Idempotency idempotency)
+      throws IOException {
     boolean verbatim = isOn(BatchOption.VERBATIM_IDS, exchange);
     boolean manySegments = isOn(BatchOption.MANY_SEGMENTS, exchange);
     var turn = new Turn(exchange.reservation());
@@ -105,7 +103,8 @@ final class Ingest {
               idempotency.hasKey(),
               "a batch with an op column needs an Idempotency-Key header, such as a random UUID, so that a retry cannot undo a later change");
         };
-    try (var batch = new Batch(backend.dictionary(), scratch, turn::charge, checkOpColumn)) {
+    try (var batch =
+        new Batch(backend.dictionary(), scratch, expectedRows, turn::charge, checkOpColumn)) {
       var guard = new SwapGuard(backend.dictionary().names(), batch);
       int rows;
       try {

@@ -1,5 +1,6 @@
 package reach.names;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static reach.base.Checks.invariant;
 
@@ -25,17 +26,26 @@ final class HashIndex {
   private static final int PAGE_BYTES = SLOTS * Long.BYTES;
   private static final int MAX_SLAB_BYTES = 16 << 20;
 
+  /// Most searches end within this many slots of their first, which may be in the next cache line.
+  private static final int USUAL_PROBES = 3;
+
   private final NameText text;
   private final Arena arena;
+
+  /// Reaches every page through one segment, whose checks a loop then makes only once.
+  private final MemorySegment byAddress;
+
   private final AtomicReferenceArray<Page> directory =
       new AtomicReferenceArray<>(1 << DIRECTORY_BITS);
   private @Nullable MemorySegment spare;
   private MemorySegment slab = MemorySegment.NULL;
   private int pagesAllocated;
 
+  @SuppressWarnings("restricted")
   HashIndex(NameText text, Arena arena) {
     this.text = text;
     this.arena = arena;
+    byAddress = MemorySegment.NULL.reinterpret(Long.MAX_VALUE, arena, null);
     publish(newPage(0), 0);
   }
 
@@ -43,9 +53,19 @@ final class HashIndex {
     return (long) pagesAllocated * PAGE_BYTES;
   }
 
-  /// Reads the slot where a search would start, to bring it into the cache.
-  long touch(int hash) {
-    return pageOf(hash).slot(hash);
+  /// Brings into the cache the first slots that searches for the first `count` hashes would read.
+  /// The loops that miss are as short as can be, so that many misses overlap.
+  ///
+  /// @param scratch overwritten
+  void touch(int[] hashes, int count, long[] scratch) {
+    for (int ahead = 0; ahead <= USUAL_PROBES; ahead += USUAL_PROBES) {
+      for (int i = 0; i < count; i++) {
+        scratch[i] = pageOf(hashes[i]).addressOf(hashes[i] + ahead);
+      }
+      for (int i = 0; i < count; i++) {
+        scratch[i] = byAddress.get(JAVA_BYTE, scratch[i]);
+      }
+    }
   }
 
   /// The first number filed under this hash, or -1. Only a guess: [#find] decides.
@@ -169,6 +189,10 @@ final class HashIndex {
 
     long slot(int at) {
       return slots.getAtIndex(JAVA_LONG, at & (SLOTS - 1));
+    }
+
+    long addressOf(int at) {
+      return slots.address() + (long) (at & (SLOTS - 1)) * Long.BYTES;
     }
 
     void put(long slot) {

@@ -89,20 +89,18 @@ final class NameTable implements Names {
     long[] touched = new long[STRIDE];
     for (int first = 0; first < numbers.length; first += STRIDE) {
       int count = hashAndTouch(names, first, hashes, touched);
+      int guessed = 0;
       for (int i = 0; i < count; i++) {
-        numbers[first + i] = index.guess(hashes[i]);
+        int guess = index.guess(hashes[i]);
+        numbers[first + i] = guess;
+        spans[guessed] = guess;
+        guessed += ~guess >>> 31;
       }
-      for (int i = 0; i < count; i++) {
-        spans[i] = numbers[first + i] < 0 ? -1 : text.span(numbers[first + i]);
-      }
-      for (int i = 0; i < count; i++) {
-        long span = spans[i];
-        touched[i] = span < 0 ? 0 : text.word(span, 0) + text.word(span, NameText.length(span) - 1);
-      }
-      for (int i = 0; i < count; i++) {
+      text.loadSpans(spans, guessed, touched);
+      for (int i = 0, next = 0; i < count; i++) {
         int start = names.start(first + i);
         int length = names.length(first + i);
-        if (spans[i] < 0 || !text.matches(spans[i], names.bytes(), start, length)) {
+        if (numbers[first + i] < 0 || !text.matches(spans[next++], names.bytes(), start, length)) {
           numbers[first + i] = index.find(hashes[i], names.bytes(), start, length);
         }
       }
@@ -148,9 +146,7 @@ final class NameTable implements Names {
     for (int i = 0; i < count; i++) {
       hashes[i] = (int) hash(names, first + i);
     }
-    for (int i = 0; i < count; i++) {
-      touched[i] = index.touch(hashes[i]);
-    }
+    index.touch(hashes, count, touched);
     return count;
   }
 }

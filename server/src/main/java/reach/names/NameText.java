@@ -69,8 +69,31 @@ final class NameText {
   }
 
   long span(int number) {
-    int locator = locators.getAtIndex(JAVA_INT, number);
+    return span(number, locators.getAtIndex(JAVA_INT, number));
+  }
+
+  private long span(int number, int locator) {
     return (chunkOffsets[number >>> CHUNK_BITS] << 8) + Integer.toUnsignedLong(locator);
+  }
+
+  /// Replaces each of the first `count` numbers with its span, and brings its name into the cache.
+  /// Each loop is short and has no branch, so that many of its misses overlap.
+  ///
+  /// @param scratch overwritten
+  void loadSpans(long[] numbers, int count, long[] scratch) {
+    for (int i = 0; i < count; i++) {
+      scratch[i] = locators.getAtIndex(JAVA_INT, numbers[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      numbers[i] = span((int) numbers[i], (int) scratch[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      scratch[i] = text.get(JAVA_BYTE, numbers[i] >>> 8);
+    }
+    for (int i = 0; i < count; i++) {
+      // The end of the last word that a comparison reads.
+      scratch[i] += text.get(JAVA_BYTE, (numbers[i] >>> 8) + ((numbers[i] & 0xFF) | 7));
+    }
   }
 
   /// The span of a number that came from outside this package.
