@@ -10,6 +10,12 @@ import reach.cluster.Role;
 final class JvmOptions {
   static final String NAME = "jvm.options";
 
+  /// G1 gives new objects all of the free heap and never copies a large array, so with a few cores
+  /// it pauses a busy gateway half as much. The settings make it grow the heap as readily as the
+  /// parallel collector does, and keep it.
+  private static final List<String> G1 =
+      List.of("-XX:+UseG1GC", "-XX:GCTimeRatio=99", "-XX:MaxHeapFreeRatio=100");
+
   private JvmOptions() {}
 
   static String of(Member member, Blueprint blueprint) {
@@ -24,11 +30,11 @@ final class JvmOptions {
                 "-XX:MaxDirectMemorySize=768m",
                 // Or each thread that wrote a large array keeps a direct buffer of that size.
                 "-Djdk.nio.maxCachedBufferSize=1048576",
-                "-XX:+UseParallelGC",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
                 // A busy disk can stall a write to the mapped counters, and every thread with it.
                 "-XX:+PerfDisableSharedMem"));
+    options.addAll(computes && blueprint.local() ? G1 : List.of("-XX:+UseParallelGC"));
     if (computes && System.getProperty("os.name").equals("Linux")) {
       // Queries touch large arrays at random, so they miss the TLB less. Other JVMs lack the flag.
       options.add("-XX:+UseTransparentHugePages");

@@ -35,7 +35,8 @@ final class IngestBenchmark {
         long parsed = System.nanoTime();
         for (byte[] csv : batches) {
           try (var batch = new Batch(dictionary, dir, 0, _ -> {}, () -> {})) {
-            BatchCsv.read(new ByteArrayInputStream(csv), false, new SwapGuard(dictionary.names(), batch));
+            BatchCsv.read(
+                new ByteArrayInputStream(csv), false, new SwapGuard(dictionary.names(), batch));
             batch.finish(Deadline.after(Duration.ofMinutes(1))).slices(new Sharding(600, 200));
           }
         }
