@@ -15,14 +15,14 @@ import reach.wire.WireWriter;
 
 /// One snapshot's net change, in one group or in several.
 ///
-/// @param sums the change in the population and in each segment's size, on the whole circle. It
-///   lists every segment with a changed pair, even if the changes cancel.
+/// @param parts tallies that add up to [#sums]. A solver applies them one by one, which costs less
+///   than adding them up.
 /// @param arc where the changed pairs are complete. None outside it is listed.
 /// @param households those on the arc with a changed pair, in the order of their hashes
 /// @param added for each household, the segments that it entered, ascending
 /// @param removed for each household, the segments that it left, ascending
 public record Step(
-    long snapshot, Tally sums, Arc arc, Households households, Lists added, Lists removed) {
+    long snapshot, List<Tally> parts, Arc arc, Households households, Lists added, Lists removed) {
   private static final int HEADER_BYTES = 48;
   private static final int HOUSEHOLD_BYTES = 14;
   private static final int PAIR_BYTES = 4;
@@ -53,11 +53,27 @@ public record Step(
         Arrays.stream(all.orderOn(arc)).filter(i -> arc.holds(all.positions()[i])).toArray();
     return new Step(
         first.snapshot,
-        Tally.sum(parts.stream().map(Step::sums).toList()),
+        parts.stream().flatMap(part -> part.parts.stream()).toList(),
         arc,
         all.select(kept),
         Lists.concatenate(parts.stream().map(Step::added).toList()).select(kept),
         Lists.concatenate(parts.stream().map(Step::removed).toList()).select(kept));
+  }
+
+  /// The change in the population and in each segment's size, on the whole circle. It lists every
+  /// segment with a changed pair, even if the changes cancel.
+  public Tally sums() {
+    return parts.size() == 1 ? parts.getFirst() : Tally.sum(parts);
+  }
+
+  /// The same step in one part, for sending many times.
+  public Step summed() {
+    return new Step(snapshot, List.of(sums()), arc, households, added, removed);
+  }
+
+  /// One more than the highest segment with a changed pair.
+  public int segmentLimit() {
+    return parts.stream().mapToInt(Tally::limit).max().orElse(0);
   }
 
   /// About what the households and pairs take, in memory or on the wire.
@@ -67,7 +83,7 @@ public record Step(
 
   /// About what the whole step takes.
   public long bytes() {
-    return HEADER_BYTES + pairBytes() + sums.bytes();
+    return HEADER_BYTES + pairBytes() + parts.stream().mapToLong(Tally::bytes).sum();
   }
 
   private long bytesBefore(int household) {
@@ -98,12 +114,12 @@ public record Step(
             .takeWhile(i -> cut.holds(households.positions()[i]))
             .toArray();
     return new Step(
-        snapshot, sums, cut, households.select(kept), added.select(kept), removed.select(kept));
+        snapshot, parts, cut, households.select(kept), added.select(kept), removed.select(kept));
   }
 
   public void write(WireWriter out) {
     out.writeVarint(snapshot);
-    sums.write(out);
+    sums().write(out);
     arc.write(out);
     households.write(out);
     added.write(out);
@@ -113,7 +129,7 @@ public record Step(
   public static Step read(WireReader in) {
     return new Step(
         in.readVarint(),
-        Tally.read(in),
+        List.of(Tally.read(in)),
         Arc.read(in),
         Households.read(in),
         Lists.read(in),
@@ -155,7 +171,7 @@ public record Step(
       }
       return new Step(
           snapshot,
-          sums,
+          List.of(sums),
           arc,
           each.select(firsts.toIntArray()),
           listsOf(owners, firsts.size(), 0),

@@ -34,8 +34,9 @@ final class Arrival {
     if (listed >= ENOUGH_PAIRS) {
       return (long) ((double) listed / step.arc().rate());
     }
-    step.sums().forEach((_, change) -> net[0] += Math.max(1, Math.abs(change)));
-    return net[0];
+    // Any one part is a fair sample too.
+    step.parts().getFirst().forEach((_, change) -> net[0] += Math.max(1, Math.abs(change)));
+    return net[0] * step.parts().size();
   }
 
   /// The hash of the step's household at this place.

@@ -125,9 +125,9 @@ final class StandingSizes implements Follower.State, AutoCloseable {
 
   @Override
   public void advance(List<Step> steps, Head head) {
-    learnNames(steps.stream().mapToInt(step -> step.sums().limit()).max().orElse(0));
+    learnNames(steps.stream().mapToInt(Step::segmentLimit).max().orElse(0));
     subscriber.advance(steps);
-    publish(steps.getLast().snapshot(), head, () -> steps.forEach(step -> table.add(step.sums())));
+    publish(steps.getLast().snapshot(), head, () -> steps.forEach(step -> step.parts().forEach(table::add)));
     meters.counter("reach.sizes.advances", "by", "step").increment(steps.size());
   }
 

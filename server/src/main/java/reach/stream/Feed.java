@@ -144,7 +144,7 @@ final class Feed implements AutoCloseable {
       if (closed || idleAt.passed()) {
         close();
       } else if (isAwaited()) {
-        append(source.take());
+        append(source.take().stream().map(Step::summed).toList());
         published.raise(end);
       }
     } catch (IOException | RuntimeException e) {

@@ -158,7 +158,7 @@ public final class Follower implements AutoCloseable {
 
   /// Whether a read tells a step's spec, given that it tells that of the step before.
   private static boolean hasSpec(Step step, Head read) {
-    return step.snapshot() <= read.snapshot() || step.sums().limit() > 0;
+    return step.snapshot() <= read.snapshot() || step.segmentLimit() > 0;
   }
 
   /// Says whether any step could be passed on.
