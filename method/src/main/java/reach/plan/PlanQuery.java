@@ -115,6 +115,7 @@ public final class PlanQuery implements Query<PlanAnswer> {
             problem.audience(),
             problem.guessHouseholds(),
             true,
+            setting.shards().groups(),
             chosen.pageWeight(),
             memory::holdPage);
     Source source =

@@ -41,7 +41,9 @@ public final class ReachQuery implements Query<ReachAnswer> {
     return setting -> {
       int pageWeight = Budgets.of(setting.spec()).pageWeight();
       Memory memory = new Memory(setting.limit());
-      var scope = new SourceCache.Scope(audience, households, false, pageWeight, memory::holdPage);
+      var scope =
+          new SourceCache.Scope(
+              audience, households, false, setting.shards().groups(), pageWeight, memory::holdPage);
       Source source =
           setting.cache().before(new ShardSource(setting.shards(), memory, pageWeight), scope);
       var counter = new ReachCounter(source, audience, Arc.whole(setting.spec().seed()));

@@ -31,13 +31,14 @@ final class StandingSource implements Source {
 
   private static final int FEW_LENGTHS = 100;
 
-  /// About what the shards spend, in nanoseconds: on a read, on each of its columns or rows, and on
-  /// each pair in those.
-  private static final double READ_COST = 5e6;
+  /// About what a read from the shards takes, in nanoseconds and with the network: for each group,
+  /// for each group's part of a column, for each row, and for each pair in those.
+  private static final double CALL_COST = 1.5e6;
 
-  private static final double LIST_COST = 5_000;
-  private static final double COLUMN_PAIR_COST = 30;
-  private static final double ROW_PAIR_COST = 10;
+  private static final double LIST_COST = 1_000;
+  private static final double ROW_COST = 5_000;
+  private static final double COLUMN_PAIR_COST = 35;
+  private static final double ROW_PAIR_COST = 25;
 
   private final StandingSketches owner;
   private final StandingSketches.Lease lease;
@@ -108,7 +109,7 @@ final class StandingSource implements Source {
         };
     for (Arrival arrival : later.get()) {
       if (arrival.step.snapshot() <= now.snapshot()) {
-        arrival.step.sums().forEachBlock(add);
+        arrival.step.parts().forEach(part -> part.forEachBlock(add));
       }
     }
     long[] sizes = new long[segments.length];
@@ -133,8 +134,7 @@ final class StandingSource implements Source {
   /// Says whether it answered.
   private boolean columnsFromCells(ColumnRead read, ColumnReader reader) {
     double cost =
-        READ_COST
-            + LIST_COST * read.segments().length
+        scope.groups() * (CALL_COST + LIST_COST * read.segments().length)
             + COLUMN_PAIR_COST * Arrays.stream(read.lengths()).sum();
     Selection found = select(read.audience(), read.arc(), mayFill, cost).orElse(null);
     if (found == null) {
@@ -152,9 +152,9 @@ final class StandingSource implements Source {
   public void rows(RowRead read, Predicate<Rows> reader) {
     long end = Math.max(endOf(read.arc()), endOf(read.listed()));
     double cost =
-        READ_COST
+        scope.groups() * CALL_COST
             + (read.households() + read.listed().size())
-                * (LIST_COST + ROW_PAIR_COST * read.meanDegree());
+                * (ROW_COST + ROW_PAIR_COST * read.meanDegree());
     Selection found =
         opener
             .open(Depths.atLeast(end), mayFill ? cost : 0)
@@ -215,8 +215,9 @@ final class StandingSource implements Source {
     if (arc.length() == 0) {
       return new long[segments instanceof Segments.Ranked(int[] numbers) ? numbers.length : 1];
     }
+    double cost = 2 * scope.groups() * CALL_COST;
     return counted(
-        select(audience, arc, mayFill && segments instanceof Segments.Ranked, 2 * READ_COST)
+        select(audience, arc, mayFill && segments instanceof Segments.Ranked, cost)
             .flatMap(found -> count(found, segments))
             .orElseGet(() -> shards.count(audience, segments, arc)));
   }

@@ -127,7 +127,10 @@ final class StandingSizes implements Follower.State, AutoCloseable {
   public void advance(List<Step> steps, Head head) {
     learnNames(steps.stream().mapToInt(Step::segmentLimit).max().orElse(0));
     subscriber.advance(steps);
-    publish(steps.getLast().snapshot(), head, () -> steps.forEach(step -> step.parts().forEach(table::add)));
+    publish(
+        steps.getLast().snapshot(),
+        head,
+        () -> steps.forEach(step -> step.parts().forEach(table::add)));
     meters.counter("reach.sizes.advances", "by", "step").increment(steps.size());
   }
 

@@ -176,7 +176,7 @@ class StandingSketchesTest {
     Audience target = AUDIENCES.get(random.nextInt(AUDIENCES.size()));
     Source shards = shards();
     double guess = random.nextInt(4) == 0 ? 1_000 : 100;
-    var scope = new SourceCache.Scope(target, guess, random.nextInt(8) > 0, 400, _ -> {});
+    var scope = new SourceCache.Scope(target, guess, random.nextInt(8) > 0, 4, 400, _ -> {});
     try (var lease = cluster.sketches.lease(at, cluster.seed)) {
       Source standing = lease.before(shards, scope);
       // Arcs grow with time, so that sketches are often shallow and must deepen.
