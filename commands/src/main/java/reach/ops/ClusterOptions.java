@@ -19,7 +19,9 @@ final class ClusterOptions {
   private static final int DEFAULT_PIN_SECONDS = 3600;
   private static final int DEFAULT_DEAD_SECONDS = 60;
 
-  /// With more groups than this, gateways call them through hubs.
+  /// Past these numbers of groups, the stream needs relays, and plans need hubs.
+  private static final int GROUPS_WITHOUT_RELAYS = 8;
+
   private static final int GROUPS_WITHOUT_HUBS = 24;
 
   private static final int MAX_USUAL_GROUPS = 200;
@@ -35,7 +37,7 @@ final class ClusterOptions {
       paramLabel = "G",
       description =
           "Groups of shards, each stored and asked as one. Default: one for every three shard"
-              + " nodes, or every four in a large cluster; 2 to 200. Data can spread over at most 3 × G nodes.")
+              + " nodes, less spares in a large cluster; 2 to 200. Data can spread over at most 3 × G nodes.")
   private @Nullable Integer groups;
 
   @Option(
@@ -79,11 +81,13 @@ final class ClusterOptions {
         List.of());
   }
 
-  /// One replica for each shard node. A large cluster leaves a quarter of them spare, to be hubs
-  /// and relays, and to take over from lost nodes.
+  /// One replica for each shard node. A node that is also a relay or a hub would make its group
+  /// the slowest, so a tenth of the nodes are left spare for relays, and a quarter for hubs.
   private static int groupsFor(int shardNodes) {
-    int withoutSpares = Math.min(shardNodes / 3, GROUPS_WITHOUT_HUBS);
-    return Math.clamp(Math.max(withoutSpares, shardNodes / 4), 2, MAX_USUAL_GROUPS);
+    int withNoSpares = Math.min(shardNodes / 3, GROUPS_WITHOUT_RELAYS);
+    int withRelays = Math.min(shardNodes * 3 / 10, GROUPS_WITHOUT_HUBS);
+    int withHubs = shardNodes / 4;
+    return Math.clamp(Math.max(withNoSpares, Math.max(withRelays, withHubs)), 2, MAX_USUAL_GROUPS);
   }
 
   /// Refuses an option that an existing cluster would have to ignore.

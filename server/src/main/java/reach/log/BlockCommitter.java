@@ -39,6 +39,9 @@ final class BlockCommitter {
   /// Beyond these, a write that nobody takes would only spread its load over the cluster.
   private static final int MAX_CANDIDATES = 8;
 
+  /// How fast one block moves when it shares saturated log nodes with many others.
+  private static final int CONGESTED_BYTES_PER_MILLI = 1_000;
+
   private final Host host;
   private final ManifestClient manifest;
   private final Counter committedBytes;
@@ -96,7 +99,7 @@ final class BlockCommitter {
           deadline,
           Retry.LATER,
           Reason.UNAVAILABLE::equals,
-          () -> storeOnce(block, deadline.atMost(Timing.ATTEMPT_TIMEOUT)));
+          () -> storeOnce(block, deadline));
     } catch (Refusal refusal) {
       throw new Refusal(
           refusal.reason() == Reason.OVERLOADED ? Reason.OVERLOADED : Reason.UNAVAILABLE,
@@ -109,7 +112,12 @@ final class BlockCommitter {
     Layout layout = manifest.layout();
     int copies = layout.copies(Role.LOG);
     Duration delay = LogNode.hedgeDelay(block.length);
-    var call = new Hedger.Call(LogNode.PUT, block, delay, Timing.MAX_HEDGE_DELAY, deadline);
+    // In a bulk load, large blocks queue for seconds. Copying or resending them then would leave the
+    // log nodes with nothing but wasted work.
+    long queueing = block.length / CONGESTED_BYTES_PER_MILLI;
+    Duration maxDelay = Timing.MAX_HEDGE_DELAY.plusMillis(queueing);
+    Deadline attempt = deadline.atMost(Timing.ATTEMPT_TIMEOUT.plusMillis(3 * queueing));
+    var call = new Hedger.Call(LogNode.PUT, block, delay, maxDelay, attempt);
     List<Member> holders = host.hedger().callQuorum(candidates(layout), copies, call);
     invariant(Set.copyOf(holders).size() >= copies, "a block has too few copies to commit");
     return holders.stream().map(Member::name).toList();

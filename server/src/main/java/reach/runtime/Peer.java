@@ -16,12 +16,17 @@ final class Peer {
   private static final long LAST_PENALTY_NANOS = Duration.ofSeconds(8).toNanos();
   private static final long NEW_CALL_NANOS = Duration.ofMillis(50).toNanos();
 
+  /// A recent latency fades with this time constant, so a peer that was slow is tried again.
+  private static final double FADING_NANOS = 4e9;
+
   final Address address;
   final Liveness liveness;
   private final Clock clock;
   private int outstanding;
   private long sumOfStarts; // It may overflow, which cancels out in load().
   private long answeredAt;
+  private double latencyNanos;
+  private long latencyAt;
   private long penaltyNanos;
   private long penalisedUntil;
 
@@ -30,6 +35,7 @@ final class Peer {
     this.liveness = liveness;
     this.clock = clock;
     penalisedUntil = clock.nanos();
+    latencyAt = penalisedUntil;
     answeredAt = penalisedUntil - LAST_PENALTY_NANOS;
   }
 
@@ -57,6 +63,17 @@ final class Peer {
     return outstanding * (clock.nanos() + NEW_CALL_NANOS) - sumOfStarts;
   }
 
+  /// What a further call is likely to wait: the load, and how long calls have lately taken. Among
+  /// many callers, each has too few calls outstanding for the load alone to show a slow peer.
+  synchronized long cost() {
+    // Rounded down, so that quick peers are equals and share the calls.
+    return load() + (long) fadedLatency() / NEW_CALL_NANOS * NEW_CALL_NANOS;
+  }
+
+  private double fadedLatency() {
+    return latencyNanos * StrictMath.exp((latencyAt - clock.nanos()) / FADING_NANOS);
+  }
+
   synchronized long nanosSinceAnswer() {
     return clock.nanos() - answeredAt;
   }
@@ -69,6 +86,9 @@ final class Peer {
   synchronized void callEnded(long startedAt) {
     outstanding--;
     sumOfStarts -= startedAt;
+    double before = fadedLatency();
+    latencyAt = clock.nanos();
+    latencyNanos = before + (latencyAt - startedAt - before) / 4;
   }
 
   /// Each answer takes only a little off the next penalty, so a peer that is slow now and then is

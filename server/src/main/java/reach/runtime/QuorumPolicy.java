@@ -7,19 +7,55 @@ import reach.runtime.HedgedCall.Attempt;
 
 /// For calls whose cost the caller knows. It asks nodes in the order given, and one more for each
 /// that refuses or takes longer than the call's delay. It gives up when too few are left.
-record QuorumPolicy(List<Peer> candidates, int needed, Hedger.Call call, LatencyEstimate latency)
-    implements HedgePolicy {
+///
+/// Nodes that got one request together are each other's yardstick. While none has answered, the
+/// cause is more likely to be congestion than a fault of them all, and further copies would add to it.
+final class QuorumPolicy implements HedgePolicy {
+
+  private final List<Peer> candidates;
+  private final int needed;
+  private final Hedger.Call call;
+  private final LatencyEstimate latency;
+
+  /// How long the quickest answer took, or -1 before the first.
+  private long quickestNanos = -1;
+
+  QuorumPolicy(List<Peer> candidates, int needed, Hedger.Call call, LatencyEstimate latency) {
+    this.candidates = candidates;
+    this.needed = needed;
+    this.call = call;
+    this.latency = latency;
+  }
+
+  @Override
+  public List<Peer> candidates() {
+    return candidates;
+  }
+
+  @Override
+  public int needed() {
+    return needed;
+  }
 
   /// The newest attempts are the ones counted on, so the oldest of those decides.
   @Override
   public long nanosUntilOverdue(Progress progress) {
     Attempt oldest = progress.open().get(progress.open().size() - progress.missing());
     long waited = progress.now() - oldest.startedAt();
-    long wait = latency.stretch(call.delay(), call.maxDelay()).toNanos() - waited;
+    long wait = delayNanos() - waited;
     if (wait <= 0) {
       oldest.peer().liveness.pingRarely();
     }
     return wait;
+  }
+
+  private long delayNanos() {
+    long usual = latency.stretch(call.delay(), call.maxDelay()).toNanos();
+    if (needed == 1) {
+      return usual;
+    }
+    long most = call.maxDelay().toNanos();
+    return Math.max(usual, quickestNanos < 0 ? most : Math.min(most, 2 * quickestNanos));
   }
 
   @Override
@@ -29,6 +65,7 @@ record QuorumPolicy(List<Peer> candidates, int needed, Hedger.Call call, Latency
 
   @Override
   public void answered(long tookNanos) {
+    quickestNanos = quickestNanos < 0 ? tookNanos : Math.min(quickestNanos, tookNanos);
     latency.record(Math.min(tookNanos, call.maxDelay().toNanos()));
   }
 

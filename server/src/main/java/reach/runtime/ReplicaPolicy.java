@@ -13,7 +13,7 @@ import reach.cluster.Address;
 import reach.runtime.HedgedCall.Attempt;
 
 /// For queries, which cost from microseconds to seconds, so that no fixed delay suits them. It asks
-/// the healthiest replica with the least load, and another for one of four causes:
+/// the healthiest replica with the least [Peer#cost], and another for one of four causes:
 ///
 /// - **refused:** no attempt is left open.
 /// - **silent:** no replica asked so far answers pings.
@@ -149,9 +149,9 @@ final class ReplicaPolicy implements HedgePolicy {
     return true;
   }
 
-  /// The healthiest replica with the least load. Equals draw lots.
+  /// The healthiest replica with the least cost. Equals draw lots.
   private Peer best(List<Peer> free) {
-    record Candidate(Peer peer, Health health, long load, long lot) {}
+    record Candidate(Peer peer, Health health, long cost, long lot) {}
     free.stream().filter(peer -> peer.liveness.isSilent()).forEach(this::ping);
     Scheduler scheduler = shared.table.scheduler;
     Peer preferred = Collections.max(free, Comparator.comparingLong(this::rank));
@@ -159,10 +159,10 @@ final class ReplicaPolicy implements HedgePolicy {
         .map(
             peer ->
                 new Candidate(
-                    peer, shared.health(peer), loadOf(peer, preferred), scheduler.drawLot()))
+                    peer, shared.health(peer), costOf(peer, preferred), scheduler.drawLot()))
         .min(
             Comparator.comparing(Candidate::health)
-                .thenComparingLong(Candidate::load)
+                .thenComparingLong(Candidate::cost)
                 .thenComparingLong(Candidate::lot))
         .orElseThrow()
         .peer();
@@ -173,9 +173,9 @@ final class ReplicaPolicy implements HedgePolicy {
     return HashCommon.murmurHash3(affinity + peer.address.hashCode());
   }
 
-  private long loadOf(Peer peer, Peer preferred) {
+  private long costOf(Peer peer, Peer preferred) {
     boolean favoured = affinity != 0 && peer.equals(preferred);
-    return favoured ? (peer.load() - PREFERRED_LOAD_NANOS) / 2 : peer.load();
+    return favoured ? (peer.cost() - PREFERRED_LOAD_NANOS) / 2 : peer.cost();
   }
 
   private @Nullable String causeToHedge(Peer next, Progress progress) {

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -68,6 +69,24 @@ class HedgerTest {
     assertThat(IntStream.range(1, 60).map(other -> answerer(call(other)))).contains(0, 1, 2);
     network.kill(REPLICAS.get(preferred));
     assertThat(answerer(call(7))).isNotEqualTo(preferred);
+  }
+
+  @Test
+  void aReplicaThatWasSlowIsPassedOverEvenWithNoCallOutstanding() {
+    var clock = new AtomicLong();
+    Liveness liveness = new HealthTable(hedger.transport(), hedger.scheduler()).liveness(REPLICAS.get(0));
+    Peer slow = new Peer(REPLICAS.get(0), liveness, clock::get);
+    Peer quick = new Peer(REPLICAS.get(1), liveness, clock::get);
+    slow.callStarted(0);
+    quick.callStarted(0);
+    clock.set(Duration.ofMillis(20).toNanos());
+    quick.callEnded(0);
+    clock.set(Duration.ofSeconds(1).toNanos());
+    slow.callEnded(0);
+
+    assertThat(slow.cost()).isGreaterThan(quick.cost());
+    clock.set(Duration.ofSeconds(10).toNanos());
+    assertThat(slow.cost()).isEqualTo(quick.cost());
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,23 @@ class OrderedCallTest {
         .extracting(Member::name)
         .containsExactly("n0", "n2", "n3");
     assertThat(asked).containsExactlyInAnyOrder(0, 1, 2, 3);
+  }
+
+  @Test
+  void nodesThatAreAllSlowGetNoFurtherCopiesButOneThatLagsIsReplaced() {
+    Duration congestion = Duration.ofMillis(300);
+    serve(
+        node -> {
+          LockSupport.parkNanos(congestion.toNanos());
+          return node;
+        });
+    network.pause(NODES.get(0).rpc());
+    Deadline deadline = Deadline.after(Duration.ofSeconds(60));
+
+    var call = new Hedger.Call("ask", new byte[0], Duration.ofMillis(10), NEVER, deadline);
+
+    assertThat(hedger.callQuorum(NODES, 3, call)).hasSize(3);
+    assertThat(asked).containsExactlyInAnyOrder(1, 2, 3);
   }
 
   @Test
