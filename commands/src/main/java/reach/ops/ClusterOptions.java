@@ -81,8 +81,8 @@ final class ClusterOptions {
         List.of());
   }
 
-  /// One replica for each shard node. A node that is also a relay or a hub would make its group
-  /// the slowest, so a tenth of the nodes are left spare for relays, and a quarter for hubs.
+  /// One replica for each shard node. A node that is also a relay or a hub would make its group the
+  /// slowest, so a tenth of the nodes are left spare for relays, and a quarter for hubs.
   private static int groupsFor(int shardNodes) {
     int withNoSpares = Math.min(shardNodes / 3, GROUPS_WITHOUT_RELAYS);
     int withRelays = Math.min(shardNodes * 3 / 10, GROUPS_WITHOUT_HUBS);

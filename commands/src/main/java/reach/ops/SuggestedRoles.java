@@ -16,9 +16,9 @@ final class SuggestedRoles {
 
   /// Every gateway follows every change and fills sketches of its own, and every log node follows
   /// the catalog. So both roles get a smaller share of further nodes.
-  private static final int FURTHER_NODES_PER_LOG = 18;
+  private static final int FURTHER_NODES_PER_LOG = 16;
 
-  private static final int FURTHER_NODES_PER_GATEWAY = 12;
+  private static final int FURTHER_NODES_PER_GATEWAY = 9;
 
   private SuggestedRoles() {}
 

@@ -13,7 +13,7 @@ import reach.cluster.Role;
 
 class SuggestedRolesTest {
   @ParameterizedTest
-  @CsvSource({"98, 10, 24, 59, 17", "297, 20, 41, 231, 57", "996, 59, 99, 833, 200"})
+  @CsvSource({"98, 10, 24, 59, 17", "297, 22, 46, 224, 56", "996, 66, 124, 801, 200"})
   void theMeasuredLayoutsAreSuggested(int hosts, int logs, int gateways, int shards, int groups) {
     List<Member> members = SuggestedRoles.fill(hosts(hosts, 1), List.of());
 

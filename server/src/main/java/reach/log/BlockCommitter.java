@@ -112,7 +112,8 @@ final class BlockCommitter {
     Layout layout = manifest.layout();
     int copies = layout.copies(Role.LOG);
     Duration delay = LogNode.hedgeDelay(block.length);
-    // In a bulk load, large blocks queue for seconds. Copying or resending them then would leave the
+    // In a bulk load, large blocks queue for seconds. Copying or resending them then would leave
+    // the
     // log nodes with nothing but wasted work.
     long queueing = block.length / CONGESTED_BYTES_PER_MILLI;
     Duration maxDelay = Timing.MAX_HEDGE_DELAY.plusMillis(queueing);

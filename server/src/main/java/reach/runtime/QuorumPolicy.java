@@ -9,7 +9,8 @@ import reach.runtime.HedgedCall.Attempt;
 /// that refuses or takes longer than the call's delay. It gives up when too few are left.
 ///
 /// Nodes that got one request together are each other's yardstick. While none has answered, the
-/// cause is more likely to be congestion than a fault of them all, and further copies would add to it.
+/// cause is more likely to be congestion than a fault of them all, and further copies would add to
+/// it.
 final class QuorumPolicy implements HedgePolicy {
 
   private final List<Peer> candidates;

@@ -74,7 +74,8 @@ class HedgerTest {
   @Test
   void aReplicaThatWasSlowIsPassedOverEvenWithNoCallOutstanding() {
     var clock = new AtomicLong();
-    Liveness liveness = new HealthTable(hedger.transport(), hedger.scheduler()).liveness(REPLICAS.get(0));
+    Liveness liveness =
+        new HealthTable(hedger.transport(), hedger.scheduler()).liveness(REPLICAS.get(0));
     Peer slow = new Peer(REPLICAS.get(0), liveness, clock::get);
     Peer quick = new Peer(REPLICAS.get(1), liveness, clock::get);
     slow.callStarted(0);
