@@ -24,6 +24,9 @@ final class Applier {
   /// time of a restart and the tables' share of the writes.
   private static final int LOG_TO_TABLES = 2;
 
+  /// A snapshot with more changes than this many memtables take is huge.
+  private static final int HUGE_MEMTABLES = 2;
+
   /// Small snapshots start their disk reads together, up to this many bytes of them.
   private static final int PREFETCH_BYTES = 1 << 15;
 
@@ -80,11 +83,11 @@ final class Applier {
         throw new Refusal(Reason.DAMAGED, folder.identity() + " failed to apply a snapshot");
       }
       broken = true;
-      var draft = new Draft(view, tables, work);
+      var draft = new Draft(view, tables, work, folder.limits());
       changes.accept(draft);
       List<LogEntry> entries = draft.finish();
-      Memory next =
-          entries.isEmpty() ? view.memory().at(snapshot) : logged(view.memory(), snapshot, entries);
+      Memory before = isHuge(entries) ? view.memory().freeze(false) : view.memory();
+      Memory next = entries.isEmpty() ? before.at(snapshot) : logged(before, snapshot, entries);
       if (imported) {
         next =
             next.with(
@@ -97,6 +100,16 @@ final class Applier {
     } finally {
       lock.unlock();
     }
+  }
+
+  /// Such a snapshot gets a generation of its own. Readers of earlier snapshots then undo it from
+  /// that generation's runs, where each would otherwise decode all of it from the log.
+  private boolean isHuge(List<LogEntry> entries) {
+    long records = 0;
+    for (LogEntry entry : entries) {
+      records += entry instanceof LogEntry.Changed changed ? changed.lists().length : 0;
+    }
+    return records > (long) HUGE_MEMTABLES * folder.limits().memtableRecords();
   }
 
   private Memory logged(Memory before, long snapshot, List<LogEntry> entries) {

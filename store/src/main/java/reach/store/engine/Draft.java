@@ -5,6 +5,7 @@ import static reach.store.SnapshotReader.ABSENT;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import reach.change.Change;
 import reach.sketch.Households;
@@ -22,8 +23,10 @@ import reach.store.tree.TreeName;
 /// The snapshot that is being applied. It turns [Change]s into [LogEntry]s, and updates the tables
 /// as it goes. Each change sees the view and the changes before it.
 final class Draft {
-  /// Replacing and erasing read about this many pairs at a time.
-  private static final int BATCH_PAIRS = 1 << 18;
+  private static final int MOST_BATCH_PAIRS = 1 << 18;
+
+  /// No household has the highest number, but a segment may.
+  private static final int LAST_HOUSEHOLD = Integer.MAX_VALUE - 1;
 
   private static final int STAGE = 1024;
 
@@ -31,6 +34,10 @@ final class Draft {
   private final Tables tables;
   private final HouseholdTable households;
   private final Workspace work;
+
+  /// Replacing and erasing read about this many pairs at a time.
+  private final int batchPairs;
+
   private final List<LogEntry> entries = new ArrayList<>();
   private final LongArrayList newPositions = new LongArrayList();
   private final IntArrayList newPlacements = new IntArrayList();
@@ -38,10 +45,11 @@ final class Draft {
   /// This snapshot's changes so far, oldest first.
   private List<Delta> own = List.of();
 
-  Draft(View view, Tables tables, Workspace work) {
+  Draft(View view, Tables tables, Workspace work, Limits limits) {
     this.view = view;
     this.tables = tables;
     this.work = work;
+    batchPairs = Math.min(MOST_BATCH_PAIRS, limits.memtableRecords());
     households = tables.households();
   }
 
@@ -139,12 +147,10 @@ final class Draft {
     view.memory().memtables().forEach(memtable -> memtable.search(order, probe));
   }
 
-  /// The live pairs of some ascending segments or households.
-  private Longs read(TreeName order, IntArrayList majors) {
+  /// The live pairs of some ascending segments or households, in a range of the other number.
+  private Longs read(TreeName order, IntArrayList majors, int first, int last) {
     RangeReader reader = work.ranges();
-    // No household has the highest number, but a segment may.
-    int last = order.equals(TreeName.LISTS) ? Integer.MAX_VALUE - 1 : Integer.MAX_VALUE;
-    reader.start(majors.toIntArray(), 0, last);
+    reader.start(majors.toIntArray(), first, last);
     own.reversed().forEach(delta -> delta.addTo(reader, order));
     for (Memtable memtable : view.memory().memtables().reversed()) {
       memtable.deltas().reversed().forEach(delta -> delta.addTo(reader, order));
@@ -200,42 +206,80 @@ final class Draft {
   /// Makes each declared segment of some staged lists hold exactly its staged households. Only the
   /// difference is kept in memory.
   private void replace(RecordSource staged) {
-    Longs difference = new Longs();
-    Longs wanted = new Longs();
-    var segments = new IntArrayList();
-    while (staged.has(1)) {
-      wanted.size = 0;
-      segments.clear();
-      for (long live = 0; live + wanted.size + segments.size() < BATCH_PAIRS && staged.has(1); ) {
-        int segment = Records.major(staged.records[staged.at]);
-        if (takeList(staged, segment, wanted)) {
-          segments.add(segment);
-          live += tables.sizes().of(segment);
-        }
-      }
-      Longs old = asRemovals(read(TreeName.LISTS, segments));
-      difference.reserve(old.size + wanted.size);
-      difference.size =
-          Merge.SUM.merge(
-              old.values,
-              0,
-              old.size,
-              wanted.values,
-              0,
-              wanted.size,
-              difference.values,
-              difference.size);
-    }
-    long[] lists = difference.toArray();
+    long[] lists = differenceFrom(staged);
     change(lists, work.sorter().swapped(lists));
   }
 
-  /// Consumes a segment's staged records, and says whether it was declared. If so, it adds those
-  /// whose households have not been erased.
-  private boolean takeList(RecordSource staged, int segment, Longs wanted) {
-    int before = wanted.size;
+  private long[] differenceFrom(RecordSource staged) {
+    List<long[]> parts = new ArrayList<>();
+    while (staged.has(1)) {
+      if (isLong(nextSegment(staged))) {
+        compareLongList(staged, parts);
+      } else {
+        parts.add(compareShortLists(staged));
+      }
+    }
+    return Longs.join(parts);
+  }
+
+  private static int nextSegment(RecordSource staged) {
+    return Records.major(staged.records[staged.at]);
+  }
+
+  private boolean isLong(int segment) {
+    return tables.sizes().of(segment) >= batchPairs;
+  }
+
+  /// The difference for the next few segments.
+  private long[] compareShortLists(RecordSource staged) {
+    Longs wanted = new Longs();
+    var segments = new IntArrayList();
+    long live = 0;
+    while (live + wanted.size + segments.size() < batchPairs
+        && staged.has(1)
+        && !isLong(nextSegment(staged))) {
+      int segment = nextSegment(staged);
+      int before = wanted.size;
+      if (takeList(staged, segment, LAST_HOUSEHOLD, wanted)) {
+        segments.add(segment);
+        live += tables.sizes().of(segment);
+      } else {
+        wanted.size = before;
+      }
+    }
+    return difference(read(TreeName.LISTS, segments, 0, LAST_HOUSEHOLD), wanted);
+  }
+
+  /// Adds the difference for the next segment, a range of households at a time.
+  private void compareLongList(RecordSource staged, List<long[]> parts) {
+    int segment = nextSegment(staged);
+    int ranges = Math.ceilDiv(tables.sizes().of(segment), batchPairs);
     boolean declared = false;
-    while (staged.has(1) && Records.major(staged.records[staged.at]) == segment) {
+    for (int range = 1, last = -1; range <= ranges; range++) {
+      int first = last + 1;
+      last = (int) ((long) LAST_HOUSEHOLD * range / ranges);
+      Longs wanted = new Longs();
+      declared |= takeList(staged, segment, last, wanted);
+      if (declared) {
+        parts.add(difference(read(TreeName.LISTS, IntArrayList.of(segment), first, last), wanted));
+      }
+    }
+  }
+
+  private static long[] difference(Longs live, Longs wanted) {
+    long[] changes = new long[live.size + wanted.size];
+    int size =
+        Merge.SUM.merge(
+            asRemovals(live).values, 0, live.size, wanted.values, 0, wanted.size, changes, 0);
+    return size == changes.length ? changes : Arrays.copyOf(changes, size);
+  }
+
+  /// Consumes a segment's staged records through a household, and adds those whose households have
+  /// not been erased. Says whether the declaration was among them; it has the lowest household.
+  private boolean takeList(RecordSource staged, int segment, int last, Longs wanted) {
+    boolean declared = false;
+    long end = Records.of(segment, last) | Records.REMOVAL;
+    while (staged.has(1) && staged.records[staged.at] <= end) {
       long record = staged.records[staged.at++];
       if (Records.sign(record) < 0) {
         declared = true;
@@ -243,7 +287,6 @@ final class Draft {
         wanted.add(record);
       }
     }
-    wanted.size = declared ? wanted.size : before;
     return declared;
   }
 
@@ -263,11 +306,11 @@ final class Draft {
     Longs removals = new Longs();
     for (int next = 0; next < fresh.length; ) {
       numbers.clear();
-      for (long pairs = 0; next < fresh.length && pairs < BATCH_PAIRS; next++) {
+      for (long pairs = 0; next < fresh.length && pairs < batchPairs; next++) {
         numbers.add(fresh[next]);
         pairs += households.degree(fresh[next]);
       }
-      Longs rows = asRemovals(read(TreeName.ROWS, numbers));
+      Longs rows = asRemovals(read(TreeName.ROWS, numbers, 0, Integer.MAX_VALUE));
       removals.addAll(rows.values, 0, rows.size);
     }
     long[] rows = removals.toArray();

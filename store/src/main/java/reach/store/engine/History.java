@@ -31,6 +31,11 @@ final class History {
 
   private static final int FEWEST_SPANS = 4;
 
+  /// A frame this large can take hundreds of megabytes to decode, so a node's readers take turns.
+  private static final int HUGE_FRAME_BYTES = 4 << 20;
+
+  private static final Object HUGE_FRAME_TURN = new Object();
+
   private record Span(LogFile log, long after, long through) {}
 
   /// Shared by a node's stores, within a sixteenth of its heap.
@@ -153,8 +158,10 @@ final class History {
     LogFile.Visitor frames =
         (snapshot, content) -> {
           if (snapshot <= through) {
-            Delta delta = Delta.of(snapshot, format.read(content));
-            wanted[0] = delta.records() == 0 || visitor.test(delta);
+            synchronized (content.length > HUGE_FRAME_BYTES ? HUGE_FRAME_TURN : format) {
+              Delta delta = Delta.of(snapshot, format.read(content));
+              wanted[0] = delta.records() == 0 || visitor.test(delta);
+            }
           }
           return wanted[0] && snapshot < through;
         };

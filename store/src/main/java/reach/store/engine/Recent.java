@@ -10,7 +10,8 @@ import java.util.List;
 record Recent(long after, List<Delta> deltas) {
   private static final int MOST_DELTAS = 512;
 
-  /// They hold at most one record for this many of a full memtable.
+  /// They hold at most one record for this many of a full memtable. The newest is kept whatever its
+  /// size, since its step is about to be read and the tables hold its records anyway.
   private static final int MEMTABLE_SHARE = 2;
 
   Recent with(Delta newest, Limits limits) {
@@ -23,7 +24,7 @@ record Recent(long after, List<Delta> deltas) {
     int first = all.size();
     for (long room = limits.memtableRecords() / MEMTABLE_SHARE; first > 0; first--) {
       room -= all.get(first - 1).records();
-      if (room < 0 || all.size() - first == MOST_DELTAS) {
+      if ((room < 0 && first < all.size()) || all.size() - first == MOST_DELTAS) {
         break;
       }
     }

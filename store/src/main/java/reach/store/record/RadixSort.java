@@ -18,7 +18,11 @@ public final class RadixSort {
     for (long record : ascending) {
       swapped.values[swapped.size++] = Records.swap(record);
     }
-    sort(swapped, Records.MAJOR);
+    // One list or row needs no sort, nor the second array that a sort takes.
+    if (ascending.length > 0
+        && Records.major(ascending[0]) != Records.major(ascending[ascending.length - 1])) {
+      sort(swapped, Records.MAJOR);
+    }
     // A large replacement has no heap to spare for a copy.
     return swapped.values.length == swapped.size ? swapped.values : swapped.toArray();
   }
