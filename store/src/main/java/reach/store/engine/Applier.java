@@ -91,7 +91,7 @@ final class Applier {
       if (imported) {
         next =
             next.with(
-                next.totals().importedAt(snapshot), new Recent(snapshot, List.of()), next.update());
+                next.totals().importedAt(snapshot), Recent.since(snapshot), next.update());
       }
       Memtable active = next.active();
       boolean full = active != null && active.isFull(folder.limits());

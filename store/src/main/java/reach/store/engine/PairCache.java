@@ -61,7 +61,7 @@ final class PairCache {
   private volatile long through;
 
   /// As it was at that snapshot.
-  private Recent recent = new Recent(0, List.of());
+  private Recent recent = Recent.since(0);
 
   private long origin;
 

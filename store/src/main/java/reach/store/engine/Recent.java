@@ -7,12 +7,18 @@ import java.util.List;
 /// step is a few snapshots behind, and these spare it the change log.
 ///
 /// @param after every later snapshot is covered
-record Recent(long after, List<Delta> deltas) {
+/// @param records those of all the deltas
+record Recent(long after, List<Delta> deltas, long records) {
   private static final int MOST_DELTAS = 512;
 
   /// They hold at most one record for this many of a full memtable. The newest is kept whatever its
   /// size, since its step is about to be read and the tables hold its records anyway.
   private static final int MEMTABLE_SHARE = 2;
+
+  /// Covers no snapshot so far.
+  static Recent since(long snapshot) {
+    return new Recent(snapshot, List.of(), 0);
+  }
 
   Recent with(Delta newest, Limits limits) {
     if (newest.records() == 0) {
@@ -21,16 +27,15 @@ record Recent(long after, List<Delta> deltas) {
     List<Delta> all = new ArrayList<>(deltas.size() + 1);
     all.addAll(deltas);
     all.add(newest);
-    int first = all.size();
-    for (long room = limits.memtableRecords() / MEMTABLE_SHARE; first > 0; first--) {
-      room -= all.get(first - 1).records();
-      if ((room < 0 && first < all.size()) || all.size() - first == MOST_DELTAS) {
-        break;
-      }
+    long room = limits.memtableRecords() / MEMTABLE_SHARE;
+    long kept = records + newest.records();
+    int first = 0;
+    while ((kept > room && first < deltas.size()) || all.size() - first > MOST_DELTAS) {
+      kept -= all.get(first++).records();
     }
     long dropped = first == 0 ? after : all.get(first - 1).last();
     all.subList(0, first).clear();
-    return new Recent(dropped, all);
+    return new Recent(dropped, all, kept);
   }
 
   /// The deltas in `(from, through]`.

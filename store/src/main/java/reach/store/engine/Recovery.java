@@ -70,7 +70,7 @@ final class Recovery {
             .filter(TreeName::isStaged)
             .map(TreeName::load)
             .collect(Collectors.toSet());
-    var none = new Recent(index.totals().snapshot(), List.of());
+    var none = Recent.since(index.totals().snapshot());
     var memory =
         new Memory(
             Totals.EMPTY, List.of(), index.flushedGeneration(), loads, none, tables.newest(), null);
