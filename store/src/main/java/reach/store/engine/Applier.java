@@ -89,9 +89,7 @@ final class Applier {
       Memory before = isHuge(entries) ? view.memory().freeze(false) : view.memory();
       Memory next = entries.isEmpty() ? before.at(snapshot) : logged(before, snapshot, entries);
       if (imported) {
-        next =
-            next.with(
-                next.totals().importedAt(snapshot), Recent.since(snapshot), next.update());
+        next = next.with(next.totals().importedAt(snapshot), Recent.since(snapshot), next.update());
       }
       Memtable active = next.active();
       boolean full = active != null && active.isFull(folder.limits());

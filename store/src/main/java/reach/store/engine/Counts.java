@@ -2,6 +2,7 @@ package reach.store.engine;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import reach.store.record.Merge;
 import reach.store.record.RecordIndex;
 import reach.store.record.Records;
@@ -102,6 +103,31 @@ final class Counts {
 
   /// Many counts, at a fraction of the cost of each alone.
   int[] of(int[] majors) {
+    Optional<DegreeWindow> window =
+        sizes || inMemory.isEmpty() ? Optional.empty() : DegreeWindow.over(majors);
+    return window.isPresent() ? byPassing(majors, window.get()) : bySearching(majors);
+  }
+
+  private int[] byPassing(int[] households, DegreeWindow window) {
+    int[] counts = new int[households.length];
+    int passed = 0;
+    for (int first = 0; first < households.length; first += STAGE) {
+      int count = Math.min(STAGE, households.length - first);
+      while (!readNewest(households, first, count, counts)) {
+        catchUp();
+      }
+      for (; passed < inMemory.size(); passed++) {
+        window.add(inMemory.get(passed).records);
+      }
+      for (int i = first; i < first + count; i++) {
+        counts[i] -= window.sumOf(households[i]);
+      }
+      takeBackRuns(households, first, count, counts);
+    }
+    return counts;
+  }
+
+  private int[] bySearching(int[] majors) {
     int[] counts = new int[majors.length];
     for (int first = 0; first < majors.length; first += STAGE) {
       int count = Math.min(STAGE, majors.length - first);
@@ -116,13 +142,17 @@ final class Counts {
       for (Cursor later : inMemory) {
         takeBack(later.index, count, counts, first);
       }
-      for (SignCounter later : inRuns) {
-        for (int i = first; i < first + count; i++) {
-          counts[i] -= later.sum(majors[i]);
-        }
-      }
+      takeBackRuns(majors, first, count, counts);
     }
     return counts;
+  }
+
+  private void takeBackRuns(int[] majors, int first, int count, int[] counts) {
+    for (SignCounter later : inRuns) {
+      for (int i = first; i < first + count; i++) {
+        counts[i] -= later.sum(majors[i]);
+      }
+    }
   }
 
   /// Begins a stage, and says whether no update came meanwhile.

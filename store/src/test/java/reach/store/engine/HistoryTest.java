@@ -6,10 +6,12 @@ import static reach.store.engine.Stores.randomPairs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.question.Tally;
@@ -58,6 +60,33 @@ class HistoryTest {
         try (SnapshotReader reader = store.read(later)) {
           assertThat(reader.sums(snapshot).total())
               .isEqualTo(pairsIn(seen.get(later)) - pairsIn(seen.get(snapshot)));
+        }
+      }
+    }
+  }
+
+  /// Households that lie close together are counted in another way than those that lie apart.
+  @Test
+  void manyDegreesEqualEachAloneThoughChangesGoOn(@TempDir Path dir) throws IOException {
+    var random = new Random(2);
+    try (Store store = Stores.open(dir, new Limits(40_000, 100_000, 1 << 20, 1, 4), 1)) {
+      for (int snapshot = 0; snapshot < 60; snapshot++) {
+        store.apply(List.of(randomPairs(snapshot, 3_000, 20_000, 4, snapshot % 3 == 2)));
+        Stores.settle(store, 0);
+        try (SnapshotReader reader = store.read(random.nextLong(store.applied() + 1))) {
+          store.apply(List.of(randomPairs(-snapshot, 500, 20_000, 4, false)));
+          int firstSlot = random.nextInt(4);
+          int[] households =
+              IntStream.range(100, 100 + random.nextInt(60))
+                  .flatMap(
+                      bucket ->
+                          IntStream.range(firstSlot, Math.min(15, reader.numbersIn(bucket)))
+                              .map(slot -> HouseholdNumbers.of(bucket, slot)))
+                  .filter(_ -> random.nextInt(4) > 0)
+                  .toArray();
+
+          assertThat(reader.degrees(households))
+              .isEqualTo(Arrays.stream(households).map(reader::degree).toArray());
         }
       }
     }
