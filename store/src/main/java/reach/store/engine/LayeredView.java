@@ -19,6 +19,8 @@ final class LayeredView {
   /// A reader lasts for one request, which is too short to repay growing these buffers.
   private static final ThreadLocal<RangeReader> RANGES = ThreadLocal.withInitial(RangeReader::new);
 
+  private static final int LARGE_SNAPSHOT = 1 << 16;
+
   private final View view;
   private final History history;
   private final Tables tables;
@@ -65,8 +67,16 @@ final class LayeredView {
   }
 
   /// Whether the later changes are few enough to be in memory.
-  boolean isRecent() {
+  private boolean isRecent() {
     return snapshot >= memory().recent().after();
+  }
+
+  /// Whether the newest sizes and degrees are good enough to cut a read into batches by. After a
+  /// large snapshot they are not, since it may have deleted a long list.
+  boolean isNearNewest() {
+    return isRecent()
+        && memory().recent().between(snapshot, memory().snapshot()).stream()
+            .allMatch(delta -> delta.records() < LARGE_SNAPSHOT);
   }
 
   /// The later changes that the runs and the begun deltas hold.

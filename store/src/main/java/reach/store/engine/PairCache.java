@@ -298,7 +298,8 @@ final class PairCache {
     System.arraycopy(pairs.values, pairs.starts[place], ints, start, length);
   }
 
-  /// Logs the changes through a view's newest snapshot, or starts again if some are not recent.
+  /// Logs the changes through a view's newest snapshot, or starts again if some are no longer
+  /// recent, or they are more than the cache could hold.
   private void catchUp(Memory memory) {
     if (memory.snapshot() <= through) {
       return;
@@ -309,7 +310,9 @@ final class PairCache {
       if (memory.snapshot() > through) {
         recent = memory.recent();
         ring.limit(limit);
-        if (recent.after() > through || memory.snapshot() - origin > LONGEST_DISTANCE) {
+        if (recent.after() > through
+            || recent.records() > limit
+            || memory.snapshot() - origin > LONGEST_DISTANCE) {
           ring.clear();
           origin = memory.snapshot();
         }

@@ -22,6 +22,7 @@ final class ViewReader implements SnapshotReader {
   private final long snapshot;
   private final Caches caches;
   private final LayeredView layers;
+  private final boolean nearNewest;
   private final CachedReader lists;
   private final CachedReader rows;
 
@@ -38,6 +39,7 @@ final class ViewReader implements SnapshotReader {
     this.snapshot = snapshot;
     this.caches = caches;
     layers = new LayeredView(view, history, tables, snapshot);
+    nearNewest = layers.isNearNewest();
     lists = new CachedReader(layers, caches.lists());
     rows = new CachedReader(layers, caches.rows());
   }
@@ -84,14 +86,12 @@ final class ViewReader implements SnapshotReader {
 
   @Override
   public int[] approximateSizes(int[] segments) {
-    return layers.isRecent() ? newest(segments, tables.sizes()::of) : sizes(segments);
+    return nearNewest ? newest(segments, tables.sizes()::of) : sizes(segments);
   }
 
   @Override
   public int[] approximateDegrees(int[] households) {
-    return layers.isRecent()
-        ? newest(households, tables.households()::degree)
-        : degrees(households);
+    return nearNewest ? newest(households, tables.households()::degree) : degrees(households);
   }
 
   private static int[] newest(int[] majors, IntUnaryOperator table) {

@@ -92,6 +92,17 @@ class HistoryTest {
     }
   }
 
+  @Test
+  void aListThatALargeSnapshotEmptiedIsStillKnownToBeLong(@TempDir Path dir) throws IOException {
+    try (Store store = Stores.open(dir, new Limits(1 << 20, 1 << 20, 1 << 20, 1, 4), 1)) {
+      store.apply(List.of(randomPairs(1, 100_000, 1 << 20, 1, false)));
+      store.apply(List.of(randomPairs(1, 100_000, 1 << 20, 1, true)));
+      try (SnapshotReader reader = store.read(1)) {
+        assertThat(reader.approximateSizes(new int[] {0})[0]).isGreaterThan(90_000);
+      }
+    }
+  }
+
   private static long pairsIn(Seen seen) {
     return seen.sizes.values().stream().mapToLong(size -> size).sum();
   }
