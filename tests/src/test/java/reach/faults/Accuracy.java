@@ -1,10 +1,15 @@
 package reach.faults;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reach.faults.Event.Call;
 import reach.faults.Event.Kind;
 
@@ -18,6 +23,7 @@ final class Accuracy {
   private static final int THREADS = Math.min(16, Runtime.getRuntime().availableProcessors());
 
   private final Verdict verdict;
+  private final LongAdder comparisons = new LongAdder();
   private int exact;
   private int estimated;
   private int outsideBounds;
@@ -71,7 +77,7 @@ final class Accuracy {
     Reply.Body body = call.reply().body();
     List<String> segments = question.k() == null ? question.segments() : call.reply().picks();
     long truth = model.reach(segments, question.target());
-    double error = Math.abs(body.reach() - truth) / (double) Math.max(1, truth);
+    double error = error(body.reach(), truth);
     if (!question.named().allMatch(model::holds)) {
       verdict.broke(Promise.COMPLETENESS, "a segment with no pairs was known", call);
     }
@@ -127,6 +133,52 @@ final class Accuracy {
       }
     }
     tallyPlan(quality);
+    judgeUnmatched(call, model);
+    if (question.compare() != null) {
+      judgeComparison(call, model, truth);
+    }
+  }
+
+  /// Release 0.3.0 has no such list.
+  private void judgeUnmatched(Call call, Model model) {
+    Question question = call.question();
+    Stream<String> prefixes =
+        Stream.of(question.candidates(), question.exclude())
+            .filter(Objects::nonNull)
+            .flatMap(selection -> selection.prefixes().stream())
+            .filter(prefix -> model.matches(prefix) == 0);
+    Stream<String> ids =
+        Stream.ofNullable(question.exclude())
+            .flatMap(selection -> selection.segments().stream())
+            .filter(segment -> !model.holds(segment));
+    List<String> listed = call.reply().body().unmatched();
+    if (listed != null
+        && !Set.copyOf(listed).equals(Stream.concat(prefixes, ids).collect(toSet()))) {
+      verdict.broke(Promise.INTERFACE, "other parts of the request match nothing", call);
+    }
+  }
+
+  private void judgeComparison(Call call, Model model, long reach) {
+    Question question = call.question();
+    Reply.Comparison given = call.reply().body().comparison();
+    var truth =
+        new Reply.Comparison(
+            model.households(question.target()),
+            model.reach(model.largest(question), question.target()));
+    double margin = question.exact() ? 0 : MAX_ERROR;
+    Promise promise = question.exact() ? Promise.COMPLETENESS : Promise.HONEST_REPORTING;
+    if (given == null
+        || error(given.targetHouseholds(), truth.targetHouseholds()) > margin
+        || error(given.largestReach(), truth.largestReach()) > margin) {
+      verdict.broke(promise, "the truth is " + truth, call);
+    } else if (reach < truth.largestReach() * (1 - margin)) {
+      verdict.broke(Promise.HONEST_REPORTING, "the largest candidates reach more", call);
+    }
+    comparisons.increment();
+  }
+
+  private static double error(long given, long truth) {
+    return Math.abs(given - truth) / (double) Math.max(1, truth);
   }
 
   private void judgeSearch(Call call, Model model) {
@@ -169,6 +221,7 @@ final class Accuracy {
   private synchronized String summary() {
     return "answers: %d exact, %d estimated (worst error %.2f%%, %d outside their bounds); "
             .formatted(exact, estimated, 100 * worstError, outsideBounds)
-        + "%d plans (worst quality %.2f%%)".formatted(plans, 100 * worstQuality);
+        + "%d plans (worst quality %.2f%%), %d with a comparison"
+            .formatted(plans, 100 * worstQuality, comparisons.sum());
   }
 }

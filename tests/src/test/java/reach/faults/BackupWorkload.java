@@ -99,7 +99,7 @@ final class BackupWorkload implements AutoCloseable {
       // Later ones have met more faults, and share chunks with those that were killed.
       long snapshot = left.remove(random.nextInt(left.size() / 2, left.size()));
       var trial = new RestoreTrial(cluster, home.resolve("restore-" + i), random.split());
-      history.add(new Event.Restored(snapshot, trial.run(place(), snapshot, questions)));
+      history.add(trial.run(place(), snapshot, questions));
     }
   }
 

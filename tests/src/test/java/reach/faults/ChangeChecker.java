@@ -28,12 +28,14 @@ final class ChangeChecker {
   private final Map<Integer, Change> changes;
   private final List<ChangeCall> attempts;
   private final List<Call> reads;
+  private final List<Event.Restored> restores;
 
   ChangeChecker(List<Event> events) {
     changes =
         Checker.only(Event.Intent.class, events).stream()
             .collect(toMap(intent -> intent.change().number(), Event.Intent::change));
     attempts = Checker.only(ChangeCall.class, events);
+    restores = Checker.only(Event.Restored.class, events);
     reads =
         Checker.only(Event.ChangeRead.class, events).stream().map(Event.ChangeRead::call).toList();
   }
@@ -74,6 +76,26 @@ final class ChangeChecker {
     commits.sort(Comparator.comparingLong(Commit::snapshot).thenComparingLong(Commit::sent));
     noteChanges(commits, verdict);
     checkReads(data, commits, settledThrough, order, verdict);
+    restores.forEach(restored -> checkErasures(restored, data, commits, verdict));
+  }
+
+  /// A restored cluster drops the households that were erased by its backup's snapshot, and no
+  /// others.
+  private static void checkErasures(
+      Event.Restored restored, Dataset data, List<Commit> commits, Verdict verdict) {
+    long erased =
+        commits.stream()
+            .filter(
+                c -> c.change.type() == Change.Operation.ERASE && c.snapshot <= restored.snapshot())
+            .flatMapToInt(commit -> commit.change.erased(data))
+            .distinct()
+            .count();
+    if (restored.unerased() != null && restored.unerased() != data.households() - erased) {
+      verdict.broke(
+          Promise.DURABILITY,
+          "restored from %d: it dropped %d households, but %d were erased"
+              .formatted(restored.snapshot(), data.households() - restored.unerased(), erased));
+    }
   }
 
   /// The attempts that may succeed, each key's in the order in which they began.

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import reach.faults.Change.Operation;
@@ -191,6 +192,61 @@ class ChangeCheckerTest {
     assertThat(broken()).containsOnly(Promise.SNAPSHOTS);
   }
 
+  @Test
+  void noticesComparisonThatIsWrong() {
+    Model model = new Model(DATA);
+    base.applyTo(model, DATA);
+    String broad = DATA.prefix() + "broad/2";
+    var either = List.of(List.of(PLACE, DATA.segment(3)));
+    var target = new Question.Target(either, List.of(), List.of());
+    Question plan = Question.plan(1, new Selection(List.of(), List.of(broad)), null, null, target);
+    long reach = model.reach(List.of(broad), target);
+    long households = model.size(PLACE) + model.size(DATA.segment(3));
+    plan(plan.compared(), broad, reach, new Reply.Comparison(households, reach));
+    assertThat(broken()).isEmpty();
+    plan(plan.compared(), broad, reach, new Reply.Comparison(households + 1, reach));
+    assertThat(broken()).contains(Promise.COMPLETENESS);
+  }
+
+  @Test
+  void noticesExclusionThatMatchedNothingAndIsNotListed() {
+    var slip = new Selection(List.of(DATA.prefix() + "absent/"), List.of());
+    Question plan = Question.plan(1, new Selection(List.of(), List.of(PLACE)), slip, null, null);
+    plan(plan, PLACE, householdsOf(base).size(), null);
+    assertThat(broken()).containsOnly(Promise.INTERFACE);
+  }
+
+  @Test
+  void noticesRestoreThatForgotAnErasureOrTookALaterOne() {
+    long erased = commit(4, Operation.ERASE, 0, NONE).erased(DATA).count();
+    events.add(new Event.Restored(3, List.of(), (long) DATA.households()));
+    events.add(new Event.Restored(4, List.of(), DATA.households() - erased));
+    assertThat(broken()).isEmpty();
+    events.add(new Event.Restored(4, List.of(), (long) DATA.households()));
+    assertThat(broken()).containsOnly(Promise.DURABILITY);
+    events.set(events.size() - 1, new Event.Restored(3, List.of(), DATA.households() - erased));
+    assertThat(broken()).containsOnly(Promise.DURABILITY);
+  }
+
+  @Test
+  void noticesBackupThatOneDeadNodeFailed() {
+    Call failed = new Call(Kind.WATCH, "", 100, 200, -1, null, Reply.problem(503, "no replica"));
+    events.add(new Event.Backup(failed));
+    events.add(new Event.Fault("KILL_ALL", 150, 250, false, List.of()));
+    assertThat(broken()).isEmpty();
+    events.set(events.size() - 1, new Event.Fault("KILL_ONE", 150, 250, true, List.of()));
+    assertThat(broken()).containsOnly(Promise.NO_REFUSAL);
+  }
+
+  /// An exact plan of one pick on the first snapshot, which lists nothing as unmatched.
+  private void plan(Question plan, String pick, long reach, Reply.@Nullable Comparison comparison) {
+    var picks = List.of(new Reply.Pick(pick, reach, null));
+    var body =
+        new Reply.Body(
+            1, 0, 0, reach, reach, reach, true, picks, null, null, null, List.of(), comparison);
+    read(plan.exactly(true).pinned(1), new Reply(200, false, body));
+  }
+
   private static Set<Integer> householdsOf(Change change) {
     Set<Integer> households = new HashSet<>();
     change.rows(DATA).stream()
@@ -219,7 +275,8 @@ class ChangeCheckerTest {
   }
 
   private void unknown(Question question, String segment) {
-    var body = new Reply.Body(0, 0, 0, 0, 0, 0, false, null, null, null, List.of(segment));
+    var body =
+        new Reply.Body(0, 0, 0, 0, 0, 0, false, null, null, null, List.of(segment), null, null);
     read(question, new Reply(422, false, body));
   }
 
@@ -229,7 +286,8 @@ class ChangeCheckerTest {
   }
 
   private static Reply.Body body(long snapshot, long reach, boolean exact) {
-    return new Reply.Body(snapshot, 0, 0, reach, reach, reach, exact, null, null, null, null);
+    return new Reply.Body(
+        snapshot, 0, 0, reach, reach, reach, exact, null, null, null, null, null, null);
   }
 
   /// Goes through JSON, as a recorded history does.

@@ -1,7 +1,5 @@
 package reach.faults;
 
-import static java.util.stream.Gatherers.windowFixed;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +16,6 @@ import reach.faults.Event.Kind;
 final class ChangeReader {
   private static final int WARM_QUESTIONS = 12;
   private static final int RECENT_ANSWERS = 30;
-  private static final int TAIL_SEGMENTS_PER_COUNT = 50;
   private static final long PIN_MICROS = Duration.ofMinutes(50).toNanos() / 1_000;
 
   private final Http http;
@@ -41,7 +38,15 @@ final class ChangeReader {
 
   void compare(SplittableRandom random) throws InterruptedException {
     boolean recurs = random.nextInt(3) > 0;
-    Question question = recurs ? warm.get(random.nextInt(warm.size())) : questions.draw(random);
+    askEverywhere(recurs ? warm.get(random.nextInt(warm.size())) : questions.draw(random), random);
+  }
+
+  void askForComparison(SplittableRandom random) throws InterruptedException {
+    askEverywhere(questions.comparison(random), random);
+  }
+
+  private void askEverywhere(Question question, SplittableRandom random)
+      throws InterruptedException {
     Call first = ask(Kind.COMPARE, anyUrl(random), question);
     if (!first.reply().ok()) {
       return;
@@ -79,13 +84,8 @@ final class ChangeReader {
 
   /// Once nothing changes, counts every segment and asks every gateway the warm questions.
   void audit(SplittableRandom random) throws InterruptedException {
-    List<String> segments = questions.data().segments();
-    Stream<List<String>> lists =
-        Stream.concat(
-            segments.stream().limit(Dataset.SEGMENTS).map(List::of),
-            segments.stream().skip(Dataset.SEGMENTS).gather(windowFixed(TAIL_SEGMENTS_PER_COUNT)));
-    for (List<String> list : lists.toList()) {
-      Recorder.insist(() -> ask(Kind.AUDIT, anyUrl(random), Question.exactCount(list)));
+    for (Question count : questions.audit()) {
+      Recorder.insist(() -> ask(Kind.AUDIT, anyUrl(random), count));
     }
     for (String url : urls) {
       for (Question question : warm) {

@@ -36,13 +36,15 @@ final class ChangeWorkload implements AutoCloseable {
     }
   }
 
-  void start() {
+  /// @param comparers more planners, who ask for [Questions#comparison]s
+  void start(int comparers) {
     for (int owner = 0; owner < Change.OWNERS; owner++) {
       ChangeProducer producer = producer(owner);
       hire(1, _ -> producer.step());
     }
     hire(PLANNERS, reader::compare);
     hire(1, reader::search);
+    hire(comparers, reader::askForComparison);
   }
 
   /// Waits until every change that was begun is acknowledged.

@@ -26,6 +26,7 @@ class ChangesIT {
     load.thinkMillis = 500;
     load.households = 300_000;
     load.changes = List.of(Change.Operation.values());
+    load.comparers = 1;
     load.restores = 1;
     Path file = dir.resolve("history.jsonl");
     try (var cluster = new LocalCluster(dir, 6, 600, TestPorts.reserve())) {

@@ -82,7 +82,9 @@ final class Checker {
     int elsewhere = 0;
     for (Call call : answers) {
       Question asked = call.question().pinned(call.snapshot());
-      Call samePicks = firstPicks.putIfAbsent(asked.exactly(false), call);
+      // An exact comparison may prefer the largest candidates.
+      Question picking = asked.compare() == null ? asked.exactly(false) : asked;
+      Call samePicks = firstPicks.putIfAbsent(picking, call);
       Call sameFigures = firstFigures.putIfAbsent(asked, call);
       repeats += samePicks == null ? 0 : 1;
       elsewhere += samePicks == null || samePicks.url().equals(call.url()) ? 0 : 1;
@@ -99,7 +101,14 @@ final class Checker {
   private static void checkBackups(List<Event> events, SnapshotOrder order, Verdict verdict) {
     List<Call> backups = only(Event.Backup.class, events).stream().map(Event.Backup::call).toList();
     List<Event.Restored> restores = only(Event.Restored.class, events);
-    backups.forEach(backup -> order.check(backup, verdict));
+    List<Event.Fault> faults = only(Event.Fault.class, events);
+    for (Call backup : backups) {
+      order.check(backup, verdict);
+      if (backup.reply().refused()
+          && faults.stream().filter(f -> f.overlaps(backup)).allMatch(Event.Fault::unnoticeable)) {
+        verdict.broke(Promise.NO_REFUSAL, "a backup failed with at most one node away", backup);
+      }
+    }
     for (Event.Restored restored : restores) {
       restored
           .faults()

@@ -71,7 +71,9 @@ sealed interface Event {
   /// A backup was restored into a new cluster.
   ///
   /// @param faults how that differed from the old cluster at the backup's snapshot
-  record Restored(long snapshot, List<String> faults) implements Event {}
+  /// @param unerased how many of the changing data's households it kept when all were sent again,
+  ///   or null if it did not get so far
+  record Restored(long snapshot, List<String> faults, @Nullable Long unerased) implements Event {}
 
   /// Lasts from the injection until the cluster is whole again.
   ///

@@ -57,6 +57,11 @@ public final class Harness {
     List<Change.Operation> changes = List.of();
 
     @Option(
+        names = "--comparers",
+        description = "With --changes: planners who ask for comparisons, over lists in `all_of`.")
+    int comparers = 0;
+
+    @Option(
         names = "--restores",
         description = "For `run`: makes backups throughout, and restores this many at the end.")
     int restores = 0;
@@ -70,7 +75,7 @@ public final class Harness {
 
     void startChanges() {
       if (changing != null) {
-        changing.start();
+        changing.start(comparers);
       }
     }
 
@@ -116,7 +121,7 @@ public final class Harness {
           _ -> {
             try (beside) {
               if (!changesWait) {
-                beside.start();
+                beside.start(comparers);
               }
               script.play(workload);
             }

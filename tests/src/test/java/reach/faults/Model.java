@@ -130,6 +130,23 @@ final class Model {
     return picks;
   }
 
+  /// The plan that `k` of the largest candidates make. It leaves out the extra segments.
+  List<String> largest(Question question) {
+    Stream<String> ranked =
+        byName.keySet().stream()
+            .filter(segment -> question.mayPick(segment) && holds(segment))
+            .sorted(Comparator.comparingLong(this::size).reversed().thenComparing(name -> name));
+    return Stream.concat(question.included().stream(), ranked)
+        .distinct()
+        .limit(question.k())
+        .toList();
+  }
+
+  /// @param target has a clause, since the model does not know the rest of the cluster's households
+  long households(Target target) {
+    return Arrays.stream(audience(target)).map(Long::bitCount).sum();
+  }
+
   private boolean isExtra(String segment) {
     return segment.startsWith(data.extraPrefix())
         && byName.containsKey(
@@ -140,10 +157,7 @@ final class Model {
     long[] audience = new long[words];
     Arrays.fill(audience, -1L);
     if (target != null) {
-      target.allOf().forEach(segment -> retainAny(audience, List.of(segment)));
-      if (!target.anyOf().isEmpty()) {
-        retainAny(audience, target.anyOf());
-      }
+      target.clauses().forEach(clause -> retainAny(audience, clause));
       target.noneOf().forEach(segment -> members(segment).removeFrom(audience));
     }
     return audience;

@@ -74,7 +74,8 @@ class PromisesIT {
   void noticesLostBatch() {
     Call sent = last(call -> call.kind() == Kind.SEND);
     Question count = Question.exactCount(List.of("marker")).pinned(sent.snapshot());
-    var unknown = new Reply.Body(0, 0, 0, 0, 0, 0, false, null, null, null, List.of("marker"));
+    var unknown =
+        new Reply.Body(0, 0, 0, 0, 0, 0, false, null, null, null, List.of("marker"), null, null);
     Reply gone = new Reply(422, false, unknown);
     assertThat(with(new Call(Kind.PROBE, "", sent.end(), sent.end(), sent.batch(), count, gone)))
         .contains(Promise.DURABILITY);

@@ -14,7 +14,8 @@ record Question(
     @Nullable Target target,
     boolean exact,
     @Nullable Long snapshot,
-    @Nullable Long minSnapshot) {
+    @Nullable Long minSnapshot,
+    @Nullable Boolean compare) {
 
   record Selection(List<String> prefixes, List<String> segments) {
     boolean matches(String segment) {
@@ -22,9 +23,22 @@ record Question(
     }
   }
 
-  record Target(List<String> allOf, List<String> anyOf, List<String> noneOf) {
+  /// @param allOf each item is a segment, or a list of alternatives
+  record Target(List<?> allOf, List<String> anyOf, List<String> noneOf) {
+    /// A household must be in some segment of each.
+    List<List<String>> clauses() {
+      return Stream.concat(allOf.stream(), anyOf.isEmpty() ? Stream.empty() : Stream.of(anyOf))
+          .map(item -> item instanceof List<?> list ? list : List.of(item))
+          .map(list -> list.stream().map(String::valueOf).toList())
+          .toList();
+    }
+
+    Stream<String> segments() {
+      return Stream.concat(clauses().stream().flatMap(List::stream), noneOf.stream());
+    }
+
     boolean names(String segment) {
-      return allOf.contains(segment) || anyOf.contains(segment) || noneOf.contains(segment);
+      return segments().anyMatch(segment::equals);
     }
   }
 
@@ -34,11 +48,11 @@ record Question(
       @Nullable Selection exclude,
       @Nullable List<String> include,
       @Nullable Target target) {
-    return new Question(k, null, candidates, exclude, include, target, false, null, null);
+    return new Question(k, null, candidates, exclude, include, target, false, null, null, null);
   }
 
   static Question count(List<String> segments, @Nullable Target target) {
-    return new Question(null, segments, null, null, null, target, false, null, null);
+    return new Question(null, segments, null, null, null, target, false, null, null, null);
   }
 
   static Question exactCount(List<String> segments) {
@@ -47,15 +61,22 @@ record Question(
 
   Question exactly(boolean value) {
     return new Question(
-        k, segments, candidates, exclude, include, target, value, snapshot, minSnapshot);
+        k, segments, candidates, exclude, include, target, value, snapshot, minSnapshot, compare);
   }
 
   Question pinned(long value) {
-    return new Question(k, segments, candidates, exclude, include, target, exact, value, null);
+    return new Question(
+        k, segments, candidates, exclude, include, target, exact, value, null, compare);
   }
 
   Question atLeast(long value) {
-    return new Question(k, segments, candidates, exclude, include, target, exact, null, value);
+    return new Question(
+        k, segments, candidates, exclude, include, target, exact, null, value, compare);
+  }
+
+  Question compared() {
+    return new Question(
+        k, segments, candidates, exclude, include, target, exact, snapshot, minSnapshot, true);
   }
 
   String path() {
@@ -72,9 +93,7 @@ record Question(
     return Stream.of(
             segments == null ? included() : segments,
             candidates == null ? List.<String>of() : candidates.segments,
-            audience.allOf,
-            audience.anyOf,
-            audience.noneOf)
+            audience.segments().toList())
         .flatMap(List::stream);
   }
 

@@ -1,7 +1,10 @@
 package reach.faults;
 
+import static java.util.stream.Gatherers.windowFixed;
+
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.faults.Question.Selection;
 import reach.faults.Question.Target;
@@ -10,6 +13,8 @@ import reach.faults.Question.Target;
 ///
 /// @param alone whether the cluster holds nothing else, so that plans may leave `candidates` out
 record Questions(Dataset data, boolean alone) {
+  private static final int TAIL_SEGMENTS_PER_COUNT = 50;
+
   Question draw(SplittableRandom random) {
     Question question =
         random.nextInt(3) == 0
@@ -23,6 +28,33 @@ record Questions(Dataset data, boolean alone) {
     List<String> folders = List.of("", "batch/", "small/", "small/1", topic(random));
     Selection prefix = under(folders.get(random.nextInt(folders.size())));
     return Question.plan(1 + random.nextInt(20), prefix, null, null, null);
+  }
+
+  /// A plan with `compare`, whose target has lists of alternatives. Some of its exclusions match
+  /// nothing, and others only while a change has left them some pairs.
+  Question comparison(SplittableRandom random) {
+    List<String> places = random.ints(3, 0, Dataset.PLACES).mapToObj(data::segment).toList();
+    List<String> broad = random.ints(2, 0, 8).mapToObj(i -> data.prefix() + "broad/" + i).toList();
+    Target target =
+        new Target(
+            random.nextBoolean() ? List.of(places, broad) : List.of(broad.getFirst(), places),
+            List.of(),
+            random.nextBoolean() ? List.of() : some(random, 1));
+    Selection exclude = new Selection(under(topic(random), "absent/").prefixes(), some(random, 5));
+    Selection candidates = random.nextBoolean() ? under("small/") : under("topic/", "tail/");
+    return Question.plan(1 + random.nextInt(60), candidates, exclude, null, target)
+        .compared()
+        .exactly(random.nextBoolean());
+  }
+
+  /// Exact counts that take in every segment of the dataset.
+  List<Question> audit() {
+    List<String> segments = data.segments();
+    return Stream.concat(
+            segments.stream().limit(Dataset.SEGMENTS).map(List::of),
+            segments.stream().skip(Dataset.SEGMENTS).gather(windowFixed(TAIL_SEGMENTS_PER_COUNT)))
+        .map(Question::exactCount)
+        .toList();
   }
 
   /// A plan over the long tail, or a part of it that its largest segments serve badly.

@@ -21,7 +21,11 @@ record Reply(int status, boolean retryAfter, Body body) {
       @Nullable List<Pick> segments,
       @Nullable Sketch sketch,
       @Nullable String detail,
-      @Nullable List<String> unknownSegments) {}
+      @Nullable List<String> unknownSegments,
+      @Nullable List<String> unmatched,
+      @Nullable Comparison comparison) {}
+
+  record Comparison(long targetHouseholds, long largestReach) {}
 
   /// @param size null in histories that did not record it
   record Pick(String id, long gain, @Nullable Long size) {}
@@ -29,7 +33,8 @@ record Reply(int status, boolean retryAfter, Body body) {
   record Sketch(int spec, long sampledHouseholds) {}
 
   static Reply problem(int status, String detail) {
-    return new Reply(status, false, new Body(0, 0, 0, 0, 0, 0, false, null, null, detail, null));
+    return new Reply(
+        status, false, new Body(0, 0, 0, 0, 0, 0, false, null, null, detail, null, null, null));
   }
 
   boolean ok() {

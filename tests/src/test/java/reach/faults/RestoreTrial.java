@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reach.faults.Recorder.NoProgress;
 
 /// Restores one backup into a new cluster with other groups, through crashes, and compares its
@@ -13,11 +15,12 @@ import reach.faults.Recorder.NoProgress;
 record RestoreTrial(LocalCluster source, Path home, SplittableRandom random) {
   private static final int NODES = 3;
   private static final int QUESTIONS = 20;
+  private static final int BATCH_ROWS = 100_000;
   private static final Duration LIMIT = Duration.ofMinutes(5);
   private static final Duration POLL = Duration.ofMillis(20);
 
-  /// What it found to be wrong.
-  List<String> run(String place, long snapshot, List<Questions> questions) throws Exception {
+  /// @param questions about the growing data first
+  Event.Restored run(String place, long snapshot, List<Questions> questions) throws Exception {
     List<String> faults = new ArrayList<>();
     int groups = 1 + random.nextInt(5);
     try (var target =
@@ -37,7 +40,8 @@ record RestoreTrial(LocalCluster source, Path home, SplittableRandom random) {
         boolean succeeded = repeat.waitFor(LIMIT) && repeat.exitValue() == 0;
         repeat.destroyForcibly().waitFor();
         if (!succeeded) {
-          return List.of("the restore failed: " + Files.readString(home.resolve("repeat.log")));
+          faults.add("the restore failed: " + Files.readString(home.resolve("repeat.log")));
+          return new Event.Restored(snapshot, faults, null);
         }
       } finally {
         first.destroyForcibly().waitFor();
@@ -49,9 +53,23 @@ record RestoreTrial(LocalCluster source, Path home, SplittableRandom random) {
       for (Questions each : questions) {
         compare(target, snapshot, each, faults);
       }
+      long unerased = sendEveryone(target, questions.getFirst().data().changing());
       target.takeCrashes().forEach(node -> faults.add(node + " stopped by itself"));
+      return new Event.Restored(snapshot, faults, unerased);
     }
-    return faults;
+  }
+
+  /// Puts every household of a dataset in one new segment, and returns how many that then holds.
+  private long sendEveryone(LocalCluster target, Dataset data) throws InterruptedException {
+    String everyone = data.prefix() + "everyone";
+    for (int first = 0; first < data.households(); first += BATCH_ROWS) {
+      Csv csv = new Csv();
+      IntStream.range(first, Math.min(data.households(), first + BATCH_ROWS))
+          .forEach(household -> csv.add(everyone, data.prefix() + household));
+      insist(() -> target.http().send(anyUrl(target), csv.toString(), Http.PATIENCE));
+    }
+    Question count = Question.exactCount(List.of(everyone));
+    return insist(() -> target.http().ask(anyUrl(target), count)).body().reach();
   }
 
   /// Kills some nodes, and perhaps the command, a little after the cluster has begun to refuse.
@@ -82,8 +100,8 @@ record RestoreTrial(LocalCluster source, Path home, SplittableRandom random) {
 
   private void compare(LocalCluster target, long snapshot, Questions questions, List<String> faults)
       throws InterruptedException {
-    for (int i = 0; i < QUESTIONS; i++) {
-      Question question = questions.draw(random);
+    Stream<Question> drawn = Stream.generate(() -> questions.draw(random)).limit(QUESTIONS);
+    for (Question question : Stream.concat(drawn, questions.audit().stream()).toList()) {
       Question pinned = question.pinned(snapshot);
       Reply before = insist(() -> source.http().ask(anyUrl(source), pinned));
       Reply after = insist(() -> target.http().ask(anyUrl(target), question));

@@ -29,7 +29,7 @@ class SnapshotOrderTest {
   }
 
   private static Call answer(long time, long snapshot) {
-    var body = new Reply.Body(snapshot, 0, 0, 0, 0, 0, true, null, null, null, null);
+    var body = new Reply.Body(snapshot, 0, 0, 0, 0, 0, true, null, null, null, null, null, null);
     return count(time, snapshot, new Reply(200, false, body));
   }
 
