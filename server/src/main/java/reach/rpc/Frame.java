@@ -34,7 +34,6 @@ record Frame(
     int timeoutMs,
     String label,
     @Nullable Incarnation caller) {
-  static final int VERSION = 4;
   static final int CHUNK_BYTES = 64 << 10;
   private static final int HEADER_BYTES = 22;
   private static final int MAX_LABEL_BYTES = 255;

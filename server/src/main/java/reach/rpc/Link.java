@@ -124,7 +124,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
     channel = context.channel();
     long tick = shared.tickMillis();
     ticker = loop.scheduleWithFixedDelay(this::tick, tick, tick, TimeUnit.MILLISECONDS);
-    signal(new Frame(Kind.HELLO, Frame.VERSION, 0, 0, shared.clusterId()));
+    signal(new Frame(Kind.HELLO, Transport.PROTOCOL_VERSION, 0, 0, shared.clusterId()));
   }
 
   @Override
@@ -171,8 +171,12 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void greet(Frame hello) {
-    if (hello.call() != Frame.VERSION) {
-      reject("it speaks protocol version " + hello.call() + ", and this build " + Frame.VERSION);
+    if (hello.call() != Transport.PROTOCOL_VERSION) {
+      reject(
+          "it speaks protocol version "
+              + hello.call()
+              + ", and this build "
+              + Transport.PROTOCOL_VERSION);
     } else if (!hello.label().equals(shared.clusterId())) {
       reject("it belongs to cluster " + hello.label() + ", not " + shared.clusterId());
     } else {

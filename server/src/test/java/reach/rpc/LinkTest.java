@@ -19,7 +19,8 @@ import reach.rpc.Frame.Kind;
 
 /// The bytes on a link, below TLS.
 class LinkTest {
-  private static final byte[] HELLO = bytes(new Frame(Kind.HELLO, Frame.VERSION, 0, 0, "c"));
+  private static final byte[] HELLO =
+      bytes(new Frame(Kind.HELLO, Transport.PROTOCOL_VERSION, 0, 0, "c"));
 
   /// A request of 3 bytes for a method that nobody serves, in two frames.
   private static final byte[] REQUEST =
@@ -47,14 +48,16 @@ class LinkTest {
 
     assertThat(ByteBufUtil.getBytes(written)).isEqualTo(REQUEST);
     assertThat(HexFormat.of().formatHex(HELLO))
-        .isEqualTo("13000000 00 0400000000000000 00000000 00000000 01 63".replace(" ", ""));
+        .isEqualTo("13000000 00 0500000000000000 00000000 00000000 01 63".replace(" ", ""));
     assertThat(answersTo(HELLO, REQUEST)).containsExactly(Kind.HELLO, Kind.REFUSAL);
   }
 
   @Test
   void peerOfAnotherVersionOrWithNoGreetingIsNotAnswered() {
-    byte[] newer = bytes(new Frame(Kind.HELLO, Frame.VERSION + 1, 0, 0, "c"));
+    byte[] newer = bytes(new Frame(Kind.HELLO, Transport.PROTOCOL_VERSION + 1, 0, 0, "c"));
+    byte[] ofRelease040 = bytes(new Frame(Kind.HELLO, 4, 0, 0, "c"));
 
+    assertThat(answersTo(ofRelease040, REQUEST)).containsExactly(Kind.HELLO);
     assertThat(answersTo(newer, REQUEST)).containsExactly(Kind.HELLO);
     assertThat(answersTo(REQUEST)).containsExactly(Kind.HELLO);
   }

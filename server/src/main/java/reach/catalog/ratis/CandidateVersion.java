@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
+import reach.rpc.Transport;
 
 /// Keeps a voter that was left on another release from being elected. Raft's port has no handshake,
 /// and such a leader could talk to no other role: it would serve nothing, and take every node for
@@ -13,8 +14,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 final class CandidateVersion {
   private static final int FIELD = 1000;
 
-  /// Release 0.3.0 sends none.
-  private static final long VERSION = 2;
+  /// Release 0.3.0 sends none, and 0.4.0 sends 2.
+  private static final long VERSION = Transport.PROTOCOL_VERSION;
 
   private CandidateVersion() {}
 

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 import org.junit.jupiter.api.Test;
 
 final class FilteredRpcTest {
@@ -54,6 +55,13 @@ final class FilteredRpcTest {
 
     assertThat(CandidateVersion.check(sent).getCandidateTerm()).isEqualTo(7);
     assertThatThrownBy(() -> CandidateVersion.check(unmarked))
+        .hasMessageContaining("another release");
+    var two = UnknownFieldSet.Field.newBuilder().addVarint(2).build();
+    var ofRelease040 =
+        unmarked.toBuilder()
+            .setUnknownFields(UnknownFieldSet.newBuilder().addField(1000, two).build())
+            .build();
+    assertThatThrownBy(() -> CandidateVersion.check(ofRelease040))
         .hasMessageContaining("another release");
   }
 }
