@@ -24,7 +24,7 @@ public final class BlockFormat {
   private static final int MAX_GAP_BITS = 55;
 
   private final long[] gaps = new long[RECORDS];
-  private final byte[] lengths = new byte[RECORDS];
+  private final long[] lengths = new long[RECORDS];
 
   /// How many of the records in `[from, to)` the next block can take; at least one.
   public static int fitting(long[] records, int from, int to, long mask) {
@@ -39,51 +39,57 @@ public final class BlockFormat {
   /// Encodes records that are [#fitting] at `start`, and returns the end.
   public int encode(long[] records, int from, int count, long mask, byte[] out, int start) {
     int n = count - 1;
-    int bits = 0;
+    int bits = takeGaps(records, from, n, mask);
+    int k = n == 0 ? 0 : Math.max(0, (bits - n / 2) / n);
+    return putGaps(n, k, out, start);
+  }
+
+  /// Returns their bits in all.
+  private int takeGaps(long[] records, int from, int n, long mask) {
+    int zeros = 0;
     long previous = Long.compress(records[from], mask);
     for (int i = 0; i < n; i++) {
       long next = Long.compress(records[from + 1 + i], mask);
       long gap = next - previous - 1;
       gaps[i] = gap;
-      bits += 64 - Long.numberOfLeadingZeros(gap);
+      zeros += Long.numberOfLeadingZeros(gap);
       previous = next;
     }
-    int k = n == 0 ? 0 : Math.max(0, (bits - n / 2) / n);
+    return n * Long.SIZE - zeros;
+  }
+
+  /// The lengths are gathered in the same loop, which takes half the time of two.
+  private int putGaps(int n, int k, byte[] out, int start) {
     int at = start + HEADER;
     long word = 0;
     int used = 0;
+    long unary = 0;
+    int unaryBit = -1;
+    int unaryWords = 0;
     for (int i = 0; i < n; i++) {
       long value = gaps[i] + (1L << k);
       int width = 63 - Long.numberOfLeadingZeros(value);
-      lengths[i] = (byte) (width - k);
       word |= (value ^ (1L << width)) << used;
       used += width;
       LittleEndian.putLong(out, at, word);
       at += used >>> 3;
       word >>>= used & 56;
       used &= 7;
+      unaryBit += width + (1 - k);
+      if (unaryBit >= Long.SIZE) {
+        lengths[unaryWords++] = unary;
+        unary = 0;
+        unaryBit -= Long.SIZE;
+      }
+      unary |= 1L << unaryBit;
     }
+    lengths[unaryWords] = unary;
     at += (used + 7) >>> 3;
     LittleEndian.putInt(out, start, n | k << 8 | (at - start) << 16);
-    return putLengths(n, out, at);
-  }
-
-  private int putLengths(int n, byte[] out, int start) {
-    int at = start;
-    long word = 0;
-    int bit = -1;
-    for (int i = 0; i < n; i++) {
-      bit += lengths[i] + 1;
-      if (bit >= 64) {
-        LittleEndian.putLong(out, at, word);
-        at += 8;
-        bit -= 64;
-        word = 0;
-      }
-      word |= 1L << bit;
+    for (int i = 0; i <= unaryWords; i++) {
+      LittleEndian.putLong(out, at + Long.BYTES * i, lengths[i]);
     }
-    LittleEndian.putLong(out, at, word);
-    return at + ((bit + 8) >>> 3);
+    return at + Long.BYTES * unaryWords + ((unaryBit + 8) >>> 3);
   }
 
   /// Decodes the block at `start` to `records` from `to`, and returns the end there. It may stop at
