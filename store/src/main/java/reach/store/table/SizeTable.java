@@ -43,12 +43,23 @@ public final class SizeTable {
     char[][] known = pages;
     int number = segment >>> PAGE_BITS;
     char[] page = number < known.length ? known[number] : UNUSED;
-    int size = page[cellOf(page, segment)];
-    if (size < LARGE) {
-      return size;
+    return sizeIn(number, page[cellOf(page, segment)]);
+  }
+
+  /// Fills an array with the sizes in a [used][#nextUsedPage] page.
+  void copyPage(int number, int[] out) {
+    char[] page = pages[number];
+    for (int place = 0; place < PAGE; place++) {
+      out[place] = sizeIn(number, page[cellOf(page, place)]);
     }
-    int[] sizes = large[number];
-    return size - LARGE < sizes.length ? sizes[size - LARGE] : 0;
+  }
+
+  private int sizeIn(int page, int cell) {
+    if (cell < LARGE) {
+      return cell;
+    }
+    int[] sizes = large[page];
+    return cell - LARGE < sizes.length ? sizes[cell - LARGE] : 0;
   }
 
   /// The first page from this one on whose segments have ever had a pair, or -1.

@@ -1,5 +1,8 @@
 package reach.store.table;
 
+import static java.util.Objects.requireNonNull;
+
+import reach.store.record.Records;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +66,30 @@ public final class Tables {
       return households.addDegrees(rows);
     } finally {
       lock.unlockWrite(stamp);
+    }
+  }
+
+  /// Fills an array with the sizes of a [page][SizeTable#PAGE_BITS] of segments just after an
+  /// update.
+  void sizesIn(int page, Update after, int[] out) {
+    Update copied;
+    while (true) {
+      long stamp = lock.tryOptimisticRead();
+      copied = newest;
+      sizes.copyPage(page, out);
+      if (lock.validate(stamp)) {
+        break;
+      }
+      LockSupport.parkNanos(RETRY_NANOS);
+    }
+    int first = page << SizeTable.PAGE_BITS;
+    for (Update later = after; later != copied; ) {
+      later = requireNonNull(later.next);
+      long[] lists = later.lists;
+      int at = Records.search(lists, 0, lists.length, Records.of(first, 0));
+      for (; at < lists.length && Records.major(lists[at]) - first < out.length; at++) {
+        out[Records.major(lists[at]) - first] -= Records.sign(lists[at]);
+      }
     }
   }
 

@@ -27,6 +27,8 @@ public final class TablesFormat {
 
   private final StoreFile file;
   private final Disk.Output output;
+  private final int[] gaps = new int[PAGE];
+  private final int[] sizes = new int[PAGE];
   private WireWriter out = new WireWriter();
   private long length;
 
@@ -37,9 +39,10 @@ public final class TablesFormat {
 
   /// Writes and syncs the tables as a reader sees them, and returns the file's length.
   ///
+  /// @param update where the tables stood at its snapshot
   /// @param erased how many households its snapshot has erased
   public static long write(
-      Disk disk, StoreFile file, Tables tables, SnapshotReader reader, int erased)
+      Disk disk, StoreFile file, Tables tables, SnapshotReader reader, Tables.Update update, int erased)
       throws IOException {
     try (Disk.Output output = disk.open(file.path(), 0)) {
       var format = new TablesFormat(file, output);
@@ -48,7 +51,8 @@ public final class TablesFormat {
       }
       SizeTable sizes = tables.sizes();
       for (int page = sizes.nextUsedPage(0); page >= 0; page = sizes.nextUsedPage(page + 1)) {
-        format.writeSizes(reader, page);
+        tables.sizesIn(page, update, format.sizes);
+        format.writeSizes(page);
       }
       format.out.writeVarint(ERASED);
       format.out.writeInts(tables.households().firstErased(erased));
@@ -77,16 +81,17 @@ public final class TablesFormat {
     endFrameOver(FRAME_BYTES);
   }
 
-  private void writeSizes(SnapshotReader reader, int page) throws IOException {
-    int[] gaps = new int[PAGE];
-    int[] sizes = new int[PAGE];
+  /// Leaves out the empty segments, without a branch since they lie at random.
+  private void writeSizes(int page) throws IOException {
     int count = 0;
-    for (int i = 0, previous = 0; i < PAGE; i++) {
-      sizes[count] = reader.size(page * PAGE + i);
-      if (sizes[count] > 0) {
-        gaps[count++] = i - previous;
-        previous = i;
-      }
+    for (int i = 0; i < PAGE; i++) {
+      int size = sizes[i];
+      sizes[count] = size;
+      gaps[count] = i;
+      count += -size >>> 31;
+    }
+    for (int i = count - 1; i > 0; i--) {
+      gaps[i] -= gaps[i - 1];
     }
     out.writeVarint(SIZES);
     out.writeVarint(page);
