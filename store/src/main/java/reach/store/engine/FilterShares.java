@@ -1,6 +1,6 @@
 package reach.store.engine;
 
-import static reach.store.record.BloomFilter.BITS_PER_RECORD;
+import static reach.store.record.BloomFilter.MOST_BITS_PER_RECORD;
 
 import java.util.Arrays;
 
@@ -17,7 +17,7 @@ record FilterShares(double level) {
   /// A smaller filter would hardly repay its own cache miss.
   private static final double FEWEST_BITS = 1;
 
-  private static final double HIGHEST_LEVEL = BITS_PER_RECORD + HALVING_BITS * Long.SIZE;
+  private static final double HIGHEST_LEVEL = MOST_BITS_PER_RECORD + HALVING_BITS * Long.SIZE;
   private static final double PRECISION = 0.01;
 
   /// @param runs the records in each
@@ -33,6 +33,6 @@ record FilterShares(double level) {
   /// The size of the filter of a run with so many records, or 0 for none.
   long bitsFor(long records) {
     double each = level - HALVING_BITS * Math.log((double) records) / Math.log(2);
-    return each < FEWEST_BITS ? 0 : (long) (Math.min(each, BITS_PER_RECORD) * (double) records);
+    return each < FEWEST_BITS ? 0 : (long) (Math.min(each, MOST_BITS_PER_RECORD) * (double) records);
   }
 }

@@ -8,7 +8,7 @@ import reach.store.tree.TreeName;
 ///
 /// @param memtableRecords a memtable with this many changes is written as runs
 /// @param partitionRecords a partition with more is split
-/// @param filterRecords how many of the lists' records may have whole Bloom filters
+/// @param filterRecords the budget for the lists' Bloom filters, in records of 10 bits
 /// @param minLogBytes the tables are not saved for less of the change log than this
 /// @param historyRuns when flushed generations keep more runs than this, each one's are joined
 record Limits(

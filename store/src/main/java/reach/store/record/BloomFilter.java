@@ -12,8 +12,11 @@ import java.util.stream.LongStream;
 ///
 /// With 10 bits a record it passes 2% of absent pairs, with 5 it passes 10%, and with 1, 63%.
 public final class BloomFilter {
-  /// What a whole filter takes.
+  /// What budgets are reckoned in.
   public static final int BITS_PER_RECORD = 10;
+
+  /// More would spare fewer than one look-up in 200.
+  public static final int MOST_BITS_PER_RECORD = 16;
 
   private static final int PIECE_RECORDS = 1 << 17;
   private static final int STAGE = 512;
@@ -57,7 +60,7 @@ public final class BloomFilter {
 
   /// For [#addInAnyOrder]. It passes more pairs if it gets more records than expected.
   public static BloomFilter ofAnyOrder(int expected) {
-    var filter = new BloomFilter(expected, expected, (long) BITS_PER_RECORD * expected);
+    var filter = new BloomFilter(expected, expected, (long) MOST_BITS_PER_RECORD * expected);
     filter.firsts.add(0);
     return filter;
   }

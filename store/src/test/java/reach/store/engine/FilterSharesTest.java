@@ -1,7 +1,7 @@
 package reach.store.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static reach.store.record.BloomFilter.BITS_PER_RECORD;
+import static reach.store.record.BloomFilter.MOST_BITS_PER_RECORD;
 
 import java.util.Arrays;
 import java.util.Random;
@@ -14,20 +14,20 @@ class FilterSharesTest {
   private static final long[] RUNS = {200_000_000, 20_000_000, 4_000_000, 1};
 
   @Test
-  void everyFilterIsWholeIfThatFits() {
-    var shares = FilterShares.within(BITS_PER_RECORD * Arrays.stream(RUNS).sum(), RUNS);
+  void everyFilterIsOfFullSizeIfThatFits() {
+    var shares = FilterShares.within(MOST_BITS_PER_RECORD * Arrays.stream(RUNS).sum(), RUNS);
     for (long run : RUNS) {
-      assertThat(shares.bitsFor(run)).isEqualTo(BITS_PER_RECORD * run);
+      assertThat(shares.bitsFor(run)).isEqualTo(MOST_BITS_PER_RECORD * run);
     }
   }
 
   @Test
-  void aRunTooLargeForAWholeFilterGetsWhatIsLeft() {
+  void aRunTooLargeForAFullFilterGetsWhatIsLeft() {
     long budget = 1_000_000_000;
     var shares = FilterShares.within(budget, RUNS);
     assertThat(Arrays.stream(RUNS).map(shares::bitsFor).sum()).isBetween(budget * 99 / 100, budget);
     assertThat(shares.bitsFor(RUNS[0])).isBetween(3 * RUNS[0], 5 * RUNS[0]);
-    assertThat(shares.bitsFor(RUNS[2])).isEqualTo(BITS_PER_RECORD * RUNS[2]);
+    assertThat(shares.bitsFor(RUNS[2])).isBetween(11 * RUNS[2], 13 * RUNS[2]);
   }
 
   @Test
