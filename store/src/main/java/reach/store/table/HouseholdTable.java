@@ -41,6 +41,8 @@ public final class HouseholdTable {
   /// does not tell the bucket, so it may be another's.
   private final int[][] indexes = new int[PARTS][2];
 
+  private final int[] stagedParts = new int[STAGE];
+  private final int[] stagedPlaces = new int[STAGE];
   private final int[] indexed = new int[PARTS];
   private final AtomicIntegerArray filled = new AtomicIntegerArray(BUCKETS);
 
@@ -81,19 +83,17 @@ public final class HouseholdTable {
   public void findMost(Households households, int from, int to, int[] numbers) {
     long[] positions = households.positions();
     int count = to - from;
-    int sum = 0;
-    for (int i = from; i < to; i++) {
-      int[] index = indexOf(positions[i]);
-      sum += index[homeOf(positions[i], index.length)];
+    for (int i = 0; i < count; i++) {
+      long position = positions[from + i];
+      stagedParts[i] = bucketAt(position) / PART_BUCKETS;
+      stagedPlaces[i] = homeOf(position, indexOf(position).length);
     }
+    touchIndexes(count);
     for (int i = 0; i < count; i++) {
       numbers[i] = likelyNumber(positions[from + i]);
+      stage(i, numbers[i]);
     }
-    for (int i = 0; i < count; i++) {
-      // An entry may lie in two cache lines.
-      sum += (int) first(numbers[i]) + degree(numbers[i]);
-    }
-    touched += sum;
+    touchEntries(count);
     for (int i = 0; i < count; i++) {
       int number = numbers[i];
       long position = positions[from + i];
@@ -104,6 +104,30 @@ public final class HouseholdTable {
               && position != 0;
       numbers[i] = found ? number : ABSENT;
     }
+  }
+
+  private void stage(int i, int number) {
+    stagedParts[i] = bucket(number) / PART_BUCKETS;
+    stagedPlaces[i] = placeOf(number, partOf(number));
+  }
+
+  /// The fewer instructions a loop has, the more of its cache misses overlap.
+  private void touchIndexes(int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += indexes[stagedParts[i] & (PARTS - 1)][stagedPlaces[i]];
+    }
+    touched += sum;
+  }
+
+  private void touchEntries(int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      // An entry may lie in two cache lines.
+      long[] entries = parts[stagedParts[i] & (PARTS - 1)];
+      sum += entries[stagedPlaces[i]] + entries[stagedPlaces[i] + 1];
+    }
+    touched += (int) sum;
   }
 
   /// Goes by the index alone, and gives 0 if it has no match.
@@ -217,11 +241,10 @@ public final class HouseholdTable {
     int gained = 0;
     for (int start = 0; start < rows.length; start += STAGE) {
       int end = Math.min(rows.length, start + STAGE);
-      int sum = 0;
       for (int i = start; i < end; i++) {
-        sum += degree(Records.major(rows[i]));
+        stage(i - start, Records.major(rows[i]));
       }
-      touched += sum;
+      touchEntries(end - start);
       for (int i = start; i < end; i++) {
         gained += addDegree(Records.major(rows[i]), Records.sign(rows[i]));
       }
