@@ -33,6 +33,8 @@ record FilterShares(double level) {
   /// The size of the filter of a run with so many records, or 0 for none.
   long bitsFor(long records) {
     double each = level - HALVING_BITS * Math.log((double) records) / Math.log(2);
-    return each < FEWEST_BITS ? 0 : (long) (Math.min(each, MOST_BITS_PER_RECORD) * (double) records);
+    return each < FEWEST_BITS
+        ? 0
+        : (long) (Math.min(each, MOST_BITS_PER_RECORD) * (double) records);
   }
 }

@@ -104,7 +104,9 @@ record Flusher(
     var view = new View(Index.EMPTY, due, () -> {});
     try (var reader = new ViewReader(view, new History(view, views), tables, due.snapshot())) {
       StoreFile file = created.create(StoreFile.Kind.TABLES);
-      long bytes = TablesFormat.write(folder.disk(), file, tables, reader, due.update(), due.totals().erased());
+      long bytes =
+          TablesFormat.write(
+              folder.disk(), file, tables, reader, due.update(), due.totals().erased());
       return new Index.SavedTables(file, bytes, due.frozenThrough());
     }
   }

@@ -27,23 +27,16 @@ public final class HouseholdTable {
   private static final long ERASED = Long.MIN_VALUE;
   private static final int STAGE = 1024;
 
-  /// This many buckets share their arrays, as a *part*. Many small arrays would cost a look-up twice
-  /// the cache misses, and one large one would stop applying for long as it grew.
-  private static final int PART_BUCKETS = 32;
+  /// Two longs a household: its position and [#ERASED]; then its placement and its degree.
+  private final long[][] buckets = new long[BUCKETS][2];
 
-  private static final int PARTS = BUCKETS / PART_BUCKETS;
+  /// Linear probing by position. An entry is 10 low bits of the position, and the slot plus one.
+  private final int[][] indexes = new int[BUCKETS][2];
 
-  /// Each bucket has an equal stretch of its part's array. That has two longs a household: its
-  /// position and [#ERASED]; then its placement and its degree.
-  private final long[][] parts = new long[PARTS][2 * PART_BUCKETS];
+  /// Each index's length, for the thread that applies. Reading it from the index would be a cache
+  /// miss that the look-up's own must wait for.
+  private final int[] indexLengths = new int[BUCKETS];
 
-  /// Linear probing by position. An entry is 10 low bits of the position, and the slot plus one. It
-  /// does not tell the bucket, so it may be another's.
-  private final int[][] indexes = new int[PARTS][2];
-
-  private final int[] stagedParts = new int[STAGE];
-  private final int[] stagedPlaces = new int[STAGE];
-  private final int[] indexed = new int[PARTS];
   private final AtomicIntegerArray filled = new AtomicIntegerArray(BUCKETS);
 
   /// In the order of their erasure.
@@ -53,7 +46,9 @@ public final class HouseholdTable {
   @SuppressWarnings("UnusedVariable")
   private int touched;
 
-  HouseholdTable() {}
+  HouseholdTable() {
+    Arrays.setAll(indexLengths, bucket -> indexes[bucket].length);
+  }
 
   public int numbersIn(int bucket) {
     return filled.get(bucket);
@@ -63,15 +58,15 @@ public final class HouseholdTable {
   public int find(long position, int placement) {
     int bucket = bucketAt(position);
     int count = filled.get(bucket);
-    int[] index = indexes[bucket / PART_BUCKETS];
+    int[] index = indexes[bucket];
+    long[] entries = buckets[bucket];
     int at = homeOf(position, index.length);
     for (int entry; (entry = index[at]) != 0; at = (at + 1) & (index.length - 1)) {
       int slot = (entry ^ tagOf(position)) - 1;
-      if (slot >= 0 && slot < count) {
-        int number = HouseholdNumbers.of(bucket, slot);
-        if (position(number) == position && placement(number) == placement) {
-          return number;
-        }
+      if (slot < count
+          && (entries[2 * slot] & ~ERASED) == position
+          && (int) (entries[2 * slot + 1] >>> 32) == placement) {
+        return HouseholdNumbers.of(bucket, slot);
       }
     }
     return ABSENT;
@@ -83,56 +78,33 @@ public final class HouseholdTable {
   public void findMost(Households households, int from, int to, int[] numbers) {
     long[] positions = households.positions();
     int count = to - from;
-    for (int i = 0; i < count; i++) {
-      long position = positions[from + i];
-      stagedParts[i] = bucketAt(position) / PART_BUCKETS;
-      stagedPlaces[i] = homeOf(position, indexOf(position).length);
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      int bucket = bucketAt(positions[i]);
+      sum += indexes[bucket][homeOf(positions[i], indexLengths[bucket])];
     }
-    touchIndexes(count);
     for (int i = 0; i < count; i++) {
       numbers[i] = likelyNumber(positions[from + i]);
-      stage(i, numbers[i]);
     }
-    touchEntries(count);
-    for (int i = 0; i < count; i++) {
-      int number = numbers[i];
-      long position = positions[from + i];
-      // An unused slot has position 0.
-      boolean found =
-          first(number) == position
-              && placement(number) == households.placements()[from + i]
-              && position != 0;
-      numbers[i] = found ? number : ABSENT;
-    }
-  }
-
-  private void stage(int i, int number) {
-    stagedParts[i] = bucket(number) / PART_BUCKETS;
-    stagedPlaces[i] = placeOf(number, partOf(number));
-  }
-
-  /// The fewer instructions a loop has, the more of its cache misses overlap.
-  private void touchIndexes(int count) {
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += indexes[stagedParts[i] & (PARTS - 1)][stagedPlaces[i]];
-    }
-    touched += sum;
-  }
-
-  private void touchEntries(int count) {
-    long sum = 0;
     for (int i = 0; i < count; i++) {
       // An entry may lie in two cache lines.
-      long[] entries = parts[stagedParts[i] & (PARTS - 1)];
-      sum += entries[stagedPlaces[i]] + entries[stagedPlaces[i] + 1];
+      long[] entries = buckets[bucket(numbers[i])];
+      sum += (int) (entries[2 * slot(numbers[i])] + entries[2 * slot(numbers[i]) + 1]);
     }
-    touched += (int) sum;
+    touched += sum;
+    for (int i = 0; i < count; i++) {
+      int number = numbers[i];
+      long[] entries = buckets[bucket(number)];
+      boolean found =
+          entries[2 * slot(number)] == positions[from + i]
+              && placement(number) == households.placements()[from + i];
+      numbers[i] = found && (number != 0 || filled.getPlain(0) > 0) ? number : ABSENT;
+    }
   }
 
   /// Goes by the index alone, and gives 0 if it has no match.
   private int likelyNumber(long position) {
-    int[] index = indexOf(position);
+    int[] index = indexes[bucketAt(position)];
     int at = homeOf(position, index.length);
     for (; index[at] != 0; at = (at + 1) & (index.length - 1)) {
       if ((index[at] ^ tagOf(position)) <= SLOTS) {
@@ -145,46 +117,31 @@ public final class HouseholdTable {
   /// Numbers a household that has no number.
   public int add(long position, int placement) {
     int bucket = bucketAt(position);
-    int part = bucket / PART_BUCKETS;
     int slot = filled.getPlain(bucket);
     if (slot == SLOTS) {
       throw new Refusal(Reason.TOO_LARGE, "a shard group holds too many households");
     }
-    if (2 * slot == parts[part].length / PART_BUCKETS) {
-      growPart(part, slot + slot / 4 + 4);
+    long[] entries = buckets[bucket];
+    if (2 * slot == entries.length) {
+      entries = Arrays.copyOf(entries, 2 * (slot + slot / 4 + 4));
+      VarHandle.releaseFence();
+      buckets[bucket] = entries;
     }
-    if (5L * ++indexed[part] > 3L * indexes[part].length) {
-      growIndex(part);
-    }
-    int number = HouseholdNumbers.of(bucket, slot);
-    long[] entries = parts[part];
-    entries[placeOf(number, entries)] = position;
-    entries[placeOf(number, entries) + 1] = (long) placement << 32;
-    insert(indexes[part], position, slot);
-    filled.setRelease(bucket, slot + 1);
-    return number;
-  }
-
-  private void growPart(int part, int slots) {
-    long[] old = parts[part];
-    long[] entries = new long[2 * slots * PART_BUCKETS];
-    int stretch = old.length / PART_BUCKETS;
-    for (int i = 0; i < PART_BUCKETS; i++) {
-      System.arraycopy(old, i * stretch, entries, i * 2 * slots, stretch);
-    }
-    VarHandle.releaseFence();
-    parts[part] = entries;
-  }
-
-  private void growIndex(int part) {
-    int[] index = new int[2 * indexes[part].length];
-    for (int bucket = part * PART_BUCKETS; bucket < (part + 1) * PART_BUCKETS; bucket++) {
-      for (int slot = 0; slot < filled.getPlain(bucket); slot++) {
-        insert(index, position(HouseholdNumbers.of(bucket, slot)), slot);
+    entries[2 * slot] = position;
+    entries[2 * slot + 1] = (long) placement << 32;
+    int[] index = indexes[bucket];
+    if (5 * (slot + 1) > 3 * index.length) {
+      index = new int[2 * index.length];
+      for (int older = 0; older < slot; older++) {
+        insert(index, entries[2 * older] & ~ERASED, older);
       }
+      VarHandle.releaseFence();
+      indexes[bucket] = index;
+      indexLengths[bucket] = index.length;
     }
-    VarHandle.releaseFence();
-    indexes[part] = index;
+    insert(index, position, slot);
+    filled.setRelease(bucket, slot + 1);
+    return HouseholdNumbers.of(bucket, slot);
   }
 
   /// Numbers, in order, those of these households that have no number.
@@ -197,27 +154,26 @@ public final class HouseholdTable {
   }
 
   public long position(int number) {
-    return first(number) & ~ERASED;
+    return buckets[bucket(number)][2 * slot(number)] & ~ERASED;
   }
 
   public int placement(int number) {
-    return (int) (second(number) >>> 32);
+    return (int) (buckets[bucket(number)][2 * slot(number) + 1] >>> 32);
   }
 
   /// The newest degree. Other threads than the one that applies read it through [Tables].
   public int degree(int number) {
-    return (int) second(number);
+    return (int) buckets[bucket(number)][2 * slot(number) + 1];
   }
 
   /// Only for the thread that applies.
   public boolean isErased(int number) {
-    return first(number) < 0;
+    return buckets[bucket(number)][2 * slot(number)] < 0;
   }
 
   public synchronized void markErased(int[] numbers) {
     for (int number : numbers) {
-      long[] entries = partOf(number);
-      entries[placeOf(number, entries)] |= ERASED;
+      buckets[bucket(number)][2 * slot(number)] |= ERASED;
       erased.add(number);
     }
   }
@@ -229,10 +185,9 @@ public final class HouseholdTable {
 
   /// Adds to a degree, and returns how many more households have a pair.
   int addDegree(int number, int change) {
-    long[] entries = partOf(number);
-    int place = placeOf(number, entries) + 1;
-    int before = (int) entries[place];
-    entries[place] += change;
+    long[] entries = buckets[bucket(number)];
+    int before = (int) entries[2 * slot(number) + 1];
+    entries[2 * slot(number) + 1] += change;
     return Integer.signum(before + change) - Integer.signum(before);
   }
 
@@ -241,37 +196,17 @@ public final class HouseholdTable {
     int gained = 0;
     for (int start = 0; start < rows.length; start += STAGE) {
       int end = Math.min(rows.length, start + STAGE);
+      int sum = 0;
       for (int i = start; i < end; i++) {
-        stage(i - start, Records.major(rows[i]));
+        int number = Records.major(rows[i]);
+        sum += (int) buckets[bucket(number)][2 * slot(number) + 1];
       }
-      touchEntries(end - start);
+      touched += sum;
       for (int i = start; i < end; i++) {
         gained += addDegree(Records.major(rows[i]), Records.sign(rows[i]));
       }
     }
     return gained;
-  }
-
-  private long first(int number) {
-    long[] entries = partOf(number);
-    return entries[placeOf(number, entries)];
-  }
-
-  private long second(int number) {
-    long[] entries = partOf(number);
-    return entries[placeOf(number, entries) + 1];
-  }
-
-  private long[] partOf(int number) {
-    return parts[bucket(number) / PART_BUCKETS];
-  }
-
-  private static int placeOf(int number, long[] entries) {
-    return bucket(number) % PART_BUCKETS * (entries.length / PART_BUCKETS) + 2 * slot(number);
-  }
-
-  private int[] indexOf(long position) {
-    return indexes[bucketAt(position) / PART_BUCKETS];
   }
 
   private static void insert(int[] index, long position, int slot) {

@@ -33,9 +33,6 @@ public final class SizeTable {
   /// How many segments each hash table has.
   private int[] entries = new int[0];
 
-  private final int[] stagedPages = new int[STAGE];
-  private final int[] stagedPlaces = new int[STAGE];
-
   /// Keeps the loads that only warm the processor's cache from being optimised away.
   @SuppressWarnings("UnusedVariable")
   private int touched;
@@ -90,18 +87,11 @@ public final class SizeTable {
   /// Overlaps the cache misses of several segments.
   private void warm(long[] lists, int from, int to) {
     char[][] known = pages;
-    if (known.length == 0) {
-      return;
-    }
+    int sum = 0;
     for (int i = from; i < to; i++) {
       int segment = Records.major(lists[i]);
-      stagedPages[i - from] = Math.min(segment >>> PAGE_BITS, known.length - 1);
-      char[] page = known[stagedPages[i - from]];
-      stagedPlaces[i - from] = page.length == PAGE ? segment & (PAGE - 1) : homeOf(page, segment);
-    }
-    int sum = 0;
-    for (int i = 0; i < to - from; i++) {
-      sum += known[stagedPages[i]][stagedPlaces[i]];
+      char[] page = segment >>> PAGE_BITS < known.length ? known[segment >>> PAGE_BITS] : UNUSED;
+      sum += page[page.length == PAGE ? segment & (PAGE - 1) : homeOf(page, segment)];
     }
     touched += sum;
   }

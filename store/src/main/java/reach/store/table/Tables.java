@@ -2,10 +2,10 @@ package reach.store.table;
 
 import static java.util.Objects.requireNonNull;
 
-import reach.store.record.Records;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
+import reach.store.record.Records;
 import reach.store.tree.TreeName;
 
 /// A group's households and sizes.

@@ -42,7 +42,12 @@ public final class TablesFormat {
   /// @param update where the tables stood at its snapshot
   /// @param erased how many households its snapshot has erased
   public static long write(
-      Disk disk, StoreFile file, Tables tables, SnapshotReader reader, Tables.Update update, int erased)
+      Disk disk,
+      StoreFile file,
+      Tables tables,
+      SnapshotReader reader,
+      Tables.Update update,
+      int erased)
       throws IOException {
     try (Disk.Output output = disk.open(file.path(), 0)) {
       var format = new TablesFormat(file, output);
