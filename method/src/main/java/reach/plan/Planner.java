@@ -48,7 +48,6 @@ final class Planner {
   private final Problem problem;
   private final ReachCounter counter;
   private final Picker picker;
-  private final Screen screen;
   private final Baseline baseline;
 
   /// The sampled households that the picks should cover.
@@ -62,7 +61,6 @@ final class Planner {
     this.counter = counter;
     problem = context.problem;
     picker = new Picker(context, maxRate);
-    screen = new Screen(context);
     baseline = new Baseline(problem, counter);
     double wanted = context.budgets.coveredPerPick() * problem.k();
     aim = Math.clamp(wanted, context.budgets.leastCovered(), MAX_AIM);
@@ -146,14 +144,15 @@ final class Planner {
   /// Improves a plan until it passes both the screen and the test for overfit.
   private Outcome check(Plan first) {
     Plan plan = first;
+    Screen screen = new Screen(context, first);
     @Nullable Counted counted = null;
     boolean triedWhole = false;
     for (int turn = 0; turn < MAX_TURNS; turn++) {
       context.memory.hold(Memory.Use.LAST_SAMPLE, 0);
-      Screened screened = screenOnce(picker.calibrated(plan));
+      Screened screened = screenOnce(screen, picker.calibrated(plan));
       plan = screened.plan;
       boolean settled = screened.missed <= plan.tolerance();
-      if (turn > 0 && !settled && !triedWhole && wholeTargetIsCheaper(plan)) {
+      if (turn > 0 && !settled && !triedWhole && wholeTargetIsCheaper(screen, plan)) {
         triedWhole = true;
         Optional<Outcome> exact = wholeTarget(plan.sample().households());
         if (exact.isPresent()) {
@@ -199,7 +198,7 @@ final class Planner {
   private record Screened(Plan plan, double missed) {}
 
   /// Screens the pool, and takes in what it finds.
-  private Screened screenOnce(Plan before) {
+  private Screened screenOnce(Screen screen, Plan before) {
     Optional<Ranking> scouted = rough ? screen.scout(before) : Optional.empty();
     if (scouted.isPresent()) {
       Plan next = picker.admit(before, scouted.get());
@@ -207,7 +206,7 @@ final class Planner {
         return new Screened(next, 1);
       }
       rough = false;
-      return screenOnce(next);
+      return screenOnce(screen, next);
     }
     Screen.Found found = screen.run(before);
     Comparison.Result result = found.result();
@@ -252,7 +251,7 @@ final class Planner {
 
   /// Screens settle slowly on a small target in many similar segments, and there each reads most of
   /// its rows.
-  private boolean wholeTargetIsCheaper(Plan plan) {
+  private boolean wholeTargetIsCheaper(Screen screen, Plan plan) {
     double pairs = plan.sample().households() * problem.meanDegree();
     return plan.sample().threshold.isWhole()
         && !plan.hasSpareSlots()

@@ -55,15 +55,16 @@ final class RowSample {
 
   private final int firstStep;
 
+  /// @param unrivalled how many of the first steps can have no rival
   /// @param power multiplies the hits
   /// @param turn each turn takes the next stretch of hashes, so that screens miss different rivals
   /// @param checking false if the scores will only rank, so that none is urgent
-  RowSample(Plan plan, double meanDegree, double power, int turn, boolean checking) {
+  RowSample(Plan plan, int unrivalled, double meanDegree, double power, int turn, boolean checking) {
     this.plan = plan;
     Sample sample = plan.sample();
     float[] bars = plan.bars();
     double value = Math.max(1, plan.value());
-    firstStep = plan.hasSpareSlots() ? bars.length - 1 : 0;
+    firstStep = plan.hasSpareSlots() ? bars.length - 1 : Math.min(unrivalled, bars.length - 1);
     steps = new Step[bars.length - firstStep];
     double rows = 0;
     for (int step = firstStep; step < bars.length; step++) {

@@ -28,6 +28,7 @@ final class Screen {
 
   private final Context context;
   private final Candidates pool;
+  private final Unrivalled unrivalled;
 
   /// Columns that cost this many pairs are not worth a round to avoid.
   private final double cheapColumns;
@@ -40,9 +41,11 @@ final class Screen {
   private int cap;
   private long rowPairs;
 
-  Screen(Context context) {
+  /// @param first the first plan that it will screen
+  Screen(Context context, Plan first) {
     this.context = context;
     pool = context.problem.pool();
+    unrivalled = new Unrivalled(first, pool);
     cheapColumns = 3.0 * context.budgets.cheapPairs();
     cheapRows = 5.0 * context.budgets.cheapPairs();
     cap = context.firstCap();
@@ -179,6 +182,6 @@ final class Screen {
   }
 
   private RowSample rowSample(Plan plan, double strength, int stretch, boolean checking) {
-    return new RowSample(plan, context.problem.meanDegree(), strength, stretch, checking);
+    return new RowSample(plan, unrivalled.stepsOf(plan), context.problem.meanDegree(), strength, stretch, checking);
   }
 }
