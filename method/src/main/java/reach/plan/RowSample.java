@@ -59,7 +59,8 @@ final class RowSample {
   /// @param power multiplies the hits
   /// @param turn each turn takes the next stretch of hashes, so that screens miss different rivals
   /// @param checking false if the scores will only rank, so that none is urgent
-  RowSample(Plan plan, int unrivalled, double meanDegree, double power, int turn, boolean checking) {
+  RowSample(
+      Plan plan, int unrivalled, double meanDegree, double power, int turn, boolean checking) {
     this.plan = plan;
     Sample sample = plan.sample();
     float[] bars = plan.bars();

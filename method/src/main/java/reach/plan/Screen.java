@@ -182,6 +182,7 @@ final class Screen {
   }
 
   private RowSample rowSample(Plan plan, double strength, int stretch, boolean checking) {
-    return new RowSample(plan, unrivalled.stepsOf(plan), context.problem.meanDegree(), strength, stretch, checking);
+    return new RowSample(
+        plan, unrivalled.stepsOf(plan), context.problem.meanDegree(), strength, stretch, checking);
   }
 }

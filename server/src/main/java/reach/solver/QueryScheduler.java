@@ -25,7 +25,7 @@ import reach.plan.WorkLimit;
 ///
 /// Running again wastes work, and a queue that holds many ordinary plans starves them. So the
 /// limits are above what nearly all plans need, and up to half of the places for plans may be kept
-/// by those that are only slow. See journal/plan-cost.md.
+/// by those that are only slow. See journal/dear-plans.md.
 final class QueryScheduler {
   static final long FIRST_BYTES = 16L << 20;
   static final long SMALL_BYTES = 160L << 20;
