@@ -10,9 +10,9 @@ import reach.cluster.Role;
 final class JvmOptions {
   static final String NAME = "jvm.options";
 
-  /// G1 gives new objects all of the free heap and never copies a large array, so with a few cores
-  /// it pauses a busy gateway half as much. The settings make it grow the heap as readily as the
-  /// parallel collector does, and keep it.
+  /// G1 gives new objects most of the free heap and leaves large arrays in place, so it pauses a
+  /// busy gateway half as much. The settings make it grow the heap as readily as the parallel
+  /// collector does, and keep it. See journal/ingest-cost.md.
   private static final List<String> G1 =
       List.of("-XX:+UseG1GC", "-XX:GCTimeRatio=99", "-XX:MaxHeapFreeRatio=100");
 
@@ -34,7 +34,9 @@ final class JvmOptions {
                 "-XX:+ExitOnOutOfMemoryError",
                 // A busy disk can stall a write to the mapped counters, and every thread with it.
                 "-XX:+PerfDisableSharedMem"));
-    options.addAll(computes && blueprint.local() ? G1 : List.of("-XX:+UseParallelGC"));
+    // On one core, G1 costs a shard node more processor time and page cache than it saves.
+    boolean usesG1 = member.has(Role.GATEWAY) || (computes && blueprint.local());
+    options.addAll(usesG1 ? G1 : List.of("-XX:+UseParallelGC"));
     if (computes && System.getProperty("os.name").equals("Linux")) {
       // Queries touch large arrays at random, so they miss the TLB less. Other JVMs lack the flag.
       options.add("-XX:+UseTransparentHugePages");
