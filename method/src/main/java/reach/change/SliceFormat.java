@@ -1,5 +1,7 @@
 package reach.change;
 
+import static reach.base.Checks.require;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
@@ -22,6 +24,8 @@ import reach.wire.WireWriter;
 ///     4  Commit   load
 ///     5  Abandon  load
 ///     6  Delete   segments
+///     7  Pairs    as 1, but for entries it has the lengths of their runs (packed), and each run's
+///                 entry. Rows that come segment by segment then take 12 bytes instead of 16.
 ///
 /// Release 0.3.0 wrote version 1, which only adds. After the version it has, until the end,
 ///
@@ -39,6 +43,7 @@ public final class SliceFormat {
   private static final int COMMIT = 4;
   private static final int ABANDON = 5;
   private static final int DELETE = 6;
+  private static final int PAIRS_IN_RUNS = 7;
 
   private SliceFormat() {}
 
@@ -65,7 +70,9 @@ public final class SliceFormat {
   private static void write(Change change, WireWriter out) {
     switch (change) {
       case Change.Pairs(long load, Households households, int[] starts, int[] entries) -> {
-        out.writeVarint(PAIRS);
+        int runs = countRuns(entries);
+        boolean inRuns = runs < entries.length / 2 && allowsRuns(households, entries.length);
+        out.writeVarint(inRuns ? PAIRS_IN_RUNS : PAIRS);
         out.writeVarint(load);
         households.write(out);
         int[] counts = new int[households.size()];
@@ -73,7 +80,11 @@ public final class SliceFormat {
           counts[i] = starts[i + 1] - starts[i];
         }
         out.writePacked(counts, counts.length);
-        out.writeInts(entries);
+        if (inRuns) {
+          writeRuns(entries, runs, out);
+        } else {
+          out.writeInts(entries);
+        }
       }
       case Change.Erase(Households households) -> {
         out.writeVarint(ERASE);
@@ -99,6 +110,53 @@ public final class SliceFormat {
     }
   }
 
+  private static int countRuns(int[] entries) {
+    int runs = Math.min(1, entries.length);
+    for (int i = 1; i < entries.length; i++) {
+      runs += entries[i] == entries[i - 1] ? 0 : 1;
+    }
+    return runs;
+  }
+
+  /// Households take bytes of their own, so this keeps a short record from filling the memory.
+  private static boolean allowsRuns(Households households, int entries) {
+    return entries >= 0 && entries <= 2L * households.size();
+  }
+
+  private static void writeRuns(int[] entries, int runs, WireWriter out) {
+    int[] lengths = new int[runs];
+    int[] values = new int[runs];
+    for (int run = 0, end = 0; run < runs; run++) {
+      int start = end;
+      values[run] = entries[start];
+      while (end < entries.length && entries[end] == values[run]) {
+        end++;
+      }
+      lengths[run] = end - start;
+    }
+    out.writePacked(lengths, runs);
+    out.writeInts(values);
+  }
+
+  private static Change.Pairs readInRuns(WireReader in) {
+    long load = in.readVarint();
+    Households households = Households.read(in);
+    int[] starts = startsOf(in.readPacked());
+    int[] lengths = in.readPacked();
+    int[] values = in.readInts();
+    int count = starts[starts.length - 1];
+    require(
+        allowsRuns(households, count)
+            && lengths.length == values.length
+            && Arrays.stream(lengths).asLongStream().sum() == count,
+        "a slice's runs do not add up to its pairs");
+    int[] entries = new int[count];
+    for (int run = 0, start = 0; run < lengths.length; start += lengths[run++]) {
+      Arrays.fill(entries, start, start + lengths[run], values[run]);
+    }
+    return new Change.Pairs(load, households, starts, entries);
+  }
+
   /// A slice's records, in order.
   public static List<Change> read(byte[] slice) {
     if (slice.length == 0) {
@@ -121,6 +179,7 @@ public final class SliceFormat {
       case PAIRS ->
           new Change.Pairs(
               in.readVarint(), Households.read(in), startsOf(in.readPacked()), in.readInts());
+      case PAIRS_IN_RUNS -> readInRuns(in);
       case ERASE -> new Change.Erase(Households.read(in));
       case DECLARE -> new Change.Declare(in.readVarint(), in.readInts());
       case COMMIT -> new Change.Commit(in.readVarint());

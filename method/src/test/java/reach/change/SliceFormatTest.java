@@ -43,6 +43,43 @@ class SliceFormatTest {
   }
 
   @Test
+  void aRunOfOneSegmentKeepsItsBytes() {
+    var households = new Households(new long[] {5, 6}, new int[] {7, 8});
+    var pairs = new Change.Pairs(9, households, new int[] {0, 2, 4}, new int[] {3, 3, 3, 3});
+    String start = "02" + "0709" + "0205000000000000000600000000000000" + "020700000008000000";
+    String counts = "02020a000000";
+    byte[] slice = SliceFormat.write(pairs);
+    assertThat(HexFormat.of().formatHex(slice))
+        .isEqualTo(start + counts + "010304000000" + "0103000000");
+    assertThat(SliceFormat.read(slice)).usingRecursiveComparison().isEqualTo(List.of(pairs));
+
+    byte[] tooLong = HexFormat.of().parseHex(start + counts + "010305000000" + "0103000000");
+    assertThatThrownBy(() -> SliceFormat.read(tooLong)).hasMessageContaining("do not add up");
+  }
+
+  @Test
+  void rowsThatComeSegmentBySegmentTakeLittleMoreThanTheirHouseholds() {
+    var random = new Random(2);
+    var sent = new ArrayList<Row>();
+    var batch = new PairBatch();
+    for (int segment = 0; segment < 200; segment++) {
+      boolean removes = random.nextBoolean();
+      for (int left = random.nextInt(100); left > 0; left--) {
+        var household = Household.of("h" + random.nextInt(500));
+        sent.add(new Row(household, segment, removes));
+        if (removes) {
+          batch.remove(household, segment);
+        } else {
+          batch.add(household, segment);
+        }
+      }
+    }
+    byte[] slice = batch.slices(new Sharding(1, 1))[0];
+    assertThat(rows(slice)).isEqualTo(sent);
+    assertThat(slice.length).isLessThan(sent.size() * 25 / 2);
+  }
+
+  @Test
   void slicesOfTheFirstVersionAreAdds() {
     byte[] slice =
         HexFormat.of().parseHex("01" + "050000000000000006000000" + "020300000004000000");
