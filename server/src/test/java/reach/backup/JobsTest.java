@@ -1,0 +1,151 @@
+package reach.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import reach.base.Clock;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.NodeConfig;
+import reach.manifest.Configs;
+import reach.rpc.LocalNetwork;
+import reach.runtime.Host;
+import reach.runtime.Scheduler;
+import reach.runtime.SystemDisk;
+import reach.runtime.SystemScheduler;
+
+class JobsTest {
+  private final NodeConfig config = Configs.of(1, 1, 1);
+  private final AtomicLong skippedNanos = new AtomicLong();
+  private final Scheduler scheduler = new SkippingScheduler(new SystemScheduler(), skippedNanos);
+  private final Jobs jobs =
+      new Jobs(
+          new Host(
+              config,
+              new LocalNetwork().join(config.self().rpc()),
+              new SimpleMeterRegistry(),
+              scheduler,
+              new SystemDisk()));
+  private final AtomicInteger running = new AtomicInteger();
+  private final AtomicBoolean mayEnd = new AtomicBoolean();
+
+  /// Real threads, and a clock that a test can move on.
+  private record SkippingScheduler(Scheduler real, AtomicLong skippedNanos) implements Scheduler {
+    @Override
+    public Clock clock() {
+      return () -> real.clock().nanos() + skippedNanos.get();
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+      return real.schedule(delay, task);
+    }
+
+    @Override
+    public Executor pool(String name, int threads) {
+      return real.pool(name, threads);
+    }
+
+    @Override
+    public boolean await(CompletableFuture<?> future, Duration timeout) {
+      return real.await(future, timeout);
+    }
+
+    @Override
+    public int cores() {
+      return real.cores();
+    }
+
+    @Override
+    public long randomLong() {
+      return real.randomLong();
+    }
+  }
+
+  @AfterEach
+  void close() {
+    jobs.close();
+  }
+
+  private Object doubleSlowly(Integer input, Job job) {
+    running.incrementAndGet();
+    try {
+      while (!mayEnd.get()) {
+        job.check();
+        scheduler.pause(Duration.ofMillis(5));
+      }
+      return 2 * input;
+    } finally {
+      running.decrementAndGet();
+    }
+  }
+
+  private int call(Runnable betweenPolls) {
+    return jobs.call(config.self(), "work", 21, Integer.class, betweenPolls);
+  }
+
+  @Test
+  void aJobOutlastsItsLeaseWhileItIsPolled() {
+    jobs.serve("work", Integer.class, this::doubleSlowly);
+    var polls = new AtomicInteger();
+    Runnable betweenPolls =
+        () -> {
+          skippedNanos.addAndGet(Job.LEASE.toNanos() / 2);
+          mayEnd.set(polls.incrementAndGet() == 3);
+        };
+    assertThat(call(betweenPolls)).isEqualTo(42);
+  }
+
+  @Test
+  void aJobWhoseCallerHasFallenSilentStopsAndALatePollIsToldSo() {
+    jobs.serve("work", Integer.class, this::doubleSlowly);
+    Runnable silence =
+        () -> {
+          await().until(() -> running.get() == 1);
+          skippedNanos.addAndGet(Job.LEASE.toNanos());
+          await().until(() -> running.get() == 0);
+        };
+    assertThatThrownBy(() -> call(silence))
+        .hasMessageContaining("given up")
+        .isInstanceOfSatisfying(
+            Refusal.class, late -> assertThat(late.reason().retryable()).isTrue());
+  }
+
+  @Test
+  void aFailureKeepsItsReasonAndNamesItsNode() {
+    jobs.serve(
+        "work",
+        Integer.class,
+        (_, _) -> {
+          throw new Refusal(Reason.CONFLICT, "a chunk is missing");
+        });
+    assertThatThrownBy(() -> call(() -> {}))
+        .hasMessage("a chunk is missing (on n0)")
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.reason()).isEqualTo(Reason.CONFLICT));
+  }
+
+  @Test
+  void aFailedDiskIsWorthAnotherNode() {
+    jobs.serve(
+        "work",
+        Integer.class,
+        (_, _) -> {
+          throw new IOException("no space");
+        });
+    assertThatThrownBy(() -> call(() -> {}))
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.reason().retryable()).isTrue());
+  }
+}
