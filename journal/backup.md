@@ -1,0 +1,57 @@
+# Backup and restore
+
+## The problem
+
+The only copy of a cluster that could be trusted was one of every node's folder, made while all were stopped. [Copies from a running cluster](restores-and-outages.md)
+come from different moments, and may not fit together. Such a copy also has every pair three times, and starts only at the same addresses with the same groups. So a
+cluster that had outgrown its groups had to be loaded again from its sources.
+
+Of each choice below, only the option in bold was built. The figures for the others are calculated.
+
+## What is saved
+
+| option | result |
+|---|---|
+| An export of the pairs | It is independent of the store, but every backup sends everything. |
+| A replica's files, skipped if the place has their name | A copied replica keeps its source's names, and both then append other bytes to the same change log. A name and a length can so stand for two contents. A file of 0.7 GB also needs a multipart upload, with parts to clean up after a crash. |
+| **A replica's files, cut into chunks that are named by their SHA-256** | Equal names mean equal bytes, so overlapping backups cannot harm each other. No object is large. Of a growing change log, only the end is sent. |
+
+After 1% more pairs, a backup of 20M pairs sent 0.8% of its size, and one of 200M sent 3.4%.
+
+The price is that every backup reads and hashes one replica of each group. Taking the checksums from the last list would avoid that, but a backup with no change takes only 3 s
+for 200M pairs, and the scrub reads all three replicas far more often. Reading everything also lets each file be checked against the store's own checksums. A first design checked only files with a
+new chunk. That was wrong: a damaged file's chunks are in the place after the first attempt, so the second would have passed it.
+
+In a folder, a chunk that is already there is compared byte for byte. Otherwise one flipped bit would spoil every later backup, and nobody would know until the restore.
+
+**Nothing is deleted.** Collecting unused chunks needs a lock between backups, or else it can delete a chunk that a running backup has just found present. A new place each month bounds the
+space without one, and is also the only sure way to drop an erased household.
+
+## How it is restored
+
+| option | result |
+|---|---|
+| Put the files in place | It is a plain copy, but works only for the same groups. Every replica would have to take on another cluster's identity, snapshot and segment numbers, and the files hold changes from after the backup's snapshot. |
+| **Read the snapshot from the files, and load it through the log** | One path serves any groups, drops unused names, and has the log's durability. 200M pairs took 50 s, where loading them from CSV took 73 s. |
+
+A restore only adds and erases, so its blocks need no idempotency keys. But a late one could bring back a pair that a user has since removed, so each names its restore, and the catalog
+refuses it once that has ended.
+
+The first version gave every shard node a saved group at once. With 200 groups on 600 nodes, all would have shared the log and finished together, and a crash in the last of 42 hours would have lost
+them all. Now a quarter are loaded at a time.
+
+## Snapshot numbers
+
+A pin without `cluster` is only a number. If the new cluster counted from 0, it would in time reach that number, and answer from other data.
+
+| option | result |
+|---|---|
+| Gateways add an offset | Every answer, ID, message and metric with a snapshot in it must be translated, and one that is missed is a wrong answer. |
+| **The log itself moves on to the next multiple of 2^40** | To the other nodes this is a truncation, which they already handle. The one new rule is that a replica may start empty at such a multiple, as it may at 0. |
+
+The same step empties a cluster whose restore met a damaged backup, so an older backup can be tried without making the cluster again.
+
+## Who drives the work
+
+A backup or restore is a *job* with a lease of 30 s, which the caller renews by polling. A gateway's job polls the shard nodes' jobs in the same way. So when anything dies, everything below it stops and
+gives up its links, and the catalog holds nothing about backups. At first the command polled one gateway at a time. A paused gateway would then have held a poll for the whole lease, so polls are now hedged.
