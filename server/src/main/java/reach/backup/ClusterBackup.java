@@ -74,7 +74,7 @@ final class ClusterBackup {
   private Result saveNewest() {
     ManifestReader.Head head = job.insist(node.manifest()::head);
     Restore.requireWhole(node.manifest().layout().view().restore());
-    String cluster = node.cluster().get().orElseThrow();
+    String cluster = clusterName();
     // Names are committed before the blocks that use them, so this brings all that are needed.
     node.syncNames(job);
     if (node.dictionary().names().size() == 0
@@ -96,10 +96,19 @@ final class ClusterBackup {
     ManifestReader.ActiveSpec active = head.specAt(snapshot);
     var backup =
         new Backup(Backup.FORMAT, cluster, snapshot, active.number(), active.spec(), names, saved);
+    var _ = job.insist(node.manifest()::head);
+    if (!clusterName().equals(cluster)) {
+      throw new Refusal(Reason.SNAPSHOT_EXPIRED, "the catalog lost commits during the backup");
+    }
     archive.finish(backup);
     LOG.info("Backed up {} to {}", backup.id(), location.place());
     return new Result(
         snapshot, cluster, backup.pairs(), backup.bytes(), sentBytes.get() + archive.sentBytes());
+  }
+
+  /// It changes whenever snapshots' numbers may be used again.
+  private String clusterName() {
+    return node.manifest().layout().view().clusterName(node.history().get().orElseThrow());
   }
 
   private Backup.Group save(int group, long snapshot) {

@@ -20,14 +20,14 @@ public final class Coordinator {
 
   /// What a coordinating gateway works with.
   ///
-  /// @param cluster the id of the history that the node follows, once known
+  /// @param history the id of the history that the node follows, once known
   public record Context(
       Host host,
       Jobs jobs,
       ManifestClient manifest,
       Dictionary dictionary,
       Queries queries,
-      Supplier<Optional<String>> cluster) {
+      Supplier<Optional<String>> history) {
     /// Learns every name that was committed before this call.
     void syncNames(Job job) {
       var _ =

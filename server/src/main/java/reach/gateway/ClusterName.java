@@ -1,6 +1,5 @@
 package reach.gateway;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import reach.api.When;
@@ -10,7 +9,7 @@ import reach.base.Refusal;
 import reach.manifest.ManifestClient;
 
 /// The name that answers give their cluster, which changes whenever snapshot numbers may be used
-/// again. It is the id of the catalog's history, with a suffix if that history has lost commits.
+/// again.
 ///
 /// @param history empty until a node with a blank disk has heard from the catalog
 record ClusterName(Supplier<Optional<String>> history, ManifestClient manifest) {
@@ -21,8 +20,7 @@ record ClusterName(Supplier<Optional<String>> history, ManifestClient manifest) 
             .get()
             .orElseThrow(
                 () -> new Refusal(Reason.UNAVAILABLE, "this node has not joined its cluster yet"));
-    List<Long> lost = manifest.layout().view().lostEras();
-    return lost.isEmpty() ? id : id + "-" + Integer.toHexString(lost.hashCode());
+    return manifest.layout().view().clusterName(id);
   }
 
   /// Whether this is the cluster's name now.

@@ -32,6 +32,12 @@ public record View(
     lostEras = List.copyOf(Objects.requireNonNullElse(lostEras, List.of()));
   }
 
+  /// The cluster's name in answers and backups: its history's id, with a suffix if that history has
+  /// lost commits.
+  public String clusterName(String history) {
+    return lostEras.isEmpty() ? history : history + "-" + Integer.toHexString(lostEras.hashCode());
+  }
+
   View withJoined(List<Member> changed) {
     return new View(version + 1, changed, draining, placements, tokens, restore, lostEras);
   }
