@@ -72,9 +72,8 @@ final class CachedReader {
       } else if (lengths[i] == 0) {
         out.finish(place, out.size);
         newest.add(rest[i]);
-      } else if (lengths[i] <= allowance
-          && lengths[i] <= SHORT + MOST_WASTE * range.share() * lengths[i]) {
-        allowance -= lengths[i];
+      } else if (lengths[i] <= SHORT + MOST_WASTE * range.share() * lengths[i]
+          && admit(lengths[i])) {
         whole.add(rest[i]);
         wholeLengths.add(lengths[i]);
         newest.add(rest[i]);
@@ -93,6 +92,14 @@ final class CachedReader {
       layers.read(
           cache.order(), uncached.majors.toIntArray(), range, pairs -> cut(pairs, uncached, out));
     }
+  }
+
+  /// Takes a list or row out of the allowance, if it fits.
+  private boolean admit(int length) {
+    long cost = (long) length + PairCache.ENTRY_OVERHEAD;
+    boolean fits = cost <= allowance;
+    allowance -= fits ? cost : 0;
+    return fits;
   }
 
   private void readAndKeep(

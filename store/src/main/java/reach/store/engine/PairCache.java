@@ -45,6 +45,11 @@ final class PairCache {
   private static final int OLDEST = BASE + 1;
 
   private static final int LOG = OLDEST + 1;
+  private static final int LEAST_SLACK = 16;
+
+  /// The ints that even an empty entry takes.
+  static final int ENTRY_OVERHEAD = LOG + LEAST_SLACK;
+
   private static final int STAGE = 64;
 
   /// The ints in a line of the processor's cache.
@@ -206,7 +211,7 @@ final class PairCache {
 
   /// The ints that a new entry has for its log to grow.
   private static int slackFor(int length) {
-    return 16 + length / 4;
+    return LEAST_SLACK + length / 4;
   }
 
   /// Moves entries' bases to the newest snapshot, and drops the changes that are no longer recent.
