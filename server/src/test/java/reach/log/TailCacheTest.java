@@ -3,10 +3,12 @@ package reach.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import reach.base.Deadline;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
@@ -42,6 +44,8 @@ class TailCacheTest {
             new MemoryCatalog(command -> command),
             Hedgers.over(transport),
             (_, _, _) -> {});
+    // A first call loads classes, which on a busy machine can outlast a recheck's timeout.
+    assertThat(manifest.page(0, Deadline.after(Duration.ofMinutes(1)))).isEqualTo(heldBy("old"));
     var tail = new TailCache(new SystemScheduler(), manifest);
     tail.extend(heldBy("old"));
     assertThat(tail.after(0)).isEqualTo(heldBy("old"));
