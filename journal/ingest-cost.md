@@ -67,6 +67,10 @@ places over six runs. The gateways were saturated.
 So every gateway uses G1. Shard nodes use it under `up`, where it cut their longest pause from 190-405 ms to 63-77. On a machine of
 their own they keep the parallel collector, and the memory for the page cache.
 
+G1 has a risk of its own: large arrays fragment its heap, and each wastes the rest of its last region. It also reports the whole heap as usable, so a
+gateway's shares grow by an eighth. I overloaded a one-node cluster that had a heap of 1,792 MiB, with 200 planners and batches of a million rows. It answered
+everything. But it once needed two full collections in a row, of 0.7 s together, with only 850 MB live.
+
 ## Not adopted
 
 - **Fewer threads:** two carriers for virtual threads and one gRPC event loop. It saved 0.13 cores of the catalog in one run, and nothing on log nodes.
