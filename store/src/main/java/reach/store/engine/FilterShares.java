@@ -1,5 +1,6 @@
 package reach.store.engine;
 
+import static reach.store.record.BloomFilter.HALVING_BITS;
 import static reach.store.record.BloomFilter.MOST_BITS_PER_RECORD;
 
 import java.util.Arrays;
@@ -11,9 +12,6 @@ import java.util.Arrays;
 ///
 /// @param level the bits that a run of one record would get, if there were no limit
 record FilterShares(double level) {
-  /// How many bits a record halve the false positives.
-  private static final double HALVING_BITS = 1.5;
-
   /// A smaller filter would hardly repay its own cache miss.
   private static final double FEWEST_BITS = 1;
 

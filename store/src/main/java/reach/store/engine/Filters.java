@@ -15,11 +15,11 @@ import reach.store.tree.TreeName;
 /// Keeps the runs' Bloom filters near their [FilterShares], and within the budget. Only the lists
 /// have them.
 final class Filters {
-  /// The shares leave a tenth of the budget, or a new filter would soon be dropped.
+  /// The shares leave a tenth of the budget, or a new filter would soon be cut.
   private static final double PLANNED_SHARE = 0.9;
 
-  /// A filter is built again once its share is this many times its size.
-  private static final double WORTH_GROWING = 1.5;
+  /// A filter is built again if that would spare this share of its run's look-ups.
+  private static final double WORTH_BUILDING = 0.1;
 
   private final Folder folder;
   private final Views views;
@@ -43,14 +43,14 @@ final class Filters {
     };
   }
 
-  /// Drops the filters that are furthest over their shares, until the rest are within the budget.
+  /// Cuts the filters that are furthest over their shares, until all are within the budget.
   void trim() {
     List<Run> runs = bySize(views.index());
     while (room(runs) < 0) {
       FilterShares shares = sharesOf(runs);
-      Collections.max(
-              runs, Comparator.comparingLong(run -> bitsOf(run) - shares.bitsFor(run.records())))
-          .setFilter(null);
+      Run largest = Collections.max(runs, Comparator.comparingLong(run -> bitsOf(run) - shares.bitsFor(run.records())));
+      BloomFilter filter = largest.filter();
+      largest.setFilter(filter == null ? null : filter.truncatedTo(shares.bitsFor(largest.records())));
     }
   }
 
@@ -66,7 +66,9 @@ final class Filters {
       long room = room(runs);
       for (Run run : runs) {
         long share = shares.bitsFor(run.records());
-        if (share > WORTH_GROWING * (double) bitsOf(run) && share - bitsOf(run) <= room) {
+        BloomFilter filter = run.filter();
+        double spared = (filter == null ? 1 : filter.falsePositives()) - BloomFilter.falsePositives((double) share / (double) run.records());
+        if (spared > WORTH_BUILDING && share - bitsOf(run) <= room) {
           build(run, share);
           return true;
         }

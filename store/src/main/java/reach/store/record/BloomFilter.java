@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /// Says which pairs may have a record, of either sign. It is never stored.
 ///
@@ -17,6 +18,9 @@ public final class BloomFilter {
 
   /// More would spare fewer than one look-up in 200.
   public static final int MOST_BITS_PER_RECORD = 16;
+
+  /// About this many more bits a record halve the false positives.
+  public static final double HALVING_BITS = 1.5;
 
   private static final int PIECE_RECORDS = 1 << 17;
   private static final int STAGE = 512;
@@ -36,11 +40,16 @@ public final class BloomFilter {
   private final long[] patterns;
   private final long[] hashes;
   private final Longs firsts = new Longs();
+
+  /// The share of its records that it tells apart. It passes every pair in the range of the rest.
+  private final double covered;
+
   private long[] words;
   private int room;
 
   private BloomFilter(long records, int pieceRecords, long bits) {
     this.bits = bits;
+    covered = 1;
     this.pieceRecords = pieceRecords;
     pieces = Math.toIntExact(Math.ceilDiv(records, pieceRecords));
     pieceWords = Math.toIntExact(Math.ceilDiv(bits, (long) pieces * Long.SIZE));
@@ -50,6 +59,20 @@ public final class BloomFilter {
         PATTERNS[
             Math.clamp(Math.round(0.6 * (double) bits / (double) records), 1, MOST_BITS_SET) - 1];
     hashes = new long[Math.min(STAGE, pieceRecords)];
+  }
+
+  /// The first pieces of another, and then one that passes everything.
+  private BloomFilter(BloomFilter source, int kept) {
+    pieces = kept + 1;
+    pieceRecords = source.pieceRecords;
+    pieceWords = source.pieceWords;
+    patterns = source.patterns;
+    hashes = source.hashes;
+    bits = (long) pieces * pieceWords * Long.SIZE;
+    covered = source.covered * kept / (source.firsts.size - (source.covered < 1 ? 1 : 0));
+    firsts.addAll(source.firsts.values, 0, pieces);
+    words = Arrays.copyOf(source.words, pieces * pieceWords);
+    Arrays.fill(words, kept * pieceWords, words.length, -1);
   }
 
   /// For [#addAscending]. It grows if it gets more records than expected.
@@ -68,6 +91,23 @@ public final class BloomFilter {
   /// Its size with the records that it expected, and more if it has grown.
   public long bits() {
     return bits + (long) Math.max(0, firsts.size - pieces) * pieceWords * Long.SIZE;
+  }
+
+  /// A copy of a complete filter that fits fewer bits by leaving out the end of its key range, or
+  /// null if nothing would be left. That takes far less time than building a sparser one.
+  public @Nullable BloomFilter truncatedTo(long mostBits) {
+    long kept = Math.min(mostBits / Long.SIZE / pieceWords, firsts.size) - 1;
+    return kept > 0 ? new BloomFilter(this, (int) kept) : null;
+  }
+
+  /// About what share of absent pairs it passes.
+  public double falsePositives() {
+    return 1 - covered + covered * falsePositives((double) pieceWords * Long.SIZE / pieceRecords);
+  }
+
+  /// The same for a filter with so many bits a record.
+  public static double falsePositives(double bitsPerRecord) {
+    return Math.pow(2, -bitsPerRecord / HALVING_BITS);
   }
 
   public void addAscending(long[] records, int from, int to) {

@@ -1,10 +1,12 @@
 package reach.store.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static reach.store.record.BloomFilter.MOST_BITS_PER_RECORD;
 
 import java.util.Arrays;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import reach.store.record.BloomFilter;
 import reach.store.record.Probe;
@@ -47,6 +49,20 @@ class FilterSharesTest {
       assertThat(passing(filter, records, 0)).isEqualTo(1);
       assertThat(passing(filter, records, 2)).as("%d bits", bits[i]).isLessThan(passed[i]);
     }
+  }
+
+  @Test
+  void aTruncatedFilterStillPassesAllItsPairs() {
+    long[] records = LongStream.range(0, 1_000_000).map(pair -> pair << 2).toArray();
+    var filter = BloomFilter.ofAscending(records.length, 10_000_000);
+    filter.addAscending(records, 0, records.length);
+    for (long bits : new long[] {8_000_000, 4_000_000}) {
+      filter = filter.truncatedTo(bits);
+      assertThat(filter.bits()).isLessThanOrEqualTo(bits);
+      assertThat(passing(filter, records, 0)).isEqualTo(1);
+      assertThat(passing(filter, records, 2)).isCloseTo(filter.falsePositives(), within(0.02));
+    }
+    assertThat(filter.truncatedTo(1_000_000)).isNull();
   }
 
   private static double passing(BloomFilter filter, long[] records, long offset) {
