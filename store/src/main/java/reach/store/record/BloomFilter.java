@@ -22,7 +22,7 @@ public final class BloomFilter {
   /// About this many more bits a record halve the false positives.
   public static final double HALVING_BITS = 1.5;
 
-  private static final int PIECE_RECORDS = 1 << 17;
+  private static final int PIECE_RECORDS = 1 << 15;
   private static final int STAGE = 512;
   private static final int MOST_BITS_SET = 5;
 
