@@ -43,7 +43,7 @@ The tail fell by a third or more in every pair, and throughput did not clearly m
 - **On one 32-core machine with deep data, the p99 is 31 to 47 s and the median 0.45 s.** The mean must be 80 over 18 plans a second, or 4.4 s, and dear plans seem to bear all of it in the queue for large queries. We did not
   profile this. One queue in order of arrival should give a p99 near 10 s, but cheap plans would then wait for dear ones. A plan that outgrows its reservation also starts again, which wastes work.
 - **A change costs a replica 3.6 to 5 µs on deep data on these machines,** which is half a core at 111,000 a second. It is nearly all cache misses in looking the pair up.
-- **Replicas of a group merge at the same time,** since they hold the same data. The group then has no fast replica to turn to.
+- **Replicas of a group merge at the same time,** since they hold the same data. The group then has no fast replica to turn to. They have since been [put out of step](change-cost.md#merging-at-different-times).
 - **A reader could keep the view that was current at its snapshot,** and undo nothing. That holds old memtables in the heap, and was not built.
 - **Loading by segment is bound by the log nodes' network.** Every pair carries a 12-byte fingerprint, and three of the ten log nodes were at 98% while shard nodes were at a third.
 

@@ -9,7 +9,7 @@ import java.util.Optional;
 /// @param maxRuns the most runs that a partition keeps
 /// @param maxRecords a partition with more is rewritten in pieces
 /// @param filterRecords the most records in all partitions' third and later runs. Those must have
-///   Bloom filters, so that a look-up reads at most two pages.
+///   Bloom filters, so that a look-up reads about two pages at most.
 public record MergePolicy(int maxRuns, long maxRecords, long filterRecords) {
   /// Dead records may be one in this many of the live ones.
   private static final int GARBAGE_SHARE = 8;
