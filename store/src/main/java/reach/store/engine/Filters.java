@@ -48,9 +48,12 @@ final class Filters {
     List<Run> runs = bySize(views.index());
     while (room(runs) < 0) {
       FilterShares shares = sharesOf(runs);
-      Run largest = Collections.max(runs, Comparator.comparingLong(run -> bitsOf(run) - shares.bitsFor(run.records())));
+      Run largest =
+          Collections.max(
+              runs, Comparator.comparingLong(run -> bitsOf(run) - shares.bitsFor(run.records())));
       BloomFilter filter = largest.filter();
-      largest.setFilter(filter == null ? null : filter.truncatedTo(shares.bitsFor(largest.records())));
+      largest.setFilter(
+          filter == null ? null : filter.truncatedTo(shares.bitsFor(largest.records())));
     }
   }
 
@@ -67,7 +70,9 @@ final class Filters {
       for (Run run : runs) {
         long share = shares.bitsFor(run.records());
         BloomFilter filter = run.filter();
-        double spared = (filter == null ? 1 : filter.falsePositives()) - BloomFilter.falsePositives((double) share / (double) run.records());
+        double spared =
+            (filter == null ? 1 : filter.falsePositives())
+                - BloomFilter.falsePositives((double) share / (double) run.records());
         if (spared > WORTH_BUILDING && share - bitsOf(run) <= room) {
           build(run, share);
           return true;

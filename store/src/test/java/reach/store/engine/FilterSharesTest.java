@@ -62,7 +62,7 @@ class FilterSharesTest {
       assertThat(passing(filter, records, 0)).isEqualTo(1);
       assertThat(passing(filter, records, 2)).isCloseTo(filter.falsePositives(), within(0.02));
     }
-    assertThat(filter.truncatedTo(1_000_000)).isNull();
+    assertThat(filter.truncatedTo(1_000)).isNull();
   }
 
   private static double passing(BloomFilter filter, long[] records, long offset) {
