@@ -21,6 +21,9 @@ Each store was loaded by segment, and then took the benchmark's scattered change
 | deep, 17M, in snapshots of 250 | 958 | 882 |
 | loading 120M deep pairs by segment | 264 | 246 |
 
+Six real nodes on six cores took 500,000 deep changes a second, after a load of 50M pairs. Following the log cost 570 a change at each replica, flushing and merging 90, and the checked answers were right.
+The old build was not run beside them.
+
 ## The limit
 
 A cache miss that waits for another took 200 to 600 ns there. Overlapped ones took 15 to 25 each, even within one page, and nearly all were overlapped already. So a change costs its
