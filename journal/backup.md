@@ -55,3 +55,11 @@ The same step empties a cluster whose restore met a damaged backup, so an older 
 
 A backup or restore is a *job* with a lease of 30 s, which the caller renews by polling. A gateway's job polls the shard nodes' jobs in the same way. So when anything dies, everything below it stops and
 gives up its links, and the catalog holds nothing about backups. At first the command polled one gateway at a time. A paused gateway would then have held a poll for the whole lease, so polls are now hedged.
+
+## Under faults
+
+One run of ten minutes had 6 nodes, every kind of change, and 24 faults, from pauses and partitions to power loss, damaged files and a full disk (`--seed 24 --restores 6`). Of 92 backups, the harness killed
+15, and the other 77 finished. Six were restored into other groups, with all nodes or one killed midway, and each gave the old cluster's answers.
+
+One fault was found by reading. A backup named its cluster by the history's id alone, but a recorded loss takes snapshot numbers back within one history, so a backup from before it would have
+stayed the newest. It now uses the name that answers give.

@@ -171,6 +171,7 @@ final class ClusterRestore {
             || (++failures == MAX_FAILURES && hopeful.decrementAndGet() == 0)) {
           throw refusal;
         }
+        job.check();
         giveBack(group);
         job.report("trying again, after: " + refusal.detail());
         scheduler.await(loaded, Timing.IDLE_PERIOD);
