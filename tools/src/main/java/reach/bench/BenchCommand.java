@@ -37,7 +37,7 @@ import reach.generate.Recipe;
     name = "bench",
     description = "Loads synthetic data, runs planners during ingest, and checks their answers.",
     sortOptions = false,
-    subcommands = {CheckCommand.class, PeersCommand.class, PathsCommand.class})
+    subcommands = {CheckCommand.class, WaitsCommand.class, PeersCommand.class, PathsCommand.class})
 public final class BenchCommand implements Callable<Integer> {
   enum Phase {
     LOAD,

@@ -12,7 +12,6 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import reach.bench.check.Audit;
 import reach.bench.history.History;
-import reach.bench.history.Run;
 import reach.bench.report.Report;
 
 /// `reach bench check`.
@@ -40,9 +39,7 @@ final class CheckCommand implements Callable<Integer> {
     Audit audit = options.audit(history);
     Report report = new Report(spec.commandLine().getOut(), history.runs().getFirst().recipe());
     if (waits) {
-      List<Run> timed = history.runs().stream().filter(run -> run.windowMicros() > 0).toList();
-      report.warmUp(timed, "warm-up");
-      report.waits(timed);
+      report.pooled(history.runs());
     }
     report.audit(audit);
     return report.finish(audit.broken());

@@ -74,8 +74,15 @@ public final class Report {
     }
   }
 
+  /// Gives the warm-ups and windows of plan phases that ran at the same time.
+  public void pooled(List<Run> runs) {
+    List<Run> timed = runs.stream().filter(run -> run.windowMicros() > 0).toList();
+    warmUp(timed, "warm-up");
+    waits(timed);
+  }
+
   /// Gives the waits of the runs' warm-ups, apart from those of their windows.
-  public void warmUp(List<Run> runs, String label) {
+  private void warmUp(List<Run> runs, String label) {
     List<Run> early = runs.stream().filter(run -> run.warmUpMicros() > 0).map(Run::warmUp).toList();
     if (!early.isEmpty()) {
       Waits waits = new Waits(early);
@@ -85,7 +92,7 @@ public final class Report {
   }
 
   /// Pools the waits of runs that were made at the same time, and sums their rates.
-  public void waits(List<Run> runs) {
+  private void waits(List<Run> runs) {
     Waits waits = new Waits(runs);
     print(waits.table("window"));
     summary.addFirst(waits.compactTable().toString().stripTrailing());
