@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import reach.base.Deadline;
@@ -41,6 +42,11 @@ final class BlockCommitter {
 
   /// How fast one block moves when it shares saturated log nodes with many others.
   private static final int CONGESTED_BYTES_PER_MILLI = 1_000;
+
+  /// A block of this size goes to the quickest three of the next few log nodes.
+  private static final int BULK_BYTES = 2 << 20;
+
+  private static final int BULK_CHOICES = 6;
 
   private final Host host;
   private final ManifestClient manifest;
@@ -112,26 +118,30 @@ final class BlockCommitter {
     Layout layout = manifest.layout();
     int copies = layout.copies(Role.LOG);
     Duration delay = LogNode.hedgeDelay(block.length);
-    // In a bulk load, large blocks queue for seconds. Copying or resending them then would leave
-    // the
-    // log nodes with nothing but wasted work.
+    // In a bulk load, large blocks queue for seconds. Copying or resending them then would
+    // leave the log nodes with nothing but wasted work.
     long queueing = block.length / CONGESTED_BYTES_PER_MILLI;
     Duration maxDelay = Timing.MAX_HEDGE_DELAY.plusMillis(queueing);
     Deadline attempt = deadline.atMost(Timing.ATTEMPT_TIMEOUT.plusMillis(3 * queueing));
     var call = new Hedger.Call(LogNode.PUT, block, delay, maxDelay, attempt);
-    List<Member> holders = host.hedger().callQuorum(candidates(layout), copies, call);
+    List<Member> holders = host.hedger().callQuorum(candidates(layout, block.length), copies, call);
     invariant(Set.copyOf(holders).size() >= copies, "a block has too few copies to commit");
     return holders.stream().map(Member::name).toList();
   }
 
   /// The log nodes in ring order from this gateway's place. One from each failure domain comes
   /// first, and slow or silent nodes come last.
-  private List<Member> candidates(Layout layout) {
+  private List<Member> candidates(Layout layout, int blockBytes) {
     Member self = host.config().self();
     // Shard nodes write blocks during a restore.
     List<Member> writers = layout.ring(self.has(Role.GATEWAY) ? Role.GATEWAY : Role.SHARD);
     var ring =
         layout.ringFrom(Role.LOG, Math.max(0, writers.indexOf(self)), Math.max(1, writers.size()));
+    if (blockBytes >= BULK_BYTES) {
+      // Otherwise a bulk load would go at the pace of the slowest log node.
+      var near = ring.subList(0, Math.min(ring.size(), BULK_CHOICES));
+      Collections.copy(near, host.hedger().quickestFirst(LogNode.PUT, near));
+    }
     var spread = new ArrayList<Member>();
     var others = new ArrayList<Member>();
     for (Member log : host.hedger().healthyFirst(LogNode.PUT, manifest.silentLast(ring))) {

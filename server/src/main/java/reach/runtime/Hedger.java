@@ -3,7 +3,10 @@ package reach.runtime;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -178,6 +181,16 @@ public final class Hedger {
   public List<Member> healthyFirst(String method, List<Member> candidates) {
     return Peer.healthyFirst(
         candidates, node -> health.peer(method, node.rpc()), Liveness::isUnreachable);
+  }
+
+  /// The candidates by how long this method is likely to wait at each. Equals keep their order.
+  public List<Member> quickestFirst(String method, List<Member> candidates) {
+    // Costs are read once, since they change during a sort.
+    Map<Member, Long> costs = new HashMap<>();
+    candidates.forEach(node -> costs.put(node, health.peer(method, node.rpc()).cost()));
+    return candidates.stream()
+        .sorted(Comparator.comparing(node -> costs.getOrDefault(node, 0L)))
+        .toList();
   }
 
   /// Whether a replica has lately been neither slow, silent nor refusing.

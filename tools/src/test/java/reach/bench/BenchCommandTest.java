@@ -60,9 +60,11 @@ class BenchCommandTest {
           .contains("cannot mix");
       assertThat(bench(gateway, "--phases=plan", "--seed=2").output()).contains("cannot mix");
     }
-    assertThat(run(List.of("waits", folder.resolve("0003-part0.run.gz").toString())).output())
+    assertThat(
+            run(List.of("waits", folder.resolve("history/0002-part0.run.gz").toString())).output())
         .contains("warm-up, wait", "plans/s");
-    assertThat(run(List.of("waits", folder.resolve("0001-part0.run.gz").toString())).output())
+    assertThat(
+            run(List.of("waits", folder.resolve("history/0001-part0.run.gz").toString())).output())
         .contains("no plan phase");
     Outcome check = run(List.of("check", "--waits", folder.toString()));
     assertThat(check.output())
