@@ -13,6 +13,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import reach.bench.workload.Mix;
 import reach.generate.Count;
 import reach.generate.Recipe;
 import reach.generate.Shape;
@@ -52,7 +53,10 @@ public final class DensityCommand implements Callable<Integer> {
   @Option(names = "--groups", description = "The groups of three shards that a plan asks.")
   private int groups = 200;
 
-  @Option(names = "--plans", description = "How many questions of the benchmark's mix to ask.")
+  @Option(names = "--mix", description = "The benchmark's questions: standard, or new-targets.")
+  private Mix mix = Mix.STANDARD;
+
+  @Option(names = "--plans", description = "How many questions of the mix to ask.")
   private int plans = 100;
 
   @Option(names = "--live-seconds", description = "How long the step `live` lasts.")
@@ -77,6 +81,7 @@ public final class DensityCommand implements Callable<Integer> {
         new Study(
             dir,
             new Recipe(Shape.DEEP, seed, pairs),
+            mix,
             new Sharding(3 * groups, groups),
             requireNonNull(spec).commandLine().getOut());
     for (Step step : steps) {

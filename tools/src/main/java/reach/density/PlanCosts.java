@@ -34,12 +34,14 @@ import reach.store.Store;
 final class PlanCosts {
   /// One plan's costs.
   ///
+  /// @param heldBytes the most memory that the solver would have reserved for it
   /// @param requests what one shard was asked in each round
   record Cost(
       QueryClass kind,
       long surveyNanos,
       long solveNanos,
       long sentBytes,
+      long heldBytes,
       List<Copies.Work> work,
       List<byte[]> requests) {
 
@@ -63,6 +65,19 @@ final class PlanCosts {
     double shardNanos() {
       return work.stream().mapToLong(Copies.Work::nanos).sum();
     }
+  }
+
+  /// Limits nothing, and remembers the largest claim.
+  private static final class PeakMemory implements WorkLimit {
+    private long bytes;
+
+    @Override
+    public void holdBytes(long total) {
+      bytes = Math.max(bytes, total);
+    }
+
+    @Override
+    public void checkpoint() {}
   }
 
   private static final int WORKERS = Math.min(4, Runtime.getRuntime().availableProcessors());
@@ -95,12 +110,14 @@ final class PlanCosts {
     long start = Meter.cpuNanos();
     var job = new PlanQuery(question.request(), names).survey(sizes);
     long surveyed = Meter.cpuNanos();
-    job.run(new Query.Setting(snapshot, 1, SketchSpec.DEFAULT, gather, WorkLimit.NONE));
+    var memory = new PeakMemory();
+    job.run(new Query.Setting(snapshot, 1, SketchSpec.DEFAULT, gather, memory));
     return new Cost(
         question.kind(),
         surveyed - start,
         Meter.cpuNanos() - surveyed,
         copies.sentBytes(),
+        memory.bytes,
         copies.work(),
         copies.requests());
   }
@@ -113,6 +130,7 @@ final class PlanCosts {
             "MB out",
             "MB back",
             "most",
+            "most MB held",
             "ranking ms",
             "solving ms",
             "mean group ms",
@@ -128,6 +146,7 @@ final class PlanCosts {
                     new Spread(some, Cost::sentBytes).mean() / 1e6,
                     new Spread(some, Cost::replyBytes).mean() / 1e6,
                     new Spread(some, Cost::replyBytes).max() / 1e6,
+                    new Spread(some, Cost::heldBytes).max() / 1e6,
                     new Spread(some, Cost::surveyNanos).mean() / 1e6,
                     new Spread(some, Cost::solveNanos).mean() / 1e6,
                     new Spread(some, Cost::shardNanos).mean() / 1e6 / sharding.groups(),

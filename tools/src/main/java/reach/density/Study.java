@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.roaringbitmap.RoaringBitmap;
+import reach.bench.workload.Mix;
 import reach.bench.workload.Workload;
 import reach.generate.Generator;
 import reach.generate.Recipe;
@@ -41,14 +42,14 @@ final class Study {
   private final Workload workload;
   private List<PlanCosts.Cost> lastPlans = List.of();
 
-  Study(Path parent, Recipe recipe, Sharding sharding, PrintWriter out) {
+  Study(Path parent, Recipe recipe, Mix mix, Sharding sharding, PrintWriter out) {
     this.sharding = sharding;
     this.out = out;
     Generator data = recipe.generator();
     dir = parent.resolve(recipe.shape() + "-" + recipe.pairs() + "-" + recipe.seed());
     names = new SourceNames(data);
     batches = new Batches(data);
-    workload = new Workload(data);
+    workload = new Workload(data, mix);
   }
 
   void load() throws IOException, InterruptedException, ExecutionException {

@@ -68,7 +68,7 @@ class DensityTest {
     int exitCode = run("load", "plans", "live");
     assertThat(exitCode).as(output::toString).isZero();
     assertThat(output.toString())
-        .contains("ns a pair", "all sizes", "columns", "in all: ", "blocks read");
+        .contains("ns a pair", "all sizes", "most MB held", "columns", "in all: ", "blocks read");
   }
 
   private int run(String... steps) {
