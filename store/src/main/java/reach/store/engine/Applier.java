@@ -24,9 +24,6 @@ final class Applier {
   /// time of a restart and the tables' share of the writes.
   private static final int LOG_TO_TABLES = 2;
 
-  /// A snapshot with more changes than this many memtables take is huge.
-  private static final int HUGE_MEMTABLES = 2;
-
   /// Small snapshots start their disk reads together, up to this many bytes of them.
   private static final int PREFETCH_BYTES = 1 << 15;
 
@@ -107,7 +104,7 @@ final class Applier {
     for (LogEntry entry : entries) {
       records += entry instanceof LogEntry.Changed changed ? changed.lists().length : 0;
     }
-    return records > (long) HUGE_MEMTABLES * folder.limits().memtableRecords();
+    return folder.limits().isHuge(records);
   }
 
   private Memory logged(Memory before, long snapshot, List<LogEntry> entries) {

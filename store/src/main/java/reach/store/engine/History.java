@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.store.log.LogFile;
@@ -168,7 +169,12 @@ final class History {
     try {
       for (Generation generation : generations) {
         if (wanted[0] && generation.last() > after && generation.first() <= through) {
-          generation.log().read(after, frames);
+          Delta held = onlyDeltaOf(generation);
+          if (held == null) {
+            generation.log().read(after, frames);
+          } else {
+            wanted[0] = visitor.test(held);
+          }
         }
       }
       return wanted[0];
@@ -178,6 +184,16 @@ final class History {
       // A view does not keep a log from being deleted.
       throw after < views.index().trimmed() ? expired(after) : refusal;
     }
+  }
+
+  /// The changes of a generation of one snapshot, such as a huge one, while a memtable has them.
+  private @Nullable Delta onlyDeltaOf(Generation generation) {
+    return view.memory().memtables().stream()
+        .filter(memtable -> memtable.generation().number() == generation.number())
+        .filter(_ -> generation.first() == generation.last())
+        .flatMap(memtable -> memtable.deltas().stream())
+        .findAny()
+        .orElse(null);
   }
 
   private static Refusal expired(long snapshot) {

@@ -58,6 +58,11 @@ record Limits(
     return memtableRecords * (CHANGE_BYTES / Integer.BYTES);
   }
 
+  /// Whether a snapshot has so many changes that the heap must never hold them twice.
+  boolean isHuge(long records) {
+    return records > 2L * memtableRecords;
+  }
+
   MergePolicy policyFor(TreeName tree) {
     return new MergePolicy(
         MAX_RUNS, partitionRecords, tree.equals(TreeName.LISTS) ? filterRecords : Long.MAX_VALUE);

@@ -11,8 +11,8 @@ import java.util.List;
 record Recent(long after, List<Delta> deltas, long records) {
   private static final int MOST_DELTAS = 512;
 
-  /// They hold at most one record for this many of a full memtable. The newest is kept whatever its
-  /// size, since its step is about to be read and the tables hold its records anyway.
+  /// They hold at most one record for this many of a full memtable. The newest may be larger,
+  /// unless it is huge, since its step is about to be read.
   private static final int MEMTABLE_SHARE = 2;
 
   /// Covers no snapshot so far.
@@ -30,7 +30,8 @@ record Recent(long after, List<Delta> deltas, long records) {
     long room = limits.memtableRecords() / MEMTABLE_SHARE;
     long kept = records + newest.records();
     int first = 0;
-    while ((kept > room && first < deltas.size()) || all.size() - first > MOST_DELTAS) {
+    int droppable = limits.isHuge(newest.records()) ? all.size() : deltas.size();
+    while ((kept > room && first < droppable) || all.size() - first > MOST_DELTAS) {
       kept -= all.get(first++).records();
     }
     long dropped = first == 0 ? after : all.get(first - 1).last();

@@ -37,6 +37,8 @@ public final class Tables {
   /// About what it takes to count a snapshot of 10,000 changes.
   private static final long RETRY_NANOS = 200_000;
 
+  private static final int MOST_KEPT_RECORDS = 1 << 20;
+
   private final HouseholdTable households = new HouseholdTable();
   private final SizeTable sizes = new SizeTable();
   private final StampedLock lock = new StampedLock();
@@ -62,6 +64,11 @@ public final class Tables {
       var update = new Update(lists, rows);
       newest.next = update;
       newest = update;
+      if (lists.length > MOST_KEPT_RECORDS) {
+        // A reader needs only the updates after its own, so an empty one lets this be collected.
+        newest = new Update(new long[0], new long[0]);
+        update.next = newest;
+      }
       sizes.addAll(lists);
       return households.addDegrees(rows);
     } finally {
