@@ -53,7 +53,7 @@ too, but with a single batch in flight. `--remove` needs no lanes, as removals c
 
 The gateway must know a load's segments in order to bound its commit, and the batches went to any gateways. Summing sizes batch by batch would count a
 segment once for each batch that names it. So the manifest keeps each open load's segments as a bitmap, which is why a load has at most 500,000.
-The limit of 4,000,000 pairs a group aims at one second. These are the waits of a count sent just after a commit, for a segment of 1.5M households in
+The limit of 4,000,000 pairs a group aims at one second. It was chosen from the waits of a count sent just after a commit, for a segment of 1.5M households in
 one group, which is a group's share of production's largest. One node held nothing else, all in memory, on a machine with three times more work than cores.
 An idle count took 0.02 to 0.04 s. A store that must read its disk will take longer.
 
