@@ -16,9 +16,9 @@ Of each choice below, only the option in bold was built. The figures for the oth
 | A replica's files, skipped if the place has their name | A copied replica keeps its source's names, and both then append other bytes to the same change log. A name and a length can so stand for two contents. A file of 0.7 GB also needs a multipart upload, with parts to clean up after a crash. |
 | **A replica's files, cut into chunks that are named by their SHA-256** | Equal names mean equal bytes, so overlapping backups cannot harm each other. No object is large. Of a growing change log, only the end is sent. |
 
-After 1% more pairs, a backup of 20M pairs sent 0.8% of its size, and one of 200M sent 3.4%.
+After 1% more pairs, a backup of 20M pairs sent 0.8% of its size, and three of 200M sent 1.6% to 5%.
 
-The price is that every backup reads and hashes one replica of each group. Taking the checksums from the last list would avoid that, but a backup with no change takes only 3 s
+The price is that every backup reads and hashes one replica of each group. Taking the checksums from the last list would avoid that, but a backup with no change takes only 4 s
 for 200M pairs, and the scrub reads all three replicas far more often. Reading everything also lets each file be checked against the store's own checksums. A first design checked only files with a
 new chunk. That was wrong: a damaged file's chunks are in the place after the first attempt, so the second would have passed it.
 
@@ -32,7 +32,7 @@ space without one, and is also the only sure way to drop an erased household.
 | option | result |
 |---|---|
 | Put the files in place | It is a plain copy, but works only for the same groups. Every replica would have to take on another cluster's identity, snapshot and segment numbers, and the files hold changes from after the backup's snapshot. |
-| **Read the snapshot from the files, and load it through the log** | One path serves any groups, drops unused names, and has the log's durability. 200M pairs took 50 s, where loading them from CSV took 73 s. |
+| **Read the snapshot from the files, and load it through the log** | One path serves any groups, drops unused names, and has the log's durability. On 6 cores 200M pairs took 62 s, where generating and loading them took 124 s. |
 
 A restore only adds and erases, so its blocks need no idempotency keys. But a late one could bring back a pair that a user has since removed, so each names its restore, and the catalog
 refuses it once that has ended.
