@@ -2,11 +2,12 @@ package reach.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import reach.sketch.Household;
 
 /// What a check found in its inputs, by which a user can tell that they are read as meant. Safe to
 /// share between threads.
@@ -45,13 +46,14 @@ public final class Census {
   /// which gives a standard error of at most 0.15%.
   public static final class DistinctCount {
     private static final int MOST_KEPT = 1_000_000;
+    private static final Hasher64 HASHER = Hashing.xxh3_64();
 
     private final LongSet kept = new LongOpenHashSet();
     private volatile int zeroBits;
 
     /// Says whether the ID is known to be new.
     private boolean add(byte[] id) {
-      long hash = Household.of(id, 0, id.length).position();
+      long hash = HASHER.hashBytesToLong(id);
       return isSampled(hash) && keep(hash);
     }
 
