@@ -206,6 +206,11 @@ final class LocalCluster implements AutoCloseable {
     return "http://" + Switchboard.FRONT.getHostAddress() + ":" + port(name);
   }
 
+  /// The first port after its last node's.
+  int nextPort() {
+    return port(names().getLast()) + PORTS_PER_NODE;
+  }
+
   List<String> names() {
     return listing().nodes.stream().map(Node::name).toList();
   }

@@ -24,7 +24,7 @@ record RestoreTrial(LocalCluster source, Path home, SplittableRandom random) {
     List<String> faults = new ArrayList<>();
     int groups = 1 + random.nextInt(5);
     try (var target =
-        new LocalCluster(home, NODES, 97, groups, TestPorts.reserve(), LocalCluster.LAUNCHER)) {
+        new LocalCluster(home, NODES, 97, groups, source.nextPort(), LocalCluster.LAUNCHER)) {
       Path log = home.resolve("restore.log");
       String[] restore = {"restore", "--from", place, "--snapshot", String.valueOf(snapshot)};
       List<Reply> glimpses = new ArrayList<>();
