@@ -11,7 +11,7 @@ final class MixOption {
   @Option(
       names = "--mix",
       description =
-          "The questions: standard, or new-targets. The classic shapes have a mix of their own.")
+          "The questions: standard, warm or new-targets. The classic shapes have their own mix.")
   private @Nullable Mix mix;
 
   Mix forShape(Shape shape) {

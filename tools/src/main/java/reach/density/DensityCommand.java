@@ -53,7 +53,7 @@ public final class DensityCommand implements Callable<Integer> {
   @Option(names = "--groups", description = "The groups of three shards that a plan asks.")
   private int groups = 200;
 
-  @Option(names = "--mix", description = "The benchmark's questions: standard, or new-targets.")
+  @Option(names = "--mix", description = "The benchmark's questions, such as new-targets.")
   private Mix mix = Mix.STANDARD;
 
   @Option(names = "--plans", description = "How many questions of the mix to ask.")

@@ -28,6 +28,9 @@ public enum Mix {
       share(QueryClass.SOME_PLACES, 2, 0, 1),
       share(QueryClass.FEW_PLACES, 3, 0, 0)),
 
+  /// The standard mix's classes and themes, with every question warm.
+  WARM(STANDARD.rota.stream().map(turn -> new Turn(turn.kind(), Novelty.WARM))),
+
   /// Every target is a new list of places.
   NEW_TARGETS(
       share(QueryClass.MANY_PLACES, 0, 0, 33),

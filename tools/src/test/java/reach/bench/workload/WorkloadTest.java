@@ -115,6 +115,17 @@ class WorkloadTest {
   }
 
   @Test
+  void theWarmMixAsksTheStandardClassesWithTheirThemes() {
+    Workload standard = new Workload(Generator.of(Shape.WIDE, 4, 1_000_000));
+    Workload warm = new Workload(Generator.of(Shape.WIDE, 4, 1_000_000), Mix.WARM);
+    for (long number = 0; number < 100; number++) {
+      assertThat(Mix.WARM.novelty(number)).isEqualTo(Novelty.WARM);
+      assertThat(warm.question(number))
+          .isEqualTo(standard.question(Mix.STANDARD.kind(number), number));
+    }
+  }
+
+  @Test
   void newTargetsAreListsOfPlacesWhoseBestPicksAreLocal() {
     Generator data = Generator.of(Shape.WIDE, 4, 20_000_000);
     Workload workload = new Workload(data, Mix.NEW_TARGETS);
