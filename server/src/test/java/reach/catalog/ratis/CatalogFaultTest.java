@@ -169,6 +169,34 @@ final class CatalogFaultTest {
     }
   }
 
+  /// The old disk is still in the deposed leader's term, so with it that leader seems to have a
+  /// majority.
+  @Test
+  void aVoterOnAnOldDiskCannotVouchForADeposedLeader() throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.write(1);
+      voters.assertRepaired(voters.all());
+      int old = voters.leader();
+      int forgetful = voters.allBut(old)[0];
+      Path backup = voters.backUp(forgetful);
+      synchronized (voters.server(old).ratis().orElseThrow().division()) {
+        voters.isolate(old);
+        voters.write(5);
+        voters.stop(voters.allBut(old));
+        voters.restore(forgetful, backup);
+        voters.start(forgetful);
+        voters.network.heal();
+        Voters.until(() -> voters.server(forgetful).ratis().isPresent());
+        assertThat(voters.server(old).isLeader()).isTrue();
+        assertThatThrownBy(() -> readFrom(voters, Duration.ofSeconds(2), old))
+            .isInstanceOf(Refusal.class);
+      }
+      voters.heal();
+      voters.start(voters.allBut(old)[1]);
+      voters.assertNothingLost();
+    }
+  }
+
   @Test
   void aDeposedLeaderThatStillReachesTheVotersLearnsThatItsStateIsOld() throws IOException {
     try (Voters voters = new Voters(root, 3)) {

@@ -18,6 +18,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import reach.change.Change;
+import reach.change.ErasureSlices;
+import reach.change.PairBatch;
+import reach.change.SliceFormat;
+import reach.sketch.Sharding;
 import reach.store.HouseholdNumbers;
 import reach.store.PairBuffer;
 import reach.store.PairKeys;
@@ -52,6 +57,27 @@ class PairCacheTest {
         }
       }
       held.forEach(SnapshotReader::close);
+    }
+  }
+
+  /// With the smaller memtables, a correction can also be too large to stay among the recent
+  /// changes.
+  @ParameterizedTest
+  @CsvSource({"1, 60000", "2, 8000", "3, 700", "4, 60"})
+  void soDoTheyAcrossReplacementsDeletionsAndErasures(long seed, int memtable) throws IOException {
+    var random = new Random(seed);
+    try (Store store = open(memtable)) {
+      for (int turn = 0; turn < 300; turn++) {
+        change(store, random);
+        try (SnapshotReader before = store.read(store.applied())) {
+          compare(before, random);
+          correct(store, random);
+          try (SnapshotReader after = store.read(store.applied());
+              SnapshotReader pinned = store.read(snapshotOf(store, random))) {
+            List.of(after, before, pinned).forEach(reader -> compare(reader, random));
+          }
+        }
+      }
     }
   }
 
@@ -115,6 +141,28 @@ class PairCacheTest {
     store.apply(List.of(randomPairs(random.nextLong(), pairs, HOUSEHOLDS, SEGMENTS, remove)));
     if (store.wantsFlush()) {
       Stores.settle(store, 0);
+    }
+  }
+
+  private static void correct(Store store, Random random) {
+    int[] segments = random.ints(2, 0, SEGMENTS).sorted().distinct().toArray();
+    var sharding = new Sharding(1, 1);
+    switch (random.nextInt(3)) {
+      case 0 -> store.apply(List.of(SliceFormat.write(new Change.Delete(segments))));
+      case 1 -> {
+        var erased = List.of(Stores.household(random.nextInt(HOUSEHOLDS)));
+        store.apply(List.of(ErasureSlices.ofFingerprints(erased, sharding)[0]));
+      }
+      default -> {
+        long load = store.applied();
+        var staged = new PairBatch();
+        random
+            .ints(random.nextInt(400), 0, HOUSEHOLDS)
+            .forEach(number -> staged.add(Stores.household(number), segments[0]));
+        byte[] declared = SliceFormat.write(new Change.Declare(load, segments));
+        store.apply(List.of(declared, staged.slices(sharding, load)[0]));
+        store.apply(List.of(SliceFormat.write(new Change.Commit(load))));
+      }
     }
   }
 
