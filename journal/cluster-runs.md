@@ -51,3 +51,54 @@ The tail fell by a third or more in every pair, and throughput did not clearly m
 
 - I took the first collapse for queries starving the replicas. On the next build a group fell behind while queries had a tenth of its cores.
 - I took hedges for the reason that a group's three replicas were all saturated. They had answered about as many calls as the idle ones.
+
+# Going up to 1,000 machines
+
+[The manual](../docs/scale.md) has the method and the final figures. The runs took 875 core-hours, 580 of them at 1,000. All had 80 planners and 2M changes a second, except the first.
+
+| nodes, groups | data | build | plans/s | p99, s | what it showed |
+|---|---|---|---|---|---|
+| 24, 200 | 100M wide; 16 planners | `a1c83b5` | 3.4 | 15.8 | 200 groups work. Scrubbing 50 replicas was half of a shard node's Java time. |
+| 98, 19 | 2B wide | `a1c83b5` | 33 | 8.1 | The load's first 50 s were lost to a storm of hedges. The busiest shard nodes were replicas that also relayed. With a replica of such a group killed and restarted, plans fell to 7 a second. |
+| 297, 57 | 2B deep | `ab3894b`, with what became `57b9d3c` | 39 | 10.1 | Gateways were 86% busy and shard nodes 57%. Faults gave a time-weighted p99 of 12 s and five refusals. 600 checked answers were all over 99.2%. |
+| 98, 17 | 2B deep | `07248dd` | 27, and 36 four minutes later | 14.4, 9.5 | Gateways were saturated. |
+| 98, 17 | 2B wide | the first form of `297ceb6`, on an earlier base | 37 | 7.5 | With 800 planners: 49 plans a second, a p99 of 27 s and ten refusals. |
+| 98, 17 | 400M deep | `297ceb6` | 28 | 16.5 | In the first 40 s after the load. **One plan waited 30.0 s,** and we did not find out why. |
+| 98, 17 | 20B deep | `2648c36` with `57b9d3c`; `297ceb6` | 2.5; 1.0 | 128; 91 | Replicas could not keep up with the changes. Scrubbing took a third of the slowest ones' cores. |
+| 996, 200 | 2B wide; deep | `297ceb6` | 62; 42 | 4.1; 7.2 | No role was over half busy at the median. |
+
+## What each change gained
+
+| change | evidence |
+|---|---|
+| A block is not hedged until one of its nodes has answered, and large ones get longer. | Before, log nodes took in 69 MB/s each while under 1M pairs a second were acknowledged. No later load collapsed. |
+| Large blocks go to the quickest three of six log nodes. | The load rose from 5.6M to 8.0M pairs a second, but slices shrank by a fifth in the same build. The log nodes' bytes rose by a tenth, which is this change's likely share. |
+| A replica's recent latency counts beside its load. | Switched on one warm cluster of 297, it made no difference without faults: 39 plans a second either way. The fall after a restart did not recur, but that run also had spares for its relays, so **its gain is not shown.** |
+| The default leaves spares for relays. | Replicas that relayed were at 99%, against a median of 69%. It was not timed alone. |
+
+## Tried, and not kept
+
+| idea | result |
+|---|---|
+| No hubs, at 57 groups | 24 to 33 plans a second, against 39. Hubs stay. |
+| The client prefers a quarter of the gateways for each pool and target | 32 and 36 plans a second on deep data, against 36.5 between them, and no fewer rounds. It was a few lines, and was not committed. |
+| No standing sketches on one-core gateways | About 43 plans a second either way, on 98 nodes. Gateways fell from 83% busy to 66%, shard nodes rose from 65% to 71%, and the tail was a fifth shorter. We left them on. |
+| No deputies | Not run. With deputies, the leader was already two thirds busy at 996 nodes, and saturated during the deep load. |
+
+## Where a wait goes at 996 nodes
+
+These are means over six gateways, in the first 100 s after the load.
+
+| seconds | wide | deep |
+|---|---|---|
+| rounds to the shards | 1.1, for 5.9 | 1.3, for 7.6 |
+| waiting for the sizes | 0.54 | 0.21 |
+| solving | 0.39 | 0.68 |
+| reading the snapshot | 0.03 | 0.03 |
+
+A round took about 180 ms while shard nodes were a third busy, and spent more on compiling than on queries. So fewer rounds, and a shorter tail within one, would gain more than cheaper shards.
+
+## Wrong guesses
+
+- Three saturated log nodes of ten looked like uneven placement. All ten moved about the same bytes; some machines were slower.
+- I scheduled faults as if they took effect at once. At 1,000 machines they ran up to 85 s late, so one phase had to be added for the kills.
