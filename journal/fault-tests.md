@@ -279,3 +279,44 @@ We compared every fault test of 0.3.0 with its successor. The harness and the si
 | `ScenarioTest` | It expects two polls of the log in each round, where there was one call. That is the long poll's cost. |
 | `OverloadTest` | Its flood no longer starves the pool of threads, and checks that searches pass instead. |
 | `HopelessPlanTest` | `LimitsTest` provokes the same 413 by another cause. |
+
+## Backups, unlogged reads and the store's cache
+
+The harness had not asked for a comparison or for lists inside `all_of`. It had also not read `unmatched`, counted every segment of a restored cluster, or sent it
+the erased households again, and it accepted any failed backup. It now does all of these. No test needed the rule that only a voter that has caught up may vouch for a leader.
+With that rule taken out, the new test of it fails, and the two older tests of deposed leaders pass.
+
+Reading the changes found two faults. [A backup misnamed its cluster](backup.md#under-faults) after a recorded loss. And messages between nodes had changed while the
+protocol's version had not, so a node left on 0.4.0 could have led, or answered from half of a restore.
+
+### Runs on a shared machine
+
+Each had 8 nodes on a 32-core machine that also ran other work. `1b0df54` and `db22a99` differ only in tests, tools and documents. All but seed 1 had every kind of change.
+**No run gave a wrong answer or lost a change, but four broke a promise about progress or waits.**
+
+| commit | seed | cores; highest load average | run | answers judged | worst error; quality | outcome |
+|---|---|---|---|---|---|---|
+| `0aca6fe` | 124 | 14, shared; 259 | the run that halted on `ceccc6e` | 4,275 | 0.52%; 99.3% | **`PROGRESS`, and `SHORT_WAIT` once** (7.4 s against 5.0). No closing audit, and 3,282 answers unjudged. |
+| `ca838c5` | 201 | 14, shared; 130 | 12 faults, mostly of voters; comparisons; 22 backups, 2 restored | 28,653 | 0.61%; 99.1% | Passed. |
+| `1b0df54` | 1 | 10; 147 | the standard 30 minutes and 80 planners: 47 faults of 29 kinds | 134,767 | 0.88%; 98.8% | Passed. |
+| `db22a99` | 124 | 8; 147 | the run that halted on `ceccc6e` | 11,069 | 0.53%; 99.3% | Passed, but its six minutes ended before `damaged_files`, `rollout` and `pause_one`. |
+| `db22a99` | 124 | 8, shared; 572 | just those three faults, for 4 minutes | 8,166 | 0.61%; 99.2% | **`PROGRESS`, and `SHORT_WAIT` four times.** No closing audit, and 1,950 answers unjudged. |
+| `db22a99` | 202 | 8, shared; 572 | 12 faults; long tail; comparisons; 33 backups, 2 restored | 57,443 | 0.85%; 99.0% | **`PROGRESS`: 466 refusals, and `SHORT_WAIT` four times.** |
+| `db22a99`, with later documents | 1 | 14, shared; 572 | `ChangesIT` | | | **`NO_REFUSAL` and `SHORT_WAIT`,** in its first pause. |
+
+- **The machine stalled for about 70 s** during the last three, until the kernel killed an unrelated process of 43 GB. All of seed 202's failures fall in that time, as do
+  three of seed 124's long waits and the pause in which `ChangesIT` failed. None of these runs was repeated.
+- **One long wait is not explained by that.** In the first pause of the shorter seed 124, a change took 22 s, and the catalog changed its leader several times. The JVMs were about a minute old,
+  and calls had been slow from 2 s before the pause. Other work was probably on those cores. The run's second pause cost 1.1 s.
+- **Evening out 72 groups is slow on busy cores.** A node that returns gets its 54 groups back one at a time. Each took about 1.3 s on cores of the run's own, and 6 s at a load of 200, which
+  outlasts the harness's four minutes. That broke `PROGRESS` in both failures of seed 124, the second time with the stall. Groups were still moving when each run stopped.
+
+The simulation passed seeds 0 to 499 on 7 nodes and 18 seeds on 48 at `1b0df54`. At `db22a99` it passed seeds 500 to 749, and 10 more on 48.
+
+### Upgrades
+
+Six nodes were given 5 million pairs by 0.3.0 or by `a1c83b5` (0.4.0), and then stopped, or killed with `SIGKILL`. In all four cases `626fcb9` opened them whole: every size and each of 40 exact counts equalled
+an independent model's. Tokens and sketch settings carried over, old pins got 410, and the old commands worked. From 0.4.0, so did a key's first answer, an open load and the erased households. Each cluster
+was then changed, checked offline, backed up and restored into other groups, and gave the same picks. No upgrade was run under the harness's load.
+
+A leader that was left running on 0.4.0 lost office and was shown as down, while the others took batches and answered. It rejoined once it was restarted.
