@@ -53,8 +53,10 @@ final class Renumbering {
 
   /// From a saved number to the new one.
   static IntUnaryOperator read(byte[] bytes) {
-    var in = new WireReader(Zstd.decompress(bytes));
-    var numbers = new IntArrayList();
+    byte[] steps = Zstd.decompress(bytes);
+    var in = new WireReader(steps);
+    // Nearly every step is one byte. A list that grew would need 1 GB for 100M names.
+    var numbers = new IntArrayList(steps.length);
     for (int last = UNUSED; in.hasMore(); ) {
       int step = (int) in.readVarint();
       last += step;

@@ -48,33 +48,40 @@ public record SnapshotExport(
     long pairs = 0;
     for (int bucket = 0; bucket < HouseholdNumbers.BUCKETS; bucket++) {
       for (int slot = 0; slot < reader.numbersIn(bucket); slot++) {
-        households.add(HouseholdNumbers.of(bucket, slot));
-        pairs += reader.degree(households.topInt());
-        if (pairs >= BATCH_PAIRS) {
+        int household = HouseholdNumbers.of(bucket, slot);
+        int degree = reader.degree(household);
+        if (pairs + degree > BATCH_PAIRS) {
           add(reader, households.toIntArray());
           households.clear();
           pairs = 0;
         }
+        households.add(household);
+        pairs += degree;
       }
     }
-    if (pairs > 0) {
-      add(reader, households.toIntArray());
-    }
+    add(reader, households.toIntArray());
   }
 
   private void add(SnapshotReader reader, int[] households) {
-    var batch = new PairBatch();
     reader.rows(
         households,
         (keys, count) -> {
-          for (int i = 0; i < count; ) {
-            int number = PairKeys.major(keys[i]);
-            Household household = household(reader, number);
-            for (; i < count && PairKeys.major(keys[i]) == number; i++) {
-              batch.add(household, segments.applyAsInt(PairKeys.minor(keys[i])));
-            }
+          // One household's row can be longer than the log's largest batch.
+          for (int from = 0; from < count; from += BATCH_PAIRS) {
+            add(reader, keys, from, Math.min(count, from + BATCH_PAIRS));
           }
         });
+  }
+
+  private void add(SnapshotReader reader, long[] keys, int from, int to) {
+    var batch = new PairBatch();
+    for (int i = from; i < to; ) {
+      int number = PairKeys.major(keys[i]);
+      Household household = household(reader, number);
+      for (; i < to && PairKeys.major(keys[i]) == number; i++) {
+        batch.add(household, segments.applyAsInt(PairKeys.minor(keys[i])));
+      }
+    }
     changes.accept(batch.slices(sharding));
   }
 

@@ -211,6 +211,29 @@ class BackupTest {
     }
   }
 
+  /// The log takes no batch over 32 MB, which one household's row can exceed.
+  @Test
+  void aGiantRowIsCutIntoBatches() throws IOException {
+    int segments = 9_000_000;
+    var row = new PairBatch();
+    IntStream.range(0, segments).forEach(segment -> row.add(Stores.household(1), segment));
+    Path folder = temp.resolve("giant");
+    try (LsmStore store = LsmStore.open(folder, IDENTITY)) {
+      store.apply(List.<byte[]>of(row.slices(ONE_GROUP)[0]));
+      store.flush();
+    }
+    var batches = new ArrayList<byte[]>();
+    new SnapshotExport(segment -> segment, ONE_GROUP, slices -> batches.add(slices[0]))
+        .run(folder, IDENTITY, 1);
+    assertThat(batches.stream().map(batch -> batch.length)).allMatch(bytes -> bytes < 3 << 20);
+    int[] exported =
+        batches.stream()
+            .flatMap(batch -> SliceFormat.read(batch).stream())
+            .flatMapToInt(change -> IntStream.of(((Change.Pairs) change).entries()))
+            .toArray();
+    assertThat(exported).isEqualTo(IntStream.range(0, segments).toArray());
+  }
+
   @Test
   void aReplicaWithDamageInAnyFileIsNotSaved() throws IOException {
     try (LsmStore store = open("store")) {
