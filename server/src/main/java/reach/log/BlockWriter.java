@@ -51,10 +51,12 @@ public final class BlockWriter {
 
   /// One request, and the answer that its block's step leaves for it.
   private record Waiting(
-      BlockParts parts,
-      ChangeRequest request,
-      Deadline deadline,
-      CompletableFuture<Saved> answer) {}
+      BlockParts parts, ChangeRequest request, Deadline deadline, CompletableFuture<Saved> answer) {
+    /// The catalog refuses a whole block for one request of a restore that has ended.
+    boolean goesAlone() {
+      return request.needsOwnBlock() || request.effect() instanceof ChangeRequest.Restored;
+    }
+  }
 
   private final Host host;
   private final ManifestClient manifest;
@@ -111,7 +113,9 @@ public final class BlockWriter {
       try {
         commit(next);
       } catch (Refusal refusal) {
-        all.forEach(waiting -> waiting.answer().completeExceptionally(refusal));
+        // A trouble that may pass is the cluster's, and the later blocks would meet it too.
+        List<Waiting> refused = refusal.reason().retryable() ? all : next;
+        refused.forEach(waiting -> waiting.answer().completeExceptionally(refusal));
       }
     }
     return all.stream().map(Waiting::answer).toList();
@@ -120,14 +124,14 @@ public final class BlockWriter {
   /// The first unanswered request, and all that can share its block.
   private static List<Waiting> nextBlock(List<Waiting> all) {
     List<Waiting> open = all.stream().filter(waiting -> !waiting.answer().isDone()).toList();
-    if (!open.isEmpty() && open.getFirst().request().needsOwnBlock()) {
+    if (!open.isEmpty() && open.getFirst().goesAlone()) {
       return open.subList(0, 1);
     }
     var keys = new HashSet<UUID>();
     var block = new ArrayList<Waiting>();
     for (Waiting waiting : open) {
       IdempotencyKey key = waiting.request().key();
-      if (!waiting.request().needsOwnBlock() && (key == null || keys.add(key.name()))) {
+      if (!waiting.goesAlone() && (key == null || keys.add(key.name()))) {
         block.add(waiting);
       }
     }

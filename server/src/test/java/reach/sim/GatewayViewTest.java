@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -40,27 +41,41 @@ class GatewayViewTest {
 
   /// Sends batches at once, and collects for each its snapshot or the reason for its refusal.
   private static List<Object> flood(Cluster cluster, int batches, byte[] slice) {
+    return flood(cluster, Collections.nCopies(batches, ChangeRequest.PLAIN), slice);
+  }
+
+  private static List<Object> flood(Cluster cluster, List<ChangeRequest> requests, byte[] slice) {
     SimNode gateway = cluster.nodes.getFirst();
     var outcomes = new ArrayList<>();
-    for (int batch = 0; batch < batches; batch++) {
+    for (ChangeRequest request : requests) {
       gateway.process.spawn(
           () -> {
             try {
               var parts = BlockParts.of(new byte[][] {slice});
-              outcomes.add(
-                  gateway.writer.append(parts, ChangeRequest.PLAIN, soon(gateway)).snapshot());
+              outcomes.add(gateway.writer.append(parts, request, soon(gateway)).snapshot());
             } catch (Refusal refusal) {
               outcomes.add(refusal.reason());
             }
           });
     }
-    cluster.await("every outcome", () -> outcomes.size() == batches);
+    cluster.await("every outcome", () -> outcomes.size() == requests.size());
     return outcomes;
   }
 
   @Test
   void concurrentBatchesShareABlock() {
     play(cluster -> assertThat(flood(cluster, 200, FakeStore.slice(1))).containsOnly(1L, 2L));
+  }
+
+  @Test
+  void aLateBlockOfARestoreFailsNoBatchThatWaitedWithIt() {
+    var late = new ChangeRequest(null, new ChangeRequest.Restored(1L << 40));
+    var plain = ChangeRequest.PLAIN;
+    play(
+        cluster ->
+            assertThat(flood(cluster, List.of(plain, late, plain, plain), FakeStore.slice(1)))
+                .filteredOn(Reason.class::isInstance)
+                .containsExactly(Reason.CONFLICT));
   }
 
   @Test
