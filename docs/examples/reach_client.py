@@ -67,7 +67,7 @@ class Reach:
 if __name__ == "__main__":
     reach = Reach.in_folder(sys.argv[1])
     for name, start, end in [("news", 0, 600), ("sport", 100, 600), ("travel", 500, 900)]:
-        reach.ingest((f"example/{name}", f"h-{number}", "add") for number in range(start, end))
+        reach.ingest((f"example/{name}", f"example-{number}", "add") for number in range(start, end))
     plan = reach.plan(k=2, candidates={"prefixes": ["example/"]})
     for pick in plan["segments"]:
         print(pick["id"], "adds", pick["gain"])

@@ -23,7 +23,10 @@ import reach.client.ReachClient;
 
 /// The options by which a command finds its cluster. Use it as a picocli `@Mixin`.
 public final class ConnectionOptions {
-  @Option(names = "--dir", paramLabel = "D", description = "The folder of a cluster made by `up`.")
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "The folder of a cluster made by `up` or `configure`.")
   private @Nullable Path dir;
 
   @Option(

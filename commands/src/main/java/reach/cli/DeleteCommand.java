@@ -5,6 +5,7 @@ import static reach.base.Checks.require;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,8 +60,9 @@ public final class DeleteCommand implements Callable<Integer> {
         all.segments().size() <= IdLimits.PER_LIST,
         "name at most %s segments at once".formatted(Words.grouped(IdLimits.PER_LIST)));
     require(!prefixes.contains(""), "an empty --prefix would delete every segment");
+    List<String> unmatched;
     try (ReachClient client = connection.open()) {
-      List<String> unmatched = unmatched(client, all);
+      unmatched = unmatched(client, all);
       delete(client, all);
       unmatched.stream()
           .limit(UNMATCHED_SHOWN)
@@ -76,6 +78,10 @@ public final class DeleteCommand implements Callable<Integer> {
               refusal.reason(),
               refusal.detail()
                   + ". Some segments are deleted, and the others whole; repeat the command to finish.");
+    }
+    if (unmatched.size() == prefixes.size() + Set.copyOf(all.segments()).size()) {
+      Terminal.result("Nothing matched. Snapshot %d holds no such segment.".formatted(snapshot));
+      return 0;
     }
     String split =
         deletions == 1

@@ -64,7 +64,8 @@ public final class EraseCommand implements Callable<Integer> {
     if (!report.succeeded()) {
       report.errors().forEach(Terminal::error);
       if (report.failure() == null) {
-        Terminal.note("if each line is one ID, whatever it holds, pass --whole-lines");
+        Terminal.note(
+            "for a file with no header, where each whole line is an ID, pass --whole-lines");
       }
       return Terminal.FAILED;
     }
@@ -74,7 +75,8 @@ public final class EraseCommand implements Callable<Integer> {
         "Erased %s. Snapshot %d no longer holds them."
             .formatted(AnswerText.count(report.pairs(), "household"), erasure.snapshot()));
     Terminal.result(
-        "To see when they have left the disks: reach erase --status " + erasure.erasure());
+        "To see when they have left the disks, replace the files with --status "
+            + erasure.erasure());
     return 0;
   }
 

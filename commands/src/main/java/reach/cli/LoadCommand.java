@@ -95,8 +95,21 @@ public final class LoadCommand implements Callable<Integer> {
       report.errors().forEach(Terminal::error);
       return Terminal.FAILED;
     }
+    if (replace && report.pairs() > 0) {
+      noteFilesWithoutPairs(report);
+    }
     outcome.summary().apply(amount(report, seconds)).forEach(Terminal::result);
     return 0;
+  }
+
+  /// With one file a segment, a user may expect an empty one to empty its segment.
+  private static void noteFilesWithoutPairs(LoadReport report) {
+    var empty = report.inputs().stream().filter(input -> input.pairs() == 0).toList();
+    if (!empty.isEmpty()) {
+      Terminal.note(
+          "found no pairs in %s, such as %s. A segment with no rows stays as it was; `reach delete` empties it."
+              .formatted(AnswerText.count(empty.size(), "file"), empty.getFirst().name()));
+    }
   }
 
   /// @param summary says what was done, given how much was read

@@ -1,6 +1,7 @@
 package reach.cli;
 
 import static picocli.CommandLine.Help.Visibility.NEVER;
+import static reach.base.Checks.require;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -87,7 +88,13 @@ final class QuestionOptions {
         IdLists.of(allOf, allOfFiles),
         IdLists.of(anyOf, anyOfFiles),
         IdLists.of(noneOf, noneOfFiles),
-        IdLists.decoded(allOfAny).stream().map(ids -> List.of(ids.split(",", -1))).toList());
+        IdLists.decoded(allOfAny).stream().map(QuestionOptions::alternatives).toList());
+  }
+
+  private static List<String> alternatives(String text) {
+    List<String> ids = List.of(text.split(",", -1));
+    require(!ids.contains(""), "--all-of-any has an empty ID in \"%s\"".formatted(text));
+    return ids;
   }
 
   When when() {

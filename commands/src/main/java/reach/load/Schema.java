@@ -69,7 +69,9 @@ final class Schema {
       throw new BadInput("one column cannot hold both the segment and the household");
     }
     if (options.namesSegment() && segment < names.size()) {
-      throw new BadInput("it has a column of segments, so drop --segment or --segment-from-name");
+      throw new BadInput(
+          "it has a column of segments, where households alone were expected; to add or remove its"
+              + " pairs, use `reach load` with neither --segment nor --segment-from-name");
     }
     boolean listed =
         options.listSeparator() != null || MANY_SEGMENTS.contains(plain(all.get(segment)));

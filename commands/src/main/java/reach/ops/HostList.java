@@ -63,6 +63,9 @@ final class HostList {
 
   private static Member parse(String line, int defaultPort) {
     String[] fields = line.split("\\s+", -1);
+    require(
+        fields.length == 1 || !fields[1].endsWith(","),
+        "write the roles with no spaces, as in catalog,log");
     require(fields.length <= 3, "expected: host[:port] [roles [domain]]");
     Matcher address = ADDRESS.matcher(fields[0]);
     require(

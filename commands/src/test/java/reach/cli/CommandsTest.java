@@ -206,6 +206,45 @@ class CommandsTest {
     assertThat(run.err()).contains("no segment matched", "typo").hasLineCount(1);
   }
 
+  @Test
+  void deleteDoesNotClaimWhatMatchedNothing() throws IOException {
+    var segments = new TreeSet<>(List.of("a/1"));
+    Run run =
+        run(new DeleteCommand(), request -> deletingTwoAtMost(segments, request), "--prefix", "A/");
+
+    assertThat(run.out()).startsWith("Nothing matched");
+  }
+
+  @Test
+  void replaceNamesAFileThatLeavesItsSegmentAsItWas() throws IOException {
+    Path files = Files.createDirectory(folder.resolve("files"));
+    Files.writeString(files.resolve("cars.csv"), "household\n1\n");
+    Files.writeString(files.resolve("boats.csv"), "household\n");
+    String everyAnswer =
+        """
+        {"load": "l", "snapshot": 3, "max_pairs": 9, "rows": 1, "segments": 1, "pairs": 1,
+         "fits": true}""";
+
+    Run run =
+        run(
+            new LoadCommand(),
+            200,
+            everyAnswer,
+            "--replace",
+            "--segment-from-name",
+            files.toString());
+
+    assertThat(run.out()).startsWith("Replaced 1 segment");
+    assertThat(run.err()).contains("boats.csv", "stays as it was").doesNotContain("cars.csv");
+  }
+
+  @Test
+  void emptyAlternativeIsRefusedByItsOption() throws IOException {
+    Run run = run(new PlanCommand(), 200, PLAN, "--all-of-any", "a,");
+    assertThat(run.err()).contains("--all-of-any has an empty ID");
+    assertThat(run.request()).isEmpty();
+  }
+
   /// Its searches list three segments at most.
   private static FakeGateway.Reply deletingTwoAtMost(
       Set<String> segments, FakeGateway.Request request) {

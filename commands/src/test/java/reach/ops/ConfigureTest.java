@@ -154,6 +154,7 @@ class ConfigureTest {
       value = {
         "b.example shard rack 2 | line 4: expected",
         "b.example solver | line 4: 'solver' is not a role",
+        "b.example log, shard rack-2 | line 4: write the roles with no spaces",
         "../b shard | line 4: ../b is not a host name",
         "node1.2dc shard | line 4: node1.2dc is not a host name",
         "b..example shard | line 4: b..example is not a host name",

@@ -1,5 +1,7 @@
 package reach.plan;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,7 +43,7 @@ final class Named {
           "the snapshot has no pair for %d of the named segments: %s%s"
               .formatted(
                   unknown.size(),
-                  String.join(", ", unknown.subList(0, Math.min(QUOTED_NAMES, unknown.size()))),
+                  unknown.stream().limit(QUOTED_NAMES).collect(joining("\", \"", "\"", "\"")),
                   unknown.size() > QUOTED_NAMES ? ", ..." : ""),
           unknown);
     }

@@ -51,7 +51,7 @@ final class ViewChanges {
         throw new Refusal(
             Reason.CONFLICT,
             "draining %s would leave fewer than %d %s nodes; add one first"
-                .formatted(node, Layout.COPIES, role));
+                .formatted(node, Layout.COPIES, role.label()));
       }
     }
     return view.withDraining(plus(view.draining(), node));

@@ -97,6 +97,10 @@ class ClusterIT extends WithCluster {
       assertThat(households(client, 1)).isEqualTo(ROWS);
     }
     plannersTokenWorksUntilRevoked();
+    assertThat(
+            Files.readString(node(0).resolve("node.log"))
+                + Files.readString(node(1).resolve("node.log")))
+        .contains("Made the planner token", "Revoked the token");
     assertThat(run("undrain", "n2").succeeded()).contains("n2 may hold blocks and shards again");
     assertThat(run("status").out()).doesNotContain("drain");
 

@@ -16,9 +16,10 @@ class LauncherIT {
   @TempDir Path temp;
 
   @Test
-  void releaseRunsTheDemoOutsideTheCheckoutAndLeavesNothingBehind() throws Exception {
+  void releaseHasNoDeadLinkAndRunsTheDemoWhichLeavesNothingBehind() throws Exception {
     String archive = Outcome.ofProcess(temp, Outcome.LAUNCHER, "release").succeeded().strip();
     Outcome.ofProcess(temp, "tar", "-xzf", archive, "--strip-components=1").succeeded();
+    assertThat(Manual.deadLinks(temp)).isEmpty();
 
     String printed = Outcome.ofProcess(temp, "./reach", "demo").succeeded();
 

@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -56,9 +57,7 @@ class OperatorsIT extends WithCluster {
           .content()
           .contains("No answer from " + nodes.getLast().getFileName(), "No replica can answer");
     } finally {
-      NodeProcesses.stop(
-          nodes.stream().map(NodeProcesses.running()::get).filter(Objects::nonNull).toList());
-      Files.delete(dir().resolve("blueprint.json"));
+      stopConfigured(nodes);
     }
   }
 
@@ -87,6 +86,56 @@ class OperatorsIT extends WithCluster {
       socket.getOutputStream().write(end.getBytes(UTF_8));
       assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).startsWith("HTTP/1.1 200");
     }
+  }
+
+  @Test
+  void statusNamesSpareShardNodesAndADrainedVoterThatIsDown() throws Exception {
+    up("--nodes", 4, "--groups", 1, "--port", TestPorts.reserve()).succeeded();
+    assertThat(run("status").succeeded()).contains("1 of the 4 shard nodes hold no data");
+
+    kill(2);
+    run("drain", "n2").succeeded();
+
+    Outcome status = run("status");
+    assertThat(status.exit()).isEqualTo(1);
+    assertThat(status.out()).contains("n2 is drained, but is a voter and must keep running");
+  }
+
+  @Test
+  void aHostNameThatDoesNotResolveIsNamed() throws Exception {
+    int port = TestPorts.reserve();
+    Path hosts =
+        Files.writeString(
+            temp.resolve("hosts"),
+            "127.0.0.1:%d log,shard\nvoter.invalid:%d catalog,gateway\n".formatted(port, port + 3));
+    // Names are then looked up in that file alone.
+    String noNames = "-Djdk.net.hosts.file=" + Files.createFile(temp.resolve("no-names"));
+    run("configure", "--hosts", hosts, "--java-option=" + noNames).succeeded();
+    Path node = folder().node(folder().blueprint().members().getFirst());
+    try {
+      NodeProcesses.start(node);
+      await()
+          .atMost(WAIT)
+          .untilAsserted(
+              () ->
+                  assertThat(node.resolve(NodeProcesses.LOG_NAME))
+                      .content()
+                      .contains("The host name voter.invalid does not resolve"));
+      var environment = Map.of("REACH_JAVA_OPTIONS", noNames);
+      assertThat(
+              Outcome.ofProcess(environment, temp, Outcome.LAUNCHER, "status", "--dir", dir())
+                  .err())
+          .contains("voter.invalid", "unknown host");
+    } finally {
+      stopConfigured(List.of(node));
+    }
+  }
+
+  /// `down` takes only clusters that `up` made.
+  private void stopConfigured(List<Path> nodes) throws Exception {
+    NodeProcesses.stop(
+        nodes.stream().map(NodeProcesses.running()::get).filter(Objects::nonNull).toList());
+    Files.delete(dir().resolve("blueprint.json"));
   }
 
   private static String hostList() throws Exception {
