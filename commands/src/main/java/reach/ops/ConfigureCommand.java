@@ -50,6 +50,13 @@ public final class ConfigureCommand implements Callable<Integer> {
   private int port = UpCommand.DEFAULT_PORT;
 
   @Option(
+      names = "--dense",
+      description =
+          "Choose roles for over 100M pairs a host: more shard nodes, which also hold the log, and"
+              + " fewer gateways.")
+  private boolean dense;
+
+  @Option(
       names = "--plain-http",
       description = "Serve HTTP beyond loopback too, such as behind a proxy that ends TLS.")
   private boolean plainHttp;
@@ -75,7 +82,8 @@ public final class ConfigureCommand implements Callable<Integer> {
       Blueprint blueprint =
           ClusterFolder.holdsCluster(dir)
               ? grown(folder.blueprint(), listed, https)
-              : options.found(SuggestedRoles.fill(listed, List.of()), /* local= */ false, https);
+              : options.found(
+                  SuggestedRoles.fill(listed, List.of(), dense), /* local= */ false, https);
       folder.build(blueprint);
       if (reissueDays != null) {
         folder.reissue(blueprint, Duration.ofDays(reissueDays));
@@ -93,7 +101,7 @@ public final class ConfigureCommand implements Callable<Integer> {
     require(
         existing.https() || !https,
         "this cluster serves plain HTTP; pass --plain-http to keep it so beyond loopback");
-    List<Member> listed = SuggestedRoles.fill(lines, existing.members());
+    List<Member> listed = SuggestedRoles.fill(lines, existing.members(), dense);
     Map<String, Member> known =
         existing.members().stream().collect(Collectors.toMap(Member::name, member -> member));
     for (Member member : listed) {

@@ -54,4 +54,18 @@ record RoleCounts(int catalog, int log, int gateway, int shard) {
                     .toList())
         .toList();
   }
+
+  /// As [#dealTo], but the log goes to nodes that hold shards.
+  List<List<Role>> dealWithLogOnShardsTo(int nodes) {
+    List<List<Role>> dealt = new ArrayList<>();
+    int logs = 0;
+    for (List<Role> others : new RoleCounts(catalog, 0, gateway, shard).dealTo(nodes)) {
+      List<Role> roles = new ArrayList<>(others);
+      if (roles.contains(Role.SHARD) && logs++ < log) {
+        roles.add(Role.LOG);
+      }
+      dealt.add(roles);
+    }
+    return dealt;
+  }
 }

@@ -20,13 +20,17 @@ final class SuggestedRoles {
 
   private static final int FURTHER_NODES_PER_GATEWAY = 9;
 
+  /// The most nodes that hold both the log and shards, as each follows the catalog.
+  private static final int MOST_SHARED_LOGS = 80;
+
   private SuggestedRoles() {}
 
   /// The list, with roles for every member. A node of the cluster keeps the roles that it has, and
   /// the others fill whatever the whole list is short of.
   ///
   /// @param existing the cluster's members, or none if the list founds it
-  static List<Member> fill(List<Member> listed, List<Member> existing) {
+  /// @param dense whether to favour shard nodes, which then hold the log too
+  static List<Member> fill(List<Member> listed, List<Member> existing, boolean dense) {
     Map<String, List<Role>> roles =
         existing.stream()
             .collect(Collectors.toMap(Member::name, Member::roles, (a, _) -> a, HashMap::new));
@@ -36,9 +40,11 @@ final class SuggestedRoles {
     List<Member> open =
         acrossDomains(listed.stream().filter(m -> !roles.containsKey(m.name())).toList());
 
-    RoleCounts wanted = countsFor(listed.size()).less(taken);
+    RoleCounts all = dense ? denseCountsFor(listed.size()) : countsFor(listed.size());
     boolean votersChosen = !existing.isEmpty() || taken.contains(Role.CATALOG);
-    List<List<Role>> dealt = (votersChosen ? wanted.withoutCatalog() : wanted).dealTo(open.size());
+    RoleCounts wanted = (votersChosen ? all.withoutCatalog() : all).less(taken);
+    List<List<Role>> dealt =
+        dense ? wanted.dealWithLogOnShardsTo(open.size()) : wanted.dealTo(open.size());
     for (int i = 0; i < open.size(); i++) {
       roles.put(open.get(i).name(), dealt.get(i));
     }
@@ -62,6 +68,16 @@ final class SuggestedRoles {
         nodes,
         Math.round(first / 10f) + further / FURTHER_NODES_PER_LOG,
         gateways + further / FURTHER_NODES_PER_GATEWAY);
+  }
+
+  /// Each replica then has fewer pairs to cache, and fewer changes to look up in them. See
+  /// journal/dense-replicas.md.
+  private static RoleCounts denseCountsFor(int nodes) {
+    RoleCounts usual = countsFor(nodes);
+    int gateways = Math.max(RoleCounts.MIN_GATEWAYS, usual.gateway() * 3 / 5);
+    int shards = Math.max(usual.shard(), nodes - usual.catalog() - gateways);
+    int logs = Math.max(usual.log(), Math.min(shards, MOST_SHARED_LOGS));
+    return new RoleCounts(usual.catalog(), logs, gateways, shards);
   }
 
   /// One host from each failure domain in turn, so that each role is spread over them all.

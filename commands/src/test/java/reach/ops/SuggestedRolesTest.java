@@ -15,7 +15,7 @@ class SuggestedRolesTest {
   @ParameterizedTest
   @CsvSource({"98, 10, 24, 59, 17", "297, 22, 46, 224, 56", "996, 66, 124, 801, 200"})
   void theMeasuredLayoutsAreSuggested(int hosts, int logs, int gateways, int shards, int groups) {
-    List<Member> members = SuggestedRoles.fill(hosts(hosts, 1), List.of());
+    List<Member> members = SuggestedRoles.fill(hosts(hosts, 1), List.of(), false);
 
     assertThat(Blueprint.count(members, Role.LOG)).isEqualTo(logs);
     assertThat(Blueprint.count(members, Role.GATEWAY)).isEqualTo(gateways);
@@ -25,16 +25,39 @@ class SuggestedRolesTest {
   }
 
   @Test
+  void denseLayoutPutsTheLogOnEveryShardNode() {
+    List<Member> members = SuggestedRoles.fill(hosts(100, 1), List.of(), true);
+
+    assertThat(Blueprint.count(members, Role.GATEWAY)).isEqualTo(15);
+    assertThat(members.stream().filter(m -> m.has(Role.SHARD) && m.has(Role.LOG))).hasSize(80);
+    assertThat(new ClusterOptions().found(members, false, true).sharding().groups()).isEqualTo(24);
+  }
+
+  @Test
+  void denseLayoutOfAnySizeLosesNoStorageAndKeepsTwoGateways() {
+    for (int hosts = 1; hosts <= 300; hosts++) {
+      List<Member> usual = SuggestedRoles.fill(hosts(hosts, 1), List.of(), false);
+      List<Member> dense = SuggestedRoles.fill(hosts(hosts, 1), List.of(), true);
+
+      for (Role role : List.of(Role.CATALOG, Role.LOG, Role.SHARD)) {
+        assertThat(Blueprint.count(dense, role))
+            .isGreaterThanOrEqualTo(Blueprint.count(usual, role));
+      }
+      assertThat(Blueprint.count(dense, Role.GATEWAY)).isGreaterThanOrEqualTo(Math.min(hosts, 2));
+    }
+  }
+
+  @Test
   void fromFifteenHostsUpEachHasOneRole() {
     for (int hosts = 15; hosts <= 200; hosts++) {
-      assertThat(SuggestedRoles.fill(hosts(hosts, 1), List.of()))
+      assertThat(SuggestedRoles.fill(hosts(hosts, 1), List.of(), false))
           .allMatch(member -> member.roles().size() == 1);
     }
   }
 
   @Test
   void everyRoleIsSpreadOverRacksThatAreListedOneAfterAnother() {
-    List<Member> members = SuggestedRoles.fill(hosts(40, 10), List.of());
+    List<Member> members = SuggestedRoles.fill(hosts(40, 10), List.of(), false);
 
     for (Role role : Role.values()) {
       assertThat(members.stream().filter(m -> m.has(role)).map(Member::domain).distinct())
@@ -48,7 +71,7 @@ class SuggestedRolesTest {
     Member given = new Member("big", List.of(Role.CATALOG, Role.LOG), "big", "big", 7400);
     listed.add(given);
 
-    List<Member> members = SuggestedRoles.fill(listed, List.of());
+    List<Member> members = SuggestedRoles.fill(listed, List.of(), false);
 
     assertThat(members).contains(given).noneMatch(member -> member.roles().isEmpty());
     assertThat(Blueprint.count(members, Role.CATALOG)).isEqualTo(1);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
@@ -40,11 +41,17 @@ public final class Deputies {
         founders.stream().filter(node -> node.has(Role.LOG) && !node.has(Role.CATALOG)).toList();
     Map<String, Integer> inDomain = ranks(logs, Member::domain);
     int wanted = Math.clamp(Math.ceilDiv(nodes, NODES_PER_DEPUTY), PER_NODE, MAX_DEPUTIES);
-    ring =
+    List<Member> inTurn =
         logs.stream()
             .sorted(
                 Comparator.comparing((Member log) -> inDomain.getOrDefault(log.name(), 0))
                     .thenComparing(Member::domain))
+            .toList();
+    // A deputy would slow its replica. Groups are placed in about this order, so spares come last.
+    ring =
+        Stream.concat(
+                inTurn.stream().filter(log -> !log.has(Role.SHARD)),
+                inTurn.reversed().stream().filter(log -> log.has(Role.SHARD)))
             .limit(nodes < MIN_NODES || logs.size() < PER_NODE ? 0 : wanted)
             .toList();
     places = ranks(founders, Member::roles);
