@@ -36,12 +36,7 @@ final class Replica {
   /// A replica that has not caught up with the log for this long refuses rather than waits.
   private static final Duration FAR_BEHIND = Duration.ofSeconds(2);
 
-  /// The scrub rests this many times as long as it reads.
-  private static final int SCRUB_REST = 50;
-
-  private static final Duration MIN_SCRUB_PERIOD = Duration.ofSeconds(20);
   private static final Duration MERGE_RETRY = Duration.ofSeconds(3);
-  private static final Duration SCRUB_RETRY = Duration.ofSeconds(1);
 
   private final ShardContext node;
   private final Scheduler scheduler;
@@ -49,15 +44,14 @@ final class Replica {
   private final String shards;
   private final GuardedStore store;
   private final MinimumRetention retention;
+  private final ScrubSchedule scrubs;
   private final Loop follower;
   private final Loop flusher;
   private final Signal advanced = new Signal();
   private volatile long applied;
   private volatile long flushed;
   private volatile long diskBytes;
-  private volatile boolean verified;
   private volatile Deadline caughtUpUntil;
-  private volatile Deadline nextScrub;
   private volatile Deadline nextMerge;
   private Deadline nextFlush;
 
@@ -68,13 +62,13 @@ final class Replica {
     shards = node.host().config().sharding().describe(group);
     store = new GuardedStore(opened, shards);
     retention = new MinimumRetention(scheduler.clock()::nanos);
+    scrubs = new ScrubSchedule(scheduler, store, node.diskHealth());
     applied = opened.applied();
     flushed = opened.flushed();
     diskBytes = opened.diskBytes();
     follower = new Loop(scheduler, "follow-" + group);
     flusher = new Loop(scheduler, "flush-" + group);
     caughtUpUntil = scheduler.after(Duration.ZERO);
-    nextScrub = caughtUpUntil;
     nextMerge = caughtUpUntil;
     nextFlush = scheduler.after(FLUSH_AFTER);
   }
@@ -93,8 +87,12 @@ final class Replica {
     return store;
   }
 
+  ScrubSchedule scrubs() {
+    return scrubs;
+  }
+
   ShardReport.Claim claim() {
-    return new ShardReport.Claim(group, applied, flushed, verified, diskBytes);
+    return new ShardReport.Claim(group, applied, flushed, scrubs.isVerified(), diskBytes);
   }
 
   /// Completes when it next applies a snapshot, or is retired.
@@ -195,23 +193,5 @@ final class Replica {
       LOG.warn("a merge of {} failed and will be tried again: {}", shards, failure.toString());
       return false;
     }
-  }
-
-  /// Has the next [#scrubIfDue] read the store back.
-  void suspect() {
-    nextScrub = scheduler.after(Duration.ZERO);
-  }
-
-  void scrubIfDue() throws IOException {
-    if (!nextScrub.passed()) {
-      return;
-    }
-    long start = scheduler.clock().nanos();
-    nextScrub = scheduler.after(SCRUB_RETRY);
-    // A check can also fail for want of space, which says nothing against the replica.
-    node.diskHealth().watch(() -> store.run(Store::verify));
-    verified = true;
-    long took = scheduler.clock().nanos() - start;
-    nextScrub = scheduler.after(MIN_SCRUB_PERIOD.plusNanos(SCRUB_REST * took));
   }
 }

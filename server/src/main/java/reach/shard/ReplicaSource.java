@@ -104,7 +104,7 @@ final class ReplicaSource {
 
   private byte[] release(Release request) throws IOException {
     if (request.damaged()) {
-      replicas.find(request.group()).ifPresent(Replica::suspect);
+      replicas.find(request.group()).map(Replica::scrubs).ifPresent(ScrubSchedule::suspect);
     }
     Lease lease = leases.remove(request.lease());
     if (lease != null && !lease.replica().store().isRetired()) {

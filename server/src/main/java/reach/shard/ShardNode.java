@@ -75,7 +75,8 @@ public final class ShardNode implements AutoCloseable {
     var node = new ShardNode(host, manifest, boot, opener);
     node.compactors.forEach(loop -> node.run(loop, node::compact));
     node.run(new Loop(host.scheduler(), "replica-manager"), node.manager::step);
-    node.run(new Loop(host.scheduler(), "scrub"), node::scrub);
+    node.run(
+        new Loop(host.scheduler(), "scrub"), new Scrubber(host.scheduler(), node::scrubs)::turn);
     node.run(new Loop(host.scheduler(), "leases"), node::expireLeases);
     node.source.serve();
     host.transport().serve(GroupCall.METHOD, node::query);
@@ -172,14 +173,11 @@ public final class ShardNode implements AutoCloseable {
     return merged ? Duration.ZERO : ReplicaManager.PERIOD.multipliedBy(4);
   }
 
-  private Duration scrub() throws IOException {
-    for (Replica replica : replicas.working()) {
-      replica.scrubIfDue();
-    }
-    return ReplicaManager.PERIOD;
+  private List<ScrubSchedule> scrubs() {
+    return replicas.working().stream().map(Replica::scrubs).toList();
   }
 
-  /// Apart from the scrub, which can take hours, while a lease keeps old files on the disk.
+  /// Apart from the scrub, which can rest for long, while a lease keeps old files on the disk.
   private Duration expireLeases() {
     source.expireLeases();
     return Timing.CHECK_PERIOD;

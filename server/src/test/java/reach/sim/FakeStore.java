@@ -15,6 +15,7 @@ import reach.question.Step;
 import reach.question.Tally;
 import reach.runtime.Disk;
 import reach.sketch.Arc;
+import reach.store.Scrub;
 import reach.store.SnapshotReader;
 import reach.store.Store;
 import reach.wire.Checksum;
@@ -178,12 +179,15 @@ class FakeStore implements Store {
   }
 
   @Override
-  public void verify() throws IOException {
-    // Like the real store, it needs to write in order to check.
-    disk.append(folder.resolve("pin"), new byte[0]);
-    for (Path file : files) {
-      read(file);
-    }
+  public Scrub scrub() {
+    return () -> {
+      // Like the real store, it needs to write in order to check.
+      disk.append(folder.resolve("pin"), new byte[0]);
+      for (Path file : files) {
+        read(file);
+      }
+      return Scrub.Stage.DONE;
+    };
   }
 
   @Override

@@ -38,8 +38,17 @@ public interface Store extends AutoCloseable {
   /// @param horizon snapshots older than this need no longer be readable
   boolean compact(long horizon) throws IOException;
 
-  /// Reads every stored byte back and checks it.
-  void verify() throws IOException;
+  /// Begins to read every stored byte back and check it.
+  Scrub scrub();
+
+  /// Does a whole scrub at once.
+  default void verify() throws IOException {
+    Scrub scrub = scrub();
+    Scrub.Stage stage;
+    do {
+      stage = scrub.step();
+    } while (stage != Scrub.Stage.DONE);
+  }
 
   /// Pins the flushed files. Copied under their own names into an empty folder, they open as a
   /// store at [Checkpoint#snapshot].

@@ -240,7 +240,9 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public void verify() {}
+  public Scrub scrub() {
+    return () -> Scrub.Stage.DONE;
+  }
 
   /// Its file lasts only until the next flush.
   @Override

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import reach.store.Store;
 import reach.store.file.StoreFile;
 import reach.store.run.Run;
@@ -22,8 +21,7 @@ public final class CheckpointFiles {
 
   private CheckpointFiles() {}
 
-  /// Checks each file after the reader has had it, while it is still cached. Refuses as `DAMAGED`
-  /// at the first that fails.
+  /// Checks each file after the reader has had it. Refuses as `DAMAGED` at the first that fails.
   public static void readAndCheck(Store.Checkpoint checkpoint, String identity, Reader reader)
       throws IOException {
     Path indexFile = checkpoint.files().getLast();
@@ -32,11 +30,10 @@ public final class CheckpointFiles {
     try {
       Path folder = indexFile.resolve("..").normalize();
       Index index = IndexFormat.read(Files.readAllBytes(indexFile), folder, identity, runs);
-      Map<StoreFile, Long> lengths = index.files();
-      for (var check : Verifier.checksOf(index, () -> false).entrySet()) {
-        StoreFile file = check.getKey();
-        reader.read(file.path(), lengths.getOrDefault(file, 0L), file.kind() == StoreFile.Kind.LOG);
-        check.getValue().run();
+      for (FileCheck check : FileCheck.allOf(index)) {
+        StoreFile file = check.file();
+        reader.read(file.path(), check.bytes(), file.kind() == StoreFile.Kind.LOG);
+        check.checkAll();
       }
     } finally {
       runs.forEach(Run::release);

@@ -12,6 +12,7 @@ import reach.change.Change;
 import reach.question.Request;
 import reach.question.Step;
 import reach.sketch.Arc;
+import reach.store.Scrub;
 import reach.store.SnapshotReader;
 import reach.store.Store;
 import reach.store.query.Answers;
@@ -150,13 +151,9 @@ public final class LsmStore implements Store {
   }
 
   @Override
-  public void verify() throws IOException {
-    boolean _ =
-        guarded(
-            () -> {
-              new Verifier(folder, views, tables, this::readNewest).verify();
-              return true;
-            });
+  public Scrub scrub() {
+    var verifier = new Verifier(folder, views, tables, this::readNewest);
+    return () -> guarded(verifier::step);
   }
 
   @Override

@@ -4,117 +4,151 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Supplier;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.store.HouseholdNumbers;
 import reach.store.PairKeys;
+import reach.store.Scrub;
 import reach.store.SnapshotReader;
-import reach.store.file.Frames;
-import reach.store.file.StoreFile;
-import reach.store.run.RunScan;
 import reach.store.table.SizeTable;
 import reach.store.table.Tables;
 import reach.store.tree.TreeName;
 import reach.wire.Checksum;
 
-/// Checks every byte of a store's files, and then its sizes against its lists and its degrees
-/// against its rows. It holds no view for long, so the store goes on giving back memory and disk
-/// meanwhile.
-///
-/// @param newest opens a reader of the newest snapshot
-record Verifier(Folder folder, Views views, Tables tables, Supplier<SnapshotReader> newest) {
+/// Checks the files that a store had at the start, and then its counts, each batch at the snapshot
+/// that is newest by then.
+final class Verifier implements Scrub {
   private static final int BATCH_PAIRS = 1 << 18;
 
-  interface Check {
-    void run() throws IOException;
+  /// Consecutive lists or rows.
+  private record Range(boolean lists, int first, int count) {}
+
+  private final Folder folder;
+  private final Views views;
+  private final Tables tables;
+  private final Supplier<SnapshotReader> newest;
+  private final Deque<FileCheck> files = new ArrayDeque<>();
+  private final Deque<Range> ranges = new ArrayDeque<>();
+  private boolean begun;
+
+  /// How much of the first of the files is checked.
+  private long checkedBytes;
+
+  /// @param newest opens a reader of the newest snapshot
+  Verifier(Folder folder, Views views, Tables tables, Supplier<SnapshotReader> newest) {
+    this.folder = folder;
+    this.views = views;
+    this.tables = tables;
+    this.newest = newest;
   }
 
-  void verify() throws IOException {
+  @Override
+  public Stage step() throws IOException {
+    if (views.isClosed()) {
+      throw new InterruptedIOException("the store was closed during a check");
+    }
+    if (!begun) {
+      begin();
+    } else if (!files.isEmpty()) {
+      checkFile(files.getFirst());
+    } else if (!ranges.isEmpty()) {
+      checkCounts(ranges.getFirst());
+    }
+    if (!files.isEmpty()) {
+      return Stage.FILES;
+    }
+    return ranges.isEmpty() ? Stage.DONE : Stage.COUNTS;
+  }
+
+  private void begin() throws IOException {
     Index index = views.index();
     var _ = Checksum.unseal(Recovery.readIndex(folder), "the index of " + folder.identity());
-    for (var check : checksOf(index, views::isClosed).entrySet()) {
-      unlessDeleted(check.getKey(), check.getValue());
-    }
     if (index.tree(TreeName.LISTS).pairs() != index.tree(TreeName.ROWS).pairs()) {
       throw mismatch("lists", "rows");
     }
+    files.addAll(FileCheck.allOf(index));
     SizeTable sizes = tables.sizes();
     for (int page = sizes.nextUsedPage(0); page >= 0; page = sizes.nextUsedPage(page + 1)) {
-      compare(true, page << SizeTable.PAGE_BITS, 1 << SizeTable.PAGE_BITS);
+      ranges.add(new Range(true, page << SizeTable.PAGE_BITS, 1 << SizeTable.PAGE_BITS));
     }
     for (int bucket = 0; bucket < HouseholdNumbers.BUCKETS; bucket++) {
-      compare(false, HouseholdNumbers.of(bucket, 0), tables.households().numbersIn(bucket));
+      int count = tables.households().numbersIn(bucket);
+      if (count > 0) {
+        ranges.add(new Range(false, HouseholdNumbers.of(bucket, 0), count));
+      }
     }
+    begun = true;
   }
 
-  /// For each file of an index, the check of all its bytes.
-  static Map<StoreFile, Check> checksOf(Index index, BooleanSupplier closed) {
-    Map<StoreFile, Check> checks = new LinkedHashMap<>();
-    index.runs().forEach(run -> checks.put(run.file(), () -> RunScan.verify(run, closed)));
-    index
-        .files()
-        .forEach((file, bytes) -> checks.putIfAbsent(file, () -> readFrames(file, bytes, closed)));
-    return checks;
-  }
-
-  private void unlessDeleted(StoreFile file, Check check) throws IOException {
+  private void checkFile(FileCheck check) throws IOException {
     try {
-      check.run();
+      checkedBytes = check.checkPart(checkedBytes);
     } catch (Refusal | NoSuchFileException e) {
-      if (views.index().files().containsKey(file)) {
+      if (views.index().files().containsKey(check.file())) {
         throw e;
       }
+      // The store has deleted it meanwhile.
+      checkedBytes = check.bytes();
+    }
+    if (checkedBytes >= check.bytes()) {
+      files.removeFirst();
+      checkedBytes = 0;
     }
   }
 
-  private static void readFrames(StoreFile file, long bytes, BooleanSupplier closed)
-      throws IOException {
-    try (var frames = new Frames(file, 0, bytes)) {
-      while (frames.hasNext()) {
-        var _ = frames.next();
-        stopIf(closed);
+  private void checkCounts(Range range) {
+    int checked;
+    try (SnapshotReader reader = newest.get()) {
+      checked = compareBatch(reader, range);
+    }
+    ranges.removeFirst();
+    if (checked < range.count) {
+      ranges.addFirst(new Range(range.lists, range.first + checked, range.count - checked));
+    }
+  }
+
+  /// Compares the first few of a range with their counts, and returns how many.
+  private int compareBatch(SnapshotReader reader, Range range) {
+    var majors = new IntArrayList();
+    var missing = new IntArrayList();
+    long pairs = 0;
+    while (majors.size() < range.count) {
+      int major = range.first + majors.size();
+      int length = range.lists ? reader.size(major) : reader.degree(major);
+      if (!majors.isEmpty() && pairs + length > BATCH_PAIRS) {
+        break;
       }
+      majors.add(major);
+      missing.add(length);
+      pairs += length;
     }
+    SnapshotReader.Sink sink =
+        (keys, length) -> {
+          for (int i = 0; i < length; i++) {
+            missing.elements()[PairKeys.major(keys[i]) - range.first]--;
+          }
+        };
+    if (range.lists) {
+      readInParts(reader, majors.toIntArray(), Math.ceilDiv(pairs, BATCH_PAIRS), sink);
+    } else {
+      reader.rows(majors.toIntArray(), sink);
+    }
+    if (missing.intStream().anyMatch(difference -> difference != 0)) {
+      throw range.lists ? mismatch("sizes", "lists") : mismatch("degrees", "rows");
+    }
+    return majors.size();
   }
 
-  /// Compares consecutive lists or rows with their counts, each batch at the newest snapshot.
-  private void compare(boolean lists, int first, int count) throws IOException {
-    for (int next = 0; next < count; ) {
-      stopIf(views::isClosed);
-      try (SnapshotReader reader = newest.get()) {
-        int start = first + next;
-        var majors = new IntArrayList();
-        var missing = new IntArrayList();
-        for (long pairs = 0; next < count && pairs < BATCH_PAIRS; next++) {
-          majors.add(first + next);
-          missing.add(lists ? reader.size(first + next) : reader.degree(first + next));
-          pairs += missing.topInt();
-        }
-        SnapshotReader.Sink sink =
-            (keys, length) -> {
-              for (int i = 0; i < length; i++) {
-                missing.elements()[PairKeys.major(keys[i]) - start]--;
-              }
-            };
-        if (lists) {
-          reader.lists(majors.toIntArray(), 0, HouseholdNumbers.BUCKETS, sink);
-        } else {
-          reader.rows(majors.toIntArray(), sink);
-        }
-        if (missing.intStream().anyMatch(difference -> difference != 0)) {
-          throw lists ? mismatch("sizes", "lists") : mismatch("degrees", "rows");
-        }
-      }
-    }
-  }
-
-  private static void stopIf(BooleanSupplier closed) throws InterruptedIOException {
-    if (closed.getAsBoolean()) {
-      throw new InterruptedIOException("the store was closed during a check");
+  /// A list may be too long for the heap to hold whole.
+  private static void readInParts(
+      SnapshotReader reader, int[] segments, long wantedParts, SnapshotReader.Sink sink) {
+    int buckets = HouseholdNumbers.BUCKETS;
+    int parts = Math.clamp(wantedParts, 1, buckets);
+    for (int part = 0; part < parts; part++) {
+      reader.lists(segments, buckets * part / parts, buckets * (part + 1) / parts, sink);
     }
   }
 

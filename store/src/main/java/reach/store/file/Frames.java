@@ -1,10 +1,6 @@
 package reach.store.file;
 
-import java.io.BufferedInputStream;
 import java.io.Closeable;
-import java.io.EOFException;
-import java.io.FileInputStream;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -29,22 +25,15 @@ public final class Frames implements Closeable {
 
   /// Reads the frames in `[from, end)`.
   public Frames(StoreFile file, long from, long end) throws IOException {
+    this(file, file.open(from), from, end);
+  }
+
+  /// The same, from a stream that has reached `from`.
+  public Frames(StoreFile file, InputStream in, long from, long end) {
     this.file = file;
+    this.in = in;
     this.end = end;
     offset = from;
-    try {
-      in = new BufferedInputStream(new FileInputStream(file.path().toFile()), 1 << 15);
-    } catch (FileNotFoundException e) {
-      // This also stands for a shortage of file descriptors, which is no damage.
-      long _ = file.length();
-      throw e;
-    }
-    try {
-      in.skipNBytes(from);
-    } catch (EOFException e) {
-      in.close();
-      throw file.damaged("ends early");
-    }
   }
 
   /// The frame for some content at an offset.

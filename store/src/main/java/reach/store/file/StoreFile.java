@@ -1,6 +1,11 @@
 package reach.store.file;
 
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.FileInputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -41,6 +46,34 @@ public record StoreFile(Path folder, Kind kind, long salt) {
     var crc = new CRC32C();
     crc.update(bytes, from, to - from);
     return (int) crc.getValue() ^ (int) (((salt + place) * 0x9E3779B97F4A7C15L) >>> 32);
+  }
+
+  /// Reads the file from an offset on. Refuses as `DAMAGED` if it is missing, or ends before that.
+  public InputStream open(long from) throws IOException {
+    InputStream in;
+    try {
+      in = new BufferedInputStream(new FileInputStream(path().toFile()), 1 << 15);
+    } catch (FileNotFoundException e) {
+      // This also stands for a shortage of file descriptors, which is no damage.
+      long _ = length();
+      throw e;
+    }
+    try {
+      in.skipNBytes(from);
+      return in;
+    } catch (EOFException e) {
+      in.close();
+      throw damaged("ends early");
+    }
+  }
+
+  /// As [#open], but it goes round the page cache where the file system allows that.
+  public InputStream openUncached(long from) throws IOException {
+    try {
+      return DirectInput.open(path(), from);
+    } catch (IOException | UnsupportedOperationException _) {
+      return open(from);
+    }
   }
 
   /// The file's length. Refuses as `DAMAGED` if it is missing.

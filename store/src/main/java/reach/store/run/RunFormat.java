@@ -45,6 +45,27 @@ final class RunFormat {
     return new WireReader(footer).readLongs();
   }
 
+  /// Checks every byte of a page.
+  static void checkPage(StoreFile file, int number, byte[] page) {
+    int directory = Math.min(PAGE, PAGE_HEADER + ENTRY * LittleEndian.charAt(page, CHECKSUM));
+    boolean sound = LittleEndian.intAt(page, 0) == file.checksum(page, CHECKSUM, directory, number);
+    int start = directory;
+    for (int entry = PAGE_HEADER; sound && entry < directory; entry += ENTRY) {
+      int end = directory + LittleEndian.charAt(page, entry + Long.BYTES);
+      long first = LittleEndian.longAt(page, entry);
+      sound = LittleEndian.intAt(page, start) == file.checksum(page, start + CHECKSUM, end, first);
+      start = end;
+    }
+    if (!sound) {
+      throw file.damaged("fails its checksum in page " + number);
+    }
+    for (int at = start; at < PAGE; at++) {
+      if (page[at] != 0) {
+        throw file.damaged("has stray bytes in page " + number);
+      }
+    }
+  }
+
   /// Brings what several look-ups will read into the processor's cache. Each step is taken for all
   /// of them before the next, so that their misses overlap. It checks nothing, and no answer
   /// depends on it.
@@ -271,18 +292,6 @@ final class RunFormat {
       load(run, index);
       return BlockFormat.decodeRange(
           block, CHECKSUM, firstOf(index), run.summary().mask(), from, until, records, at);
-    }
-
-    /// Checks every byte of the page.
-    void verify(Run run) {
-      for (int index = 0; index < blocks; index++) {
-        load(run, index);
-      }
-      for (long at = offsetOf(blocks); at < (page + 1L) * PAGE; at++) {
-        if (run.pages.get(ValueLayout.JAVA_BYTE, at) != 0) {
-          throw run.file().damaged("has stray bytes in page " + page);
-        }
-      }
     }
 
     private void load(Run run, int index) {

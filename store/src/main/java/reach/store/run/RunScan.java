@@ -1,9 +1,6 @@
 package reach.store.run;
 
-import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import reach.store.record.BlockFormat;
 import reach.store.record.RecordSource;
 import reach.store.record.Records;
@@ -23,21 +20,6 @@ public final class RunScan extends RecordSource {
   /// Reads runs whose ranges follow each other.
   public static RecordSource of(List<Run> disjoint) {
     return concatenate(disjoint.stream().<RecordSource>map(RunScan::new).iterator());
-  }
-
-  /// Checks every byte of a run's file. It opens the file by name, as a restart or a copy would.
-  public static void verify(Run known, BooleanSupplier cancelled) throws IOException {
-    Run run = Run.open(known.file(), known.summary());
-    try {
-      for (var scan = new RunScan(run); scan.nextPage(); ) {
-        scan.page.verify(run);
-        if (cancelled.getAsBoolean()) {
-          throw new InterruptedIOException("the store was closed during a check");
-        }
-      }
-    } finally {
-      run.release();
-    }
   }
 
   @Override
