@@ -25,7 +25,8 @@ public interface Catalog {
   /// A length of the name log that includes every entry committed before this call.
   long nameLogLength(Deadline deadline);
 
-  /// How long a reader that has every name waits between one request and the next.
+  /// How long the leader holds a request for names that it does not have. A reader that has every
+  /// name asks no more often than this.
   Duration NAMES_HOLD = Duration.ofMillis(200);
 
   int MAX_NAME_ENTRY_BYTES = 1 << 20;

@@ -16,7 +16,8 @@ import reach.runtime.Hedger.Reply;
 
 /// Reaches the catalog through its voters, from any node.
 public final class CatalogClient implements Catalog {
-  /// Replies of this size mean a bulk load, in which followers hear of each commit at once.
+  /// Replies of this size mean a bulk load. Names are then read from followers, which is no slower,
+  /// because each commit's news reaches them with the next entry.
   private static final int BULK_BYTES = 64 << 10;
 
   private final List<Member> voters;
@@ -69,13 +70,13 @@ public final class CatalogClient implements Catalog {
 
   /// The same as a long poll: the leader waits up to `hold` for an entry if it has none.
   public List<byte[]> readNames(long from, Duration hold, Deadline deadline) {
-    require(from >= 0, "from must not be negative, got " + from);
     int usual = replyBytes;
     // Every gateway reads every name, which in bulk would starve the leader's own work.
     boolean bulk = usual > BULK_BYTES;
-    int first = !bulk ? leader : reader == leader ? anyFollower() : reader;
-    byte[] request = new CatalogProtocol.NamesRequest(from, bulk ? Duration.ZERO : hold).encode();
-    Duration delay = LeaderCall.delayFor(usual).plus(bulk ? Duration.ZERO : hold);
+    int first = bulk ? follower() : leader;
+    Duration held = bulk ? Duration.ZERO : hold;
+    byte[] request = new CatalogProtocol.NamesRequest(from, held).encode();
+    Duration delay = LeaderCall.delayFor(usual).plus(held);
     Reply reply =
         new LeaderCall(
                 voters, hedger, new Hedger.Call(CatalogProtocol.NAMES, request, delay, deadline))
@@ -89,7 +90,10 @@ public final class CatalogClient implements Catalog {
     return CatalogProtocol.decodeList(reply.bytes());
   }
 
-  private int anyFollower() {
+  private int follower() {
+    if (reader != leader) {
+      return reader;
+    }
     int step = 1 + ThreadLocalRandom.current().nextInt(Math.max(1, voters.size() - 1));
     return (leader + step) % voters.size();
   }

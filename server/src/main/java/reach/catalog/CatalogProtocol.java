@@ -23,7 +23,7 @@ public final class CatalogProtocol {
   /// A [NamesRequest] in, entries of the name log out.
   public static final String NAMES = "catalog.names";
 
-  /// As [#NAMES], for a voter that is catching up.
+  /// An index in, entries of the name log out, for a voter that is catching up.
   public static final String COPY_NAMES = "catalog.copy-names";
 
   /// A term to move to (or 0) in, a [reach.catalog.recovery.VoterReport] out.
@@ -120,10 +120,14 @@ public final class CatalogProtocol {
     }
   }
 
-  /// It begins as [#encodeNumber] does, and release 0.4.0 sends and reads no more than that.
+  /// Asks for the entries of the name log from an index on.
   ///
   /// @param hold how long the leader may wait for an entry, if it has none from that index on
   public record NamesRequest(long from, Duration hold) {
+    public NamesRequest {
+      require(from >= 0, "from must not be negative, got " + from);
+    }
+
     byte[] encode() {
       WireWriter out = writer(0);
       out.writeVarint(from);
@@ -133,8 +137,7 @@ public final class CatalogProtocol {
 
     public static NamesRequest decode(byte[] message) {
       WireReader in = reader(message);
-      return new NamesRequest(
-          in.readVarint(), Duration.ofMillis(in.hasMore() ? in.readVarint() : 0));
+      return new NamesRequest(in.readVarint(), Duration.ofMillis(in.readVarint()));
     }
   }
 

@@ -14,7 +14,7 @@ import reach.rpc.Transport;
 final class CandidateVersion {
   private static final int FIELD = 1000;
 
-  /// Release 0.3.0 sends none, and 0.4.0 sends 2.
+  /// Release 0.3.0 sends none.
   private static final long VERSION = Transport.PROTOCOL_VERSION;
 
   private CandidateVersion() {}

@@ -7,9 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import org.apache.commons.io.function.IOFunction;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -29,8 +27,6 @@ import reach.catalog.recovery.CommitMarks;
 import reach.cluster.NodeConfig;
 import reach.rpc.Transport;
 import reach.runtime.Deputies;
-import reach.runtime.Scheduler;
-import reach.runtime.SystemScheduler;
 import reach.runtime.Versioned;
 
 /// One voter of the catalog. It repairs itself from the others after any fault of its own.
@@ -42,7 +38,6 @@ public final class Voter implements AutoCloseable {
   /// command in it, so waiting for more commands saves work.
   private static final Duration LARGE_CLUSTER_SPACING = Duration.ofMillis(15);
 
-  private final Scheduler scheduler = new SystemScheduler();
   private final StateMachine machine;
   private final OtherVoters others;
   private final Supervisor supervisor;
@@ -86,9 +81,8 @@ public final class Voter implements AutoCloseable {
     var relays = new OtherVoters(others.config(), clients);
     clients.serve(CatalogProtocol.COMMIT, this::commit);
     clients.serve(CatalogProtocol.RELAY, (request, deadline) -> relay(relays, request, deadline));
-    clients.serve(CatalogProtocol.NAMES, this::awaitNames);
-    others.transport().serve(CatalogProtocol.COPY_NAMES, (request, _) -> names(request));
-    others.transport().serve(CatalogProtocol.CHECKPOINT, (_, _) -> checkpoint());
+    new StoredStateServer(others.config().clusterId(), this::running)
+        .serve(clients, others.transport());
     others.transport().serve(CatalogProtocol.POLL, (request, _) -> poll(request));
     thread.start();
   }
@@ -191,8 +185,8 @@ public final class Voter implements AutoCloseable {
     }
   }
 
-  /// The log takes over when too few voters have caught up to vouch for the leader, since those can
-  /// still acknowledge an entry.
+  /// Commits the reads as an entry if too few voters vouch for this leader. A voter that is still
+  /// catching up cannot vouch, but can acknowledge an entry.
   private CommitResult readGroup(List<byte[]> commands, Deadline deadline) {
     return running()
         .read(commands, others::majorityIsIn)
@@ -230,49 +224,6 @@ public final class Voter implements AutoCloseable {
       return Versioned.write(running().report(fenceTerm));
     } catch (IOException e) {
       throw new Refusal(Reason.UNAVAILABLE, "the voter cannot report: " + e);
-    }
-  }
-
-  /// A follower hears of a commit only with the leader's next message, so it holds no request.
-  private byte[] awaitNames(byte[] request, Deadline deadline) {
-    var asked = CatalogProtocol.NamesRequest.decode(request);
-    RatisInstance ratis = running();
-    CompletableFuture<Void> added = ratis.nextNames();
-    if (ratis.isLeader() && asked.from() >= ratis.appliedNames()) {
-      scheduler.await(added, deadline.atMost(asked.hold()).remaining());
-    }
-    return names(request);
-  }
-
-  private byte[] names(byte[] request) {
-    long from = CatalogProtocol.decodeNumber(request);
-    RatisInstance ratis = running();
-    if (!ratis.ready() && from >= ratis.appliedNames()) {
-      // Cut off or catching up, it could lag for long. A refusal sends the reader to another voter.
-      throw new Refusal(Reason.UNAVAILABLE, "the voter has not caught up with a leader");
-    }
-    return fromDisk(
-        ratis, disk -> CatalogProtocol.encodeList(disk.names().read(from, ratis.appliedNames())));
-  }
-
-  private byte[] checkpoint() {
-    return fromDisk(
-        running(),
-        disk ->
-            disk.checkpoint()
-                .map(stored -> stored.encode(others.config().clusterId()))
-                .orElse(new byte[0]));
-  }
-
-  /// A read that fails restarts the voter, whose disk check then finds and repairs the damage.
-  private static byte[] fromDisk(RatisInstance ratis, IOFunction<VoterDisk, byte[]> read) {
-    try {
-      return read.apply(ratis.disk());
-    } catch (IOException | Refusal e) {
-      if (!Thread.currentThread().isInterrupted()) {
-        ratis.fail(e);
-      }
-      throw new Refusal(Reason.DAMAGED, "the voter cannot read its disk: " + e.getMessage());
     }
   }
 

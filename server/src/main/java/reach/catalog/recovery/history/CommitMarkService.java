@@ -50,8 +50,8 @@ final class CommitMarkService implements AutoCloseable {
     return membership;
   }
 
-  /// The reply that brought a commit's outcome also raised this node's mark. If the node has moved
-  /// to a new era since, that era includes the commit.
+  /// Writes this node's own mark, which covers every commit that it has heard of: each reply raises
+  /// the mark, and the node follows only a new era that includes it.
   ///
   /// @param roles the transport of the node's roles
   CommitMarker writer(Transport roles) {

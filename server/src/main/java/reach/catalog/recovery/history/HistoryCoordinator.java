@@ -197,8 +197,7 @@ public final class HistoryCoordinator implements AutoCloseable {
   }
 
   private Map<String, IncarnationTracker.Followed> askFollowed(List<Member> nodes, String method) {
-    return broadcast.call(
-        nodes, method, _ -> new Command.Read(), IncarnationTracker.Followed.class);
+    return broadcast.call(nodes, method, _ -> Map.of(), IncarnationTracker.Followed.class);
   }
 
   private boolean commit(Command command) {
