@@ -1,5 +1,5 @@
-/// Errors, deadlines, byte codecs, checksums, durable file changes and text columns that every
-/// other package shares. Depends on none of them.
+/// Refusals, checks, deadlines, JSON and the rules for IDs, which every other package shares. It
+/// depends on none of them.
 @NullMarked
 package reach.base;
 

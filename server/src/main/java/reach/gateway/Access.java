@@ -1,7 +1,6 @@
 package reach.gateway;
 
 import java.time.Duration;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -11,12 +10,12 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.FoundingToken;
-import reach.manifest.ManifestClient;
+import reach.manifest.Authenticator;
 import reach.manifest.Token;
 import reach.runtime.Timing;
 
 /// Checks bearer tokens. The founding token is an operator's, and works even without the catalog.
-record Access(FoundingToken foundingToken, ManifestClient manifest) {
+record Access(FoundingToken foundingToken, Authenticator tokens) {
 
   /// A healthy catalog answers within this, so most requests never have their body read early.
   private static final Duration FIRST_TRY = Duration.ofMillis(100);
@@ -39,10 +38,6 @@ record Access(FoundingToken foundingToken, ManifestClient manifest) {
     }
   }
 
-  static String nameOf(Token.Role role) {
-    return role.name().toLowerCase(Locale.ROOT);
-  }
-
   /// @param deadline is asked for only if the catalog is slow
   /// @param onName hears the name of a valid token, even one that lacks the right
   void check(
@@ -57,21 +52,21 @@ record Access(FoundingToken foundingToken, ManifestClient manifest) {
     }
     Token token =
         (right == Right.MONITOR
-                ? manifest.authenticateMonitor(secret, deadline.get().atMost(Timing.LONG_TIMEOUT))
+                ? tokens.authenticateMonitor(secret, deadline.get().atMost(Timing.LONG_TIMEOUT))
                 : find(secret, deadline))
             .orElseThrow(
                 () -> new Refusal(Reason.UNAUTHENTICATED, "the token is wrong or revoked"));
     onName.accept(token.name());
     if (!right.heldBy(token.role())) {
-      throw new Refusal(Reason.FORBIDDEN, "a " + nameOf(token.role()) + " token may not do this");
+      throw new Refusal(Reason.FORBIDDEN, "a " + token.role().label() + " token may not do this");
     }
   }
 
   private Optional<Token> find(String secret, Supplier<Deadline> deadline) {
     try {
-      return manifest.authenticate(secret, Deadline.after(FIRST_TRY));
+      return tokens.authenticate(secret, Deadline.after(FIRST_TRY));
     } catch (Refusal _) {
-      return manifest.authenticate(secret, deadline.get().atMost(Timing.LONG_TIMEOUT));
+      return tokens.authenticate(secret, deadline.get().atMost(Timing.LONG_TIMEOUT));
     }
   }
 }

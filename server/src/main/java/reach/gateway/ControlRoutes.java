@@ -13,6 +13,7 @@ import reach.gateway.JsonBody.Fields;
 import reach.gateway.JsonBody.Shape;
 import reach.gateway.JsonBody.Text;
 import reach.gateway.JsonBody.Whole;
+import reach.manifest.Administration;
 import reach.manifest.ManifestClient;
 import reach.manifest.ManifestReader;
 import reach.manifest.Token;
@@ -75,13 +76,13 @@ record ControlRoutes(ManifestClient manifest) {
                 (int) body.whole("sketch_pairs", current.sketchPairs()),
                 SketchSpec.SOLVER_VERSION);
     return Reply.json(
-        202, Map.of("spec", manifest.changeSpec(change, exchange.deadline()).number()));
+        202, Map.of("spec", administration().changeSpec(change, exchange.deadline()).number()));
   }
 
   Reply tokens(Exchange exchange) {
     List<ListedToken> tokens =
-        exchange.solve(When.NOW, manifest::tokens).stream()
-            .map(token -> new ListedToken(token.name(), Access.nameOf(token.role())))
+        exchange.solve(When.NOW, administration()::tokens).stream()
+            .map(token -> new ListedToken(token.name(), token.role().label()))
             .sorted(Comparator.comparing(ListedToken::name))
             .toList();
     return Reply.ok(Map.of("tokens", tokens));
@@ -93,33 +94,37 @@ record ControlRoutes(ManifestClient manifest) {
     String role = body.text("role");
     Token.Role known =
         Arrays.stream(Token.Role.values())
-            .filter(candidate -> Access.nameOf(candidate).equals(role))
+            .filter(candidate -> candidate.label().equals(role))
             .findAny()
             .orElseThrow(
                 () -> new Refusal(Reason.MALFORMED, "role must be planner, producer or operator"));
-    String secret = manifest.createToken(name, known, exchange.deadline());
+    String secret = administration().createToken(name, known, exchange.deadline());
     return Reply.json(201, new IssuedToken(name, role, secret));
   }
 
   Reply revokeToken(Exchange exchange) {
     String name = exchange.context().pathParam("name");
-    manifest.revokeToken(name, exchange.deadline());
+    administration().revokeToken(name, exchange.deadline());
     return Reply.ok(Map.of("revoked", name));
   }
 
   Reply drain(Exchange exchange) {
     String name = exchange.context().pathParam("name");
-    manifest.drain(name, exchange.deadline());
+    administration().drain(name, exchange.deadline());
     return Reply.json(202, Map.of("draining", name));
   }
 
   Reply undrain(Exchange exchange) {
     String name = exchange.context().pathParam("name");
-    manifest.undrain(name, exchange.deadline());
+    administration().undrain(name, exchange.deadline());
     return Reply.ok(Map.of("undrained", name));
   }
 
   Reply status(Exchange exchange) {
-    return Reply.ok(manifest.status(exchange.deadline()));
+    return Reply.ok(administration().status(exchange.deadline()));
+  }
+
+  private Administration administration() {
+    return new Administration(manifest);
   }
 }

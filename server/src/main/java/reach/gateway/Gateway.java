@@ -28,6 +28,7 @@ import reach.base.Refusal;
 import reach.cluster.Credentials;
 import reach.cluster.FoundingToken;
 import reach.cluster.NodeConfig;
+import reach.manifest.Authenticator;
 import reach.names.Dictionary;
 import reach.plan.Names;
 import reach.rpc.Refusals;
@@ -51,7 +52,7 @@ public final class Gateway implements AutoCloseable {
     this.backend = backend;
     this.meters = meters;
     this.queues = queues;
-    access = new Access(FoundingToken.read(config), backend.manifest());
+    access = new Access(FoundingToken.read(config), new Authenticator(backend.manifest()));
     SSLContext tls = config.https() ? Credentials.forHttps(config.secrets()).serverContext() : null;
     Reply description = description();
     queues.report(meters);

@@ -24,9 +24,10 @@ import reach.runtime.Versioned;
 /// Keeps a log node's files in step with the manifest: it deletes garbage, checks what remains, and
 /// copies what is missing or damaged from the other holders. One thread calls [#step].
 ///
-/// An erasure counts as purged on the strength of [#oldestMillis], and an audit may be out of date.
-/// So before any copy the auditor withdraws that time, and only then asks the catalog which blocks
-/// are left. A purge that relied on the time had truncated every older block by then.
+/// An erasure counts as purged once every log node's [#oldestMillis] is past it. An audit that is
+/// out of date could then bring an older block back, by listing it as missing. So before any copy
+/// the auditor resets that time to 0, reads the catalog again, and skips the blocks that are
+/// truncated. Every block from before a purged erasure is among those.
 final class BlockAuditor {
   private static final Logger LOG = LoggerFactory.getLogger(BlockAuditor.class);
   private static final Duration REPAIR_TURN = Duration.ofSeconds(5);

@@ -132,11 +132,7 @@ final class BlockCommitter {
   /// The log nodes in ring order from this gateway's place. One from each failure domain comes
   /// first, and slow or silent nodes come last.
   private List<Member> candidates(Layout layout, int blockBytes) {
-    Member self = host.config().self();
-    // Shard nodes write blocks during a restore.
-    List<Member> writers = layout.ring(self.has(Role.GATEWAY) ? Role.GATEWAY : Role.SHARD);
-    var ring =
-        layout.ringFrom(Role.LOG, Math.max(0, writers.indexOf(self)), Math.max(1, writers.size()));
+    List<Member> ring = layout.logsFor(host.config().self());
     if (blockBytes >= BULK_BYTES) {
       // Otherwise a bulk load would go at the pace of the slowest log node.
       var near = ring.subList(0, Math.min(ring.size(), BULK_CHOICES));

@@ -82,7 +82,7 @@ final class BlockFiles {
     String name = id + "-" + writes.incrementAndGet() + TEMPORARY;
     beingWritten.add(name);
     try {
-      // Only now, so that oldestMillis either sees this write or stops it.
+      // Checked after joining beingWritten, so that oldestMillis either sees this write or bars it.
       if (!committed && id.bornMillis() < refusedBeforeMillis.get()) {
         throw new Refusal(Reason.UNAVAILABLE, "block " + id + " is too old to be committed");
       }

@@ -39,12 +39,14 @@ public final class BlockWriter {
   private static final long MAX_HELD_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 10, MAX_BATCH_BYTES, 256 << 20);
 
-  /// Each gateway rests this long per gateway between small blocks, and 120 ms at most. So up to 40
-  /// gateways commit about 330 of them a second at most, and each further one adds 8.
+  /// Between small blocks a gateway rests this long for each gateway of the cluster, up to 120 ms.
+  /// That holds the catalog to about 330 such commits a second, and 8 more for each gateway past
+  /// 40.
   private static final int PACE_MILLIS_PER_GATEWAY = 3;
 
-  /// What a request counts for beside its parts, and what each byte of a load's segments does. Both
-  /// travel in the block's commit, which these keep under the catalog's limit on a command.
+  /// A block's requests, and its loads' segments, also travel in its commit. They count towards the
+  /// block's size with these weights, which keeps the commit under the catalog's limit on a
+  /// command.
   private static final int REQUEST_WEIGHT = 1024;
 
   private static final int SEGMENT_BYTE_WEIGHT = 8;

@@ -50,7 +50,7 @@ final class TailFollower implements AutoCloseable {
   }
 
   private Duration follow() {
-    // The leader bears the polls of all these nodes.
+    // The more nodes poll the leader, the longer each rests between its polls.
     int pollers =
         deputies.all().isEmpty() ? manifest.layout().ring(Role.LOG).size() : deputies.all().size();
     Deadline next = host.scheduler().after(Timing.SPACING_PER_POLL.multipliedBy(pollers));

@@ -101,7 +101,7 @@ final class BlockLog {
 
   void truncate(long through) {
     require(through <= snapshot(), "cannot truncate past the newest snapshot");
-    // A log that begins at an origin is taken to be whole.
+    // Stopping exactly at an origin would make the log look whole; see Progress#logIsWhole.
     if (through > truncated && !Restore.isOrigin(through)) {
       var dropped = blocks.subList(0, (int) (through - truncated));
       dropped.forEach(block -> live.remove(block.id()));

@@ -43,10 +43,7 @@ public final class Layout {
   /// The layout that a cluster starts with. The catalog's log is replayed on top of it, so it must
   /// never change for a given configuration.
   public static Layout first(NodeConfig config) {
-    var unplaced =
-        new Layout(
-            config.founders(),
-            new View(0, List.of(), List.of(), List.of(), List.of(), null, List.of()));
+    var unplaced = new Layout(config.founders(), View.first(List.of()));
     var placements = new ArrayList<Placement>();
     List<Member> ring = unplaced.ring(Role.SHARD);
     // By load and then by place in the ring, which is the order of preference.
@@ -72,7 +69,7 @@ public final class Layout {
       free.addAll(chosen);
       placements.add(Placement.settled(chosen.stream().map(at -> ring.get(at).name()).toList()));
     }
-    return unplaced.with(new View(0, List.of(), List.of(), placements, List.of(), null, List.of()));
+    return unplaced.with(View.first(placements));
   }
 
   public Layout with(View changed) {
@@ -115,6 +112,13 @@ public final class Layout {
     var ring = new ArrayList<>(ring(role));
     Collections.rotate(ring, (int) -((long) index * ring.size() / count));
     return ring;
+  }
+
+  /// The ring of log nodes, begun at a writer's own place, so that writers spread evenly. Writers
+  /// are gateways, or shard nodes during a restore.
+  public List<Member> logsFor(Member writer) {
+    List<Member> writers = ring(writer.has(Role.GATEWAY) ? Role.GATEWAY : Role.SHARD);
+    return ringFrom(Role.LOG, Math.max(0, writers.indexOf(writer)), Math.max(1, writers.size()));
   }
 
   /// The full number of copies on nodes of this role.

@@ -1,20 +1,13 @@
 package reach.manifest;
 
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -22,7 +15,6 @@ import reach.catalog.Catalog;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
-import reach.rpc.Refusals;
 import reach.rpc.Transport;
 import reach.runtime.Coalescer;
 import reach.runtime.DeputyCalls;
@@ -32,12 +24,10 @@ import reach.runtime.Scheduler;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
 import reach.runtime.Watermark;
-import reach.sketch.SketchSpec;
 
 /// The manifest as one node sees it. It sends commands, and remembers the newest state that any
-/// outcome or bulletin has shown.
+/// outcome or bulletin has shown. [Administration] and [Authenticator] build on it.
 public final class ManifestClient implements ManifestReader {
-  private static final Logger LOG = LoggerFactory.getLogger(ManifestClient.class);
   private static final Duration TOKENS_TRUSTED = Duration.ofSeconds(1);
 
   /// The leader's round of heartbeats takes longer in a larger cluster.
@@ -113,160 +103,18 @@ public final class ManifestClient implements ManifestReader {
     return layout.ring(Role.GATEWAY);
   }
 
-  /// Makes a spec govern every later snapshot. The one in force stays if it is the same.
-  public ActiveSpec activate(SketchSpec spec, Deadline deadline) {
-    return changeSpec(_ -> spec, deadline);
+  /// Whether the tokens of the layout may be over a second old.
+  boolean tokensAreOld() {
+    return tokensExpiry.passed();
   }
 
-  /// As [#activate], for a change to the spec in force. If another rollout commits first, the
-  /// change is made again to that one's spec, so neither undoes the other.
-  public ActiveSpec changeSpec(UnaryOperator<SketchSpec> change, Deadline deadline) {
-    return retrying(
-        deadline,
-        Reason.STALE,
-        () -> {
-          ActiveSpec current = head(deadline).specs().getLast();
-          SketchSpec spec = change.apply(current.spec());
-          if (current.spec().equals(spec)) {
-            return current;
-          }
-          int number = current.number() + 1;
-          return new ActiveSpec(
-              number,
-              submitAndMark(new Command.ActivateSpec(number, spec), deadline).number(),
-              spec);
-        });
-  }
-
-  /// The token with this secret. A new token works at once, and a revoked one for a second more.
-  public Optional<Token> authenticate(String secret, Deadline deadline) {
-    if (tokensExpiry.passed() || lastKnownToken(secret).isEmpty()) {
-      head(deadline);
-    }
-    return lastKnownToken(secret);
-  }
-
-  /// As [#authenticate], for reading metrics and status, which matter most when the catalog is
-  /// down.
-  ///
-  /// The tokens that this node last heard of are accepted while most voters are known to have
-  /// stopped, since nothing can be revoked then. Voters that are slow or out of reach may be
-  /// revoking.
-  public Optional<Token> authenticateMonitor(String secret, Deadline deadline) {
-    Optional<Token> known = lastKnownToken(secret);
-    if (known.isPresent()
-        && tokensExpiry.passed()
-        && !(hearsLeader() && catalogAnswers(deadline))) {
-      long stopped = pingVoters(deadline).values().stream().filter(Refusals::provesStopped).count();
-      if (stopped > voters.size() / 2 && !layoutIsOld()) {
-        return lastKnownToken(secret);
-      }
-    }
-    return authenticate(secret, deadline);
-  }
-
-  private Optional<Token> lastKnownToken(String secret) {
-    String digest = Token.digest(secret);
-    return layout.view().tokens().stream().filter(t -> t.sha256().equals(digest)).findAny();
-  }
-
-  private boolean catalogAnswers(Deadline deadline) {
+  boolean catalogAnswers(Deadline deadline) {
     try {
       head(deadline.atMost(Timing.BRIEF_TIMEOUT));
       return true;
     } catch (Refusal _) {
       return false;
     }
-  }
-
-  public List<Token> tokens(Deadline deadline) {
-    head(deadline);
-    return layout.view().tokens();
-  }
-
-  /// Returns the new token's secret, which cannot be had again.
-  public String createToken(String name, Token.Role role, Deadline deadline) {
-    var random = ByteBuffer.allocate(32);
-    while (random.hasRemaining()) {
-      random.putLong(scheduler.randomLong());
-    }
-    String secret = Base64.getUrlEncoder().withoutPadding().encodeToString(random.array());
-    var token = new Token(name, role, Token.digest(secret));
-    retrying(
-        deadline,
-        Reason.STALE,
-        () -> submitAndMark(new Command.AddToken(layout.view().version(), token), deadline));
-    LOG.info("Made the {} token {}", role.name().toLowerCase(Locale.ROOT), name);
-    return secret;
-  }
-
-  public void revokeToken(String name, Deadline deadline) {
-    Token token =
-        tokens(deadline).stream()
-            .filter(candidate -> candidate.name().equals(name))
-            .findAny()
-            .orElseThrow(() -> new Refusal(Reason.NOT_FOUND, "there is no token named " + name));
-    submitAndMark(new Command.RevokeToken(token), deadline);
-    LOG.info("Revoked the token {}", name);
-    // A status takes a round of heartbeats. So every node in reach knows that its tokens are old,
-    // even if the voters stop before it can fetch the new ones.
-    try {
-      askLeader(
-          ClusterStatus.METHOD,
-          Versioned.write(new Command.Read()),
-          deadline.atMost(Timing.BRIEF_TIMEOUT));
-    } catch (Refusal refusal) {
-      LOG.info("not every node has been told of a revocation yet: {}", refusal.detail());
-    }
-  }
-
-  /// Starts moving all data off a node. [#status] tells when it is drained.
-  public void drain(String node, Deadline deadline) {
-    retrying(
-        deadline,
-        Reason.STALE,
-        () -> {
-          head(deadline);
-          Layout known = layout;
-          if (!ViewChanges.drain(known, node).equals(known.view())) {
-            ViewChanges.requireLiveSuccessors(known, node, down(deadline));
-          }
-          return submitAndMark(
-              new Command.SetDraining(known.view().version(), node, true), deadline);
-        });
-  }
-
-  /// Lets a drained node hold data again.
-  public void undrain(String node, Deadline deadline) {
-    retrying(
-        deadline,
-        Reason.STALE,
-        () ->
-            submitAndMark(new Command.SetDraining(layout.view().version(), node, false), deadline));
-  }
-
-  private Set<String> down(Deadline deadline) {
-    return status(deadline).nodes().stream()
-        .filter(node -> !node.alive())
-        .map(ClusterStatus.Node::name)
-        .collect(Collectors.toSet());
-  }
-
-  /// The leader's view of the cluster. Without a leader it refuses, and names the silent voters.
-  public ClusterStatus status(Deadline deadline) {
-    if (!catalogAnswers(deadline)) {
-      List<String> silent = List.copyOf(pingVoters(deadline).keySet());
-      if (silent.size() > voters.size() / 2 || !hearsLeader()) {
-        throw new Refusal(Reason.UNAVAILABLE, describeOutage(silent));
-      }
-    }
-    byte[] request = Versioned.write(new Command.Read());
-    return retrying(
-        deadline,
-        Reason.UNAVAILABLE,
-        () ->
-            Versioned.read(
-                askLeader(ClusterStatus.METHOD, request, deadline), ClusterStatus.class));
   }
 
   /// Finds out whether this node is cut off from the catalog, and returns when to look again. An
@@ -298,7 +146,7 @@ public final class ManifestClient implements ManifestReader {
   }
 
   /// The voters that do not answer, with the cause for each.
-  private Map<String, Refusal> pingVoters(Deadline deadline) {
+  Map<String, Refusal> pingVoters(Deadline deadline) {
     Deadline brief = deadline.atMost(Timing.BRIEF_TIMEOUT);
     var pings = voters.stream().map(voter -> transport.ping(voter.rpc(), brief)).toList();
     var silent = new LinkedHashMap<String, Refusal>();
@@ -310,14 +158,6 @@ public final class ManifestClient implements ManifestReader {
       }
     }
     return silent;
-  }
-
-  private String describeOutage(List<String> silent) {
-    return silent.isEmpty()
-        ? "the catalog has no leader, though every voter runs. Their logs say what they wait for."
-        : "the catalog has no leader: of its %d voters, %s %s not answer. Start them."
-            .formatted(
-                voters.size(), String.join(", ", silent), silent.size() == 1 ? "does" : "do");
   }
 
   /// Commits a command, and rethrows the manifest's refusal of it.
@@ -381,26 +221,11 @@ public final class ManifestClient implements ManifestReader {
     }
   }
 
-  /// Commits an operator's change, and marks it if it can. An operator must be able to act on a
-  /// cluster that is short of log nodes.
-  private Outcome submitAndMark(Command command, Deadline deadline) {
-    Outcome outcome = submit(command, deadline);
-    try {
-      writeMark(deadline);
-    } catch (Refusal refusal) {
-      LOG.warn("too few log nodes have marked a change: {}", refusal.detail());
-    }
-    return outcome;
-  }
-
-  /// Each gateway starts at its own place in the ring of log nodes. Voters come last, since a
-  /// backup of their machines takes the mark back too.
-  private void writeMark(Deadline deadline) {
+  /// Voters come last, since a backup of their machines takes the mark back too.
+  void writeMark(Deadline deadline) {
     Layout known = layout;
-    List<Member> gateways = known.ring(Role.GATEWAY);
-    int place = Math.max(0, gateways.indexOf(self));
     List<Member> logs =
-        known.ringFrom(Role.LOG, place, Math.max(1, gateways.size())).stream()
+        known.logsFor(self).stream()
             .sorted(Comparator.comparing(log -> log.has(Role.CATALOG)))
             .toList();
     marker.write(silentLast(logs), known.copies(Role.LOG), deadline.atMost(Timing.BRIEF_TIMEOUT));
@@ -506,7 +331,15 @@ public final class ManifestClient implements ManifestReader {
     return logs.stream().sorted(Comparator.comparing(log -> silent.contains(log.name()))).toList();
   }
 
-  private <T> T retrying(Deadline deadline, Reason passing, Supplier<T> attempt) {
+  Scheduler scheduler() {
+    return scheduler;
+  }
+
+  int voterCount() {
+    return voters.size();
+  }
+
+  <T> T retrying(Deadline deadline, Reason passing, Supplier<T> attempt) {
     return Retry.until(scheduler, deadline, Retry.SOON, passing::equals, attempt);
   }
 }

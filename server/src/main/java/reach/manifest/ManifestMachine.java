@@ -4,7 +4,6 @@ import static reach.base.Checks.broken;
 import static reach.base.Checks.invariant;
 import static reach.base.Checks.require;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -12,11 +11,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.StateMachine;
@@ -26,26 +23,9 @@ import reach.manifest.ManifestReader.ActiveSpec;
 import reach.runtime.Versioned;
 import reach.runtime.Watermark;
 import reach.sketch.SketchSpec;
-import reach.wire.Checksum;
-import reach.wire.WireReader;
-import reach.wire.WireWriter;
 
 /// The manifest on one voter. Its readers see committed state only, but possibly old state.
-///
-/// A checkpoint is a format version, the length-prefixed body, and the body's CRC32C. The body is
-/// [Saved] as length-prefixed JSON, the [BlockLog] and the [RequestTables]. Version 1, which
-/// release 0.3.0 wrote, lacks the last.
 public final class ManifestMachine implements StateMachine {
-  private static final int CHECKPOINT_VERSION = 2;
-  private static final int CHECKPOINT_VERSION_WITHOUT_REQUESTS = 1;
-
-  private record Saved(
-      View view,
-      Timeline timeline,
-      long epoch,
-      TreeMap<String, Long> boots,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable History history) {}
-
   /// The manifest at one moment.
   ///
   /// @param boots each node's current boot number
@@ -274,7 +254,7 @@ public final class ManifestMachine implements StateMachine {
         && (underWay || known.wholeAt() == log.snapshot())) {
       return;
     }
-    // Each rollout makes a snapshot, and those alone leave a cluster empty.
+    // Each spec after the first made one snapshot. Any snapshot beyond those came from a change.
     if (!underWay && log.snapshot() >= newestSpec().number()) {
       throw new Refusal(
           Reason.CONFLICT, "the cluster is not empty; a backup is restored into a new one");
@@ -370,43 +350,22 @@ public final class ManifestMachine implements StateMachine {
 
   @Override
   public synchronized Supplier<byte[]> capture() {
-    var saved = new Saved(layout.view(), timeline, epoch, new TreeMap<>(boots), history);
-    Consumer<WireWriter> tables = log.capture().andThen(requests.capture());
-    return () -> checkpoint(saved, tables);
-  }
-
-  private static byte[] checkpoint(Saved saved, Consumer<WireWriter> tables) {
-    var body = new WireWriter();
-    body.writeBytes(Json.write(saved));
-    tables.accept(body);
-    byte[] bytes = body.toBytes();
-    var out = new WireWriter(bytes.length + 32);
-    out.writeVarint(CHECKPOINT_VERSION);
-    out.writeBytes(bytes);
-    out.writeInt(Checksum.of(bytes));
-    return out.toBytes();
+    var fields =
+        new ManifestCheckpoint.Fields(
+            layout.view(), timeline, epoch, new TreeMap<>(boots), history);
+    return new ManifestCheckpoint(fields, log, requests).capture();
   }
 
   @Override
   public synchronized void restore(byte[] checkpoint) {
-    var in = new WireReader(checkpoint);
-    boolean old = checkpoint.length > 0 && checkpoint[0] == CHECKPOINT_VERSION_WITHOUT_REQUESTS;
-    in.expectVersion(
-        "the manifest's checkpoint",
-        old ? CHECKPOINT_VERSION_WITHOUT_REQUESTS : CHECKPOINT_VERSION);
-    byte[] bytes = in.readBytes();
-    if (in.readInt() != Checksum.of(bytes)) {
-      throw new Refusal(Reason.DAMAGED, "the manifest's checkpoint fails its checksum");
-    }
-    var body = new WireReader(bytes);
-    Saved saved = Json.read(body.readBytes(), Saved.class);
-    log = BlockLog.read(body);
-    requests = old ? new RequestTables() : RequestTables.read(body);
-    layout = layout.with(saved.view());
-    timeline = saved.timeline();
-    epoch = saved.epoch();
-    boots = saved.boots();
-    history = saved.history();
+    ManifestCheckpoint saved = ManifestCheckpoint.read(checkpoint);
+    log = saved.log();
+    requests = saved.requests();
+    layout = layout.with(saved.fields().view());
+    timeline = saved.fields().timeline();
+    epoch = saved.fields().epoch();
+    boots = saved.fields().boots();
+    history = saved.fields().history();
     checkInvariants();
   }
 }

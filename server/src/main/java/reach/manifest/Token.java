@@ -6,6 +6,7 @@ import static reach.base.Checks.require;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.Locale;
 
 /// A credential for the HTTP interface. The secret itself is stored nowhere.
 ///
@@ -15,7 +16,12 @@ public record Token(String name, Role role, String sha256) {
   public enum Role {
     PLANNER,
     PRODUCER,
-    OPERATOR
+    OPERATOR;
+
+    /// The role as requests and people write it.
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
   }
 
   public Token {

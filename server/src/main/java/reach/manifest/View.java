@@ -32,6 +32,10 @@ public record View(
     lostEras = List.copyOf(Objects.requireNonNullElse(lostEras, List.of()));
   }
 
+  static View first(List<Placement> placements) {
+    return new View(0, List.of(), List.of(), placements, List.of(), null, List.of());
+  }
+
   /// The cluster's name in answers and backups: its history's id, with a suffix if that history has
   /// lost commits.
   public String clusterName(String history) {

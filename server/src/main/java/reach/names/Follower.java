@@ -71,7 +71,8 @@ final class Follower {
   private void run() {
     while (!stopped) {
       try {
-        // Counted from the start of the read, so there is no pause after one that was held.
+        // The pause counts from the start of the read, so a long poll is followed by the next at
+        // once.
         Deadline nextRead = Deadline.after(Catalog.NAMES_HOLD);
         boolean found = replay();
         trouble = "";

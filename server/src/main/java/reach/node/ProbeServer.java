@@ -20,6 +20,7 @@ import reach.base.Refusal;
 import reach.cluster.Credentials;
 import reach.cluster.FoundingToken;
 import reach.cluster.NodeConfig;
+import reach.manifest.Authenticator;
 import reach.manifest.ManifestClient;
 import reach.runtime.Timing;
 
@@ -79,7 +80,7 @@ final class ProbeServer implements AutoCloseable {
     Predicate<String> validToken =
         token ->
             founding.is(token)
-                || manifest
+                || new Authenticator(manifest)
                     .authenticateMonitor(token, Deadline.after(Timing.ATTEMPT_TIMEOUT))
                     .isPresent();
     return new ProbeServer(config, validToken, unready, obstacle, meters);

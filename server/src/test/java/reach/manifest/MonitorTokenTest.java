@@ -29,7 +29,7 @@ class MonitorTokenTest {
   @BeforeEach
   void issueTokenAndLoseTheCatalog() {
     config.voters().forEach(voter -> network.join(voter.rpc()));
-    secret = manifest.createToken("monitor", Token.Role.PLANNER, soon());
+    secret = new Administration(manifest).createToken("monitor", Token.Role.PLANNER, soon());
     catalog.setDown(true);
   }
 
@@ -37,7 +37,9 @@ class MonitorTokenTest {
   void theTokenWorksOnceMostVotersHaveStopped() {
     network.kill(voter(0));
     network.kill(voter(1));
-    assertThat(manifest.authenticateMonitor(secret, Deadline.after(Duration.ofMinutes(1))))
+    assertThat(
+            new Authenticator(manifest)
+                .authenticateMonitor(secret, Deadline.after(Duration.ofMinutes(1))))
         .isPresent();
   }
 
@@ -62,7 +64,7 @@ class MonitorTokenTest {
   }
 
   private Optional<Token> authenticate() {
-    return manifest.authenticateMonitor(secret, soon());
+    return new Authenticator(manifest).authenticateMonitor(secret, soon());
   }
 
   private Address voter(int number) {

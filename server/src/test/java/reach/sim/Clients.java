@@ -10,6 +10,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.log.BlockParts;
+import reach.manifest.Administration;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ClusterStatus;
 import reach.manifest.ManifestReader;
@@ -139,7 +140,8 @@ final class Clients {
 
   ClusterStatus status(SimNode gateway) {
     long askedAt = world.nanos();
-    ClusterStatus status = gateway.manifest.status(gateway.process.after(TIMEOUT));
+    ClusterStatus status =
+        new Administration(gateway.manifest).status(gateway.process.after(TIMEOUT));
     cluster.tell(invariant -> invariant.reported(status, askedAt));
     return status;
   }

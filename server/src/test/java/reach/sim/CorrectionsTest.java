@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import reach.log.BlockParts;
+import reach.manifest.Administration;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
@@ -66,7 +67,8 @@ class CorrectionsTest {
 
           cluster.onGateway(
               node -> {
-                node.manifest.drain("n4", node.process.after(Duration.ofSeconds(5)));
+                new Administration(node.manifest)
+                    .drain("n4", node.process.after(Duration.ofSeconds(5)));
                 return node;
               });
           cluster.await("the purge", () -> corrections.purgedThrough >= erasure);

@@ -15,6 +15,8 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.log.BlockParts;
 import reach.log.BlockWriter;
+import reach.manifest.Administration;
+import reach.manifest.Authenticator;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
 import reach.manifest.ManifestReader;
@@ -99,13 +101,17 @@ class GatewayViewTest {
           SimNode one = cluster.node("n0");
           SimNode other = cluster.node("n1");
           String secret =
-              cluster.on(one, n -> n.manifest.createToken("ann", Token.Role.PLANNER, soon(n)));
+              cluster.on(
+                  one,
+                  n ->
+                      new Administration(n.manifest)
+                          .createToken("ann", Token.Role.PLANNER, soon(n)));
           assertThat(authenticate(cluster, other, secret).map(Token::name)).contains("ann");
           assertThat(authenticate(cluster, other, secret + "x")).isEmpty();
           cluster.on(
               one,
               n -> {
-                n.manifest.revokeToken("ann", soon(n));
+                new Administration(n.manifest).revokeToken("ann", soon(n));
                 return n;
               });
           cluster.nodes.forEach(node -> cluster.network.cut("" + node, "n1"));
@@ -123,7 +129,9 @@ class GatewayViewTest {
         cluster -> {
           SimNode gateway = cluster.node("n0");
           var older = new SketchSpec(7, 500, 3, 9_000, SketchSpec.SOLVER_VERSION - 1);
-          var retired = cluster.on(gateway, n -> n.manifest.activate(older, soon(n)));
+          var retired =
+              cluster.on(
+                  gateway, n -> new Administration(n.manifest).changeSpec(_ -> older, soon(n)));
           cluster.passSeconds(3);
           var head = cluster.on(gateway, n -> n.manifest.head(soon(n)));
           assertThat(head.specAt(retired.sinceSnapshot())).isEqualTo(retired);
@@ -132,13 +140,16 @@ class GatewayViewTest {
                   new ManifestReader.ActiveSpec(
                       retired.number() + 1, retired.sinceSnapshot() + 1, older.upgraded()));
           var newer = new SketchSpec(7, 500, 3, 9_000, SketchSpec.SOLVER_VERSION + 1);
-          var kept = cluster.on(gateway, n -> n.manifest.activate(newer, soon(n)));
+          var kept =
+              cluster.on(
+                  gateway, n -> new Administration(n.manifest).changeSpec(_ -> newer, soon(n)));
           cluster.passSeconds(3);
           assertThat(cluster.raft.truth.newestSpec()).isEqualTo(kept);
         });
   }
 
   private static Optional<Token> authenticate(Cluster cluster, SimNode gateway, String secret) {
-    return cluster.on(gateway, node -> node.manifest.authenticate(secret, soon(node)));
+    return cluster.on(
+        gateway, node -> new Authenticator(node.manifest).authenticate(secret, soon(node)));
   }
 }

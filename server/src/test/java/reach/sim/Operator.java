@@ -1,6 +1,7 @@
 package reach.sim;
 
 import java.time.Duration;
+import reach.manifest.Administration;
 import reach.manifest.ManifestReader;
 import reach.sketch.SketchSpec;
 
@@ -13,7 +14,8 @@ final class Operator {
   static void drain(Cluster cluster, SimNode node) {
     cluster.onGateway(
         gateway -> {
-          gateway.manifest.drain(node.member.name(), gateway.process.after(TIMEOUT));
+          new Administration(gateway.manifest)
+              .drain(node.member.name(), gateway.process.after(TIMEOUT));
           return node;
         });
   }
@@ -21,7 +23,8 @@ final class Operator {
   static void undrain(Cluster cluster, SimNode node) {
     cluster.onGateway(
         gateway -> {
-          gateway.manifest.undrain(node.member.name(), gateway.process.after(TIMEOUT));
+          new Administration(gateway.manifest)
+              .undrain(node.member.name(), gateway.process.after(TIMEOUT));
           return node;
         });
   }
@@ -36,6 +39,8 @@ final class Operator {
             usual.sketchPairs(),
             usual.solver());
     return cluster.onGateway(
-        gateway -> gateway.manifest.activate(spec, gateway.process.after(TIMEOUT)));
+        gateway ->
+            new Administration(gateway.manifest)
+                .changeSpec(_ -> spec, gateway.process.after(TIMEOUT)));
   }
 }

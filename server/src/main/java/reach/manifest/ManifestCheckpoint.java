@@ -1,0 +1,64 @@
+package reach.manifest;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reach.base.Json;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.wire.Checksum;
+import reach.wire.WireReader;
+import reach.wire.WireWriter;
+
+/// The whole manifest as a voter stores it:
+///
+///     varint   format version
+///     bytes    the body: [Fields] as length-prefixed JSON, the [BlockLog], the [RequestTables]
+///     4        CRC32C of the body
+///
+/// Version 1, which release 0.3.0 wrote, lacks the request tables.
+record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
+  private static final int VERSION = 2;
+  private static final int VERSION_WITHOUT_REQUESTS = 1;
+
+  /// The parts that are small enough for JSON. Their names are a stored format.
+  record Fields(
+      View view,
+      Timeline timeline,
+      long epoch,
+      TreeMap<String, Long> boots,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable History history) {}
+
+  /// Returns what encodes the log and the tables as they are now, whatever changes meanwhile.
+  Supplier<byte[]> capture() {
+    Consumer<WireWriter> tables = log.capture().andThen(requests.capture());
+    return () -> {
+      var body = new WireWriter();
+      body.writeBytes(Json.write(fields));
+      tables.accept(body);
+      byte[] bytes = body.toBytes();
+      var out = new WireWriter(bytes.length + 32);
+      out.writeVarint(VERSION);
+      out.writeBytes(bytes);
+      out.writeInt(Checksum.of(bytes));
+      return out.toBytes();
+    };
+  }
+
+  static ManifestCheckpoint read(byte[] checkpoint) {
+    var in = new WireReader(checkpoint);
+    boolean old = checkpoint.length > 0 && checkpoint[0] == VERSION_WITHOUT_REQUESTS;
+    in.expectVersion("the manifest's checkpoint", old ? VERSION_WITHOUT_REQUESTS : VERSION);
+    byte[] bytes = in.readBytes();
+    if (in.readInt() != Checksum.of(bytes)) {
+      throw new Refusal(Reason.DAMAGED, "the manifest's checkpoint fails its checksum");
+    }
+    var body = new WireReader(bytes);
+    return new ManifestCheckpoint(
+        Json.read(body.readBytes(), Fields.class),
+        BlockLog.read(body),
+        old ? new RequestTables() : RequestTables.read(body));
+  }
+}
