@@ -13,8 +13,17 @@ final class JvmOptions {
   /// G1 gives new objects most of the free heap and leaves large arrays in place, so it pauses a
   /// busy gateway half as much. The settings make it grow the heap as readily as the parallel
   /// collector does, and keep it. See journal/ingest-cost.md.
-  private static final List<String> G1 =
+  private static final List<String> GROWING_G1 =
       List.of("-XX:+UseG1GC", "-XX:GCTimeRatio=99", "-XX:MaxHeapFreeRatio=100");
+
+  /// Keeps a shard node's heap near what is live, and so leaves the page cache up to 0.9 GB more.
+  /// See journal/dense-replicas.md.
+  private static final List<String> COMPACT_G1 =
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:MaxNewSize=256m",
+          "-XX:MinHeapFreeRatio=20",
+          "-XX:MaxHeapFreeRatio=40");
 
   private JvmOptions() {}
 
@@ -34,9 +43,7 @@ final class JvmOptions {
                 "-XX:+ExitOnOutOfMemoryError",
                 // A busy disk can stall a write to the mapped counters, and every thread with it.
                 "-XX:+PerfDisableSharedMem"));
-    // On one core, G1 costs a shard node more processor time and page cache than it saves.
-    boolean usesG1 = member.has(Role.GATEWAY) || (computes && blueprint.local());
-    options.addAll(usesG1 ? G1 : List.of("-XX:+UseParallelGC"));
+    options.addAll(collector(member, blueprint));
     if (computes && System.getProperty("os.name").equals("Linux")) {
       // Queries touch large arrays at random, so they miss the TLB less. Other JVMs lack the flag.
       options.add("-XX:+UseTransparentHugePages");
@@ -55,6 +62,16 @@ final class JvmOptions {
     }
     blueprint.javaOptions().forEach(option -> options.add(quote(option)));
     return String.join("\n", options) + "\n";
+  }
+
+  private static List<String> collector(Member member, Blueprint blueprint) {
+    if (member.has(Role.GATEWAY)) {
+      return GROWING_G1;
+    }
+    if (member.has(Role.SHARD)) {
+      return blueprint.local() ? GROWING_G1 : COMPACT_G1;
+    }
+    return List.of("-XX:+UseParallelGC");
   }
 
   /// With 40M names a gateway has about 1,950 MiB resident outside its heap.
