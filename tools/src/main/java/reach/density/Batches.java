@@ -14,11 +14,8 @@ import reach.sketch.Sharding;
 /// The load meets segments in the order of their IDs, so a cluster would number them as the
 /// generator does.
 final class Batches {
-  /// A group's share of production's 2M changes a second, over a tenth of a second.
-  static final int LIVE_ROWS = 1_000;
-
-  /// How many of those, about, remove a pair that was loaded.
-  private static final int LIVE_REMOVALS = 200;
+  /// About one live row in this many removes a pair that was loaded.
+  private static final int ROWS_PER_REMOVAL = 5;
 
   private static final int LOAD_ROWS = 100_000;
 
@@ -32,10 +29,11 @@ final class Batches {
   /// Hashing an ID for every pair would take a good part of the time.
   private final Household[] loaded;
 
-  Batches(Generator data) {
+  Batches(Generator data, int liveRows) {
+    int removals = liveRows / ROWS_PER_REMOVAL;
     bySegment = data.chunks(Order.SEGMENT, LOAD_ROWS);
-    loadedAtRandom = data.chunks(Order.SCATTERED, LIVE_REMOVALS);
-    feed = data.feed(Order.SCATTERED, LIVE_ROWS - LIVE_REMOVALS);
+    loadedAtRandom = data.chunks(Order.SCATTERED, removals);
+    feed = data.feed(Order.SCATTERED, liveRows - removals);
     loaded = new Household[data.households()];
     Arrays.setAll(loaded, number -> Household.of(Generator.householdId(number)));
   }

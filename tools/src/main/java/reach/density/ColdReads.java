@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import reach.bench.report.Spread;
 import reach.bench.report.Table;
 import reach.bench.workload.QueryClass;
-import reach.question.Request;
 import reach.store.Store;
 
 /// Empties the page cache of a store's files, and counts what is then read. It needs Linux and GNU
@@ -26,9 +25,7 @@ final class ColdReads {
       long bytes = Meter.bytesReadByThread();
       long waits = Meter.diskWaits();
       long start = System.nanoTime();
-      for (byte[] request : plan.requests()) {
-        store.answer(new Request(store.applied(), Request.read(request).questions()).toBytes());
-      }
+      plan.replayOn(store);
       replays.add(
           new Replay(
               plan.kind(),

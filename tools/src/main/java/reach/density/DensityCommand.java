@@ -30,7 +30,8 @@ public final class DensityCommand implements Callable<Integer> {
     LOAD,
     PLANS,
     COLD,
-    LIVE
+    LIVE,
+    REPLICA
   }
 
   @Spec private @Nullable CommandSpec spec;
@@ -59,7 +60,10 @@ public final class DensityCommand implements Callable<Integer> {
   @Option(names = "--plans", description = "How many questions of the mix to ask.")
   private int plans = 100;
 
-  @Option(names = "--live-seconds", description = "How long the step `live` lasts.")
+  @Option(names = "--changes", description = "Scattered changes a second.")
+  private int changes = 10_000;
+
+  @Option(names = "--live-seconds", description = "How long the steps `live` and `replica` last.")
   private int liveSeconds = 1_200;
 
   @Parameters(
@@ -67,7 +71,8 @@ public final class DensityCommand implements Callable<Integer> {
       arity = "1..*",
       description = {
         "load: fill the store by segment. plans: time counts and plans.",
-        "live: take 10,000 scattered changes a second while answering plans.",
+        "live: take changes while answering plans for every shard.",
+        "replica: take changes while answering for one shard, as a replica does.",
         "cold: time the last step's plans, or new ones, from the disk."
       })
   private List<Step> steps = List.of();
@@ -76,6 +81,9 @@ public final class DensityCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     require(plans > 0, "--plans must be positive, got " + plans);
     require(liveSeconds > 0, "--live-seconds must be positive, got " + liveSeconds);
+    require(
+        changes >= 100 && changes <= 1_000_000,
+        "--changes must be 100 to 1,000,000, got " + changes);
     require(groups >= 1 && groups <= 400, "--groups must be 1 to 400, got " + groups);
     Study study =
         new Study(
@@ -83,11 +91,13 @@ public final class DensityCommand implements Callable<Integer> {
             new Recipe(Shape.DEEP, seed, pairs),
             mix,
             new Sharding(3 * groups, groups),
+            changes,
             requireNonNull(spec).commandLine().getOut());
     for (Step step : steps) {
       switch (step) {
         case LOAD -> study.load();
         case PLANS -> study.plans(plans);
+        case REPLICA -> study.replica(plans, Duration.ofSeconds(liveSeconds));
         case COLD -> study.cold(plans);
         case LIVE -> study.live(Duration.ofSeconds(liveSeconds));
       }

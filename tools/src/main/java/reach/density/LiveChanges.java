@@ -8,12 +8,14 @@ import java.util.List;
 import reach.bench.report.Spread;
 import reach.store.Store;
 
-/// Applies a group's share of production's changes on schedule, and reports on each minute.
+/// Applies a group's share of the changes on schedule, and reports on each minute.
 ///
 /// A batch's *lag* runs from when it was due until it can be read. A store that falls behind gets
 /// the batches that are due together, as a replica would.
 final class LiveChanges {
-  private static final Duration PERIOD = Duration.ofMillis(100);
+  static final int BATCHES_A_SECOND = 10;
+
+  private static final Duration PERIOD = Duration.ofSeconds(1).dividedBy(BATCHES_A_SECOND);
   private static final int REPORT_BATCHES = 600;
   private static final int MOST_AT_ONCE = 100;
   private static final double BLOCK_BYTES = 4096;

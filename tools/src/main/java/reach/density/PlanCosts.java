@@ -25,6 +25,7 @@ import reach.plan.PlanQuery;
 import reach.plan.Query;
 import reach.plan.SizeTable;
 import reach.plan.WorkLimit;
+import reach.question.Request;
 import reach.sketch.Sharding;
 import reach.sketch.SketchSpec;
 import reach.solver.Gather;
@@ -56,6 +57,14 @@ final class PlanCosts {
           .stream()
           .mapToLong(groups -> Collections.max(groups.values()))
           .sum();
+    }
+
+    /// Asks a store what one shard was asked, at its newest snapshot.
+    void replayOn(Store store) {
+      long snapshot = store.applied();
+      for (byte[] request : requests) {
+        store.answer(new Request(snapshot, Request.read(request).questions()).toBytes());
+      }
     }
 
     double replyBytes() {

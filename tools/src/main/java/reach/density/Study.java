@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
 import reach.bench.workload.Mix;
 import reach.bench.workload.Workload;
@@ -42,13 +45,14 @@ final class Study {
   private final Workload workload;
   private List<PlanCosts.Cost> lastPlans = List.of();
 
-  Study(Path parent, Recipe recipe, Mix mix, Sharding sharding, PrintWriter out) {
+  Study(
+      Path parent, Recipe recipe, Mix mix, Sharding sharding, int changesASecond, PrintWriter out) {
     this.sharding = sharding;
     this.out = out;
     Generator data = recipe.generator();
     dir = parent.resolve(recipe.shape() + "-" + recipe.pairs() + "-" + recipe.seed());
     names = new SourceNames(data);
-    batches = new Batches(data);
+    batches = new Batches(data, changesASecond / LiveChanges.BATCHES_A_SECOND);
     workload = new Workload(data, mix);
   }
 
@@ -60,17 +64,49 @@ final class Study {
 
   /// Takes scattered changes, while another thread plans back to back.
   void live(Duration length) throws IOException, InterruptedException, ExecutionException {
-    var changing = new AtomicBoolean(true);
-    try (Store store = openLoaded();
-        ExecutorService planner = Executors.newSingleThreadExecutor()) {
+    try (Store store = openLoaded()) {
       PlanCosts costs = new PlanCosts(store, sharding, names, sizes(store));
-      var plans = planner.submit(() -> costs.ofMix(workload, 0, n -> n == 0 || changing.get()));
+      report(costs, whileChanging(store, length, more -> costs.ofMix(workload, 0, more)));
+    }
+  }
+
+  /// Takes scattered changes, while another thread replays one shard's part in some plans.
+  void replica(int count, Duration length)
+      throws IOException, InterruptedException, ExecutionException {
+    planIfNeeded(count);
+    try (Store store = openLoaded()) {
+      long start = System.nanoTime();
+      int replayed = whileChanging(store, length, more -> replayInTurn(store, more));
+      out.printf("%.1f plans a second%n", replayed * 1e9 / (double) (System.nanoTime() - start));
+    }
+  }
+
+  private int replayInTurn(Store store, IntPredicate more) {
+    int replayed = 0;
+    while (more.test(replayed)) {
+      lastPlans.get(replayed++ % lastPlans.size()).replayOn(store);
+    }
+    return replayed;
+  }
+
+  /// @param plans is given a test of whether a plan of some number should still begin
+  private <T> T whileChanging(Store store, Duration length, Function<IntPredicate, T> plans)
+      throws IOException, InterruptedException, ExecutionException {
+    var changing = new AtomicBoolean(true);
+    try (ExecutorService planner = Executors.newSingleThreadExecutor()) {
+      Future<T> result = planner.submit(() -> plans.apply(n -> n == 0 || changing.get()));
       try {
         new LiveChanges(store, batches, out).run(length);
       } finally {
         changing.set(false);
       }
-      report(costs, plans.get());
+      return result.get();
+    }
+  }
+
+  private void planIfNeeded(int count) throws IOException {
+    if (lastPlans.isEmpty()) {
+      plans(count);
     }
   }
 
@@ -97,9 +133,7 @@ final class Study {
 
   /// Replays one shard's part in some plans, starting with nothing cached.
   void cold(int count) throws IOException, InterruptedException {
-    if (lastPlans.isEmpty()) {
-      plans(count);
-    }
+    planIfNeeded(count);
     ColdReads.evict(dir);
     try (Store store = open()) {
       out.printf("%n%s", ColdReads.replay(store, lastPlans));

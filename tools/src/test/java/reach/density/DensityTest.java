@@ -65,10 +65,11 @@ class DensityTest {
     assertThat(run("plans")).isEqualTo(1);
     assertThat(output.toString()).contains("run the step `load` first");
 
-    int exitCode = run("load", "plans", "live");
+    int exitCode = run("load", "plans", "live", "replica");
     assertThat(exitCode).as(output::toString).isZero();
     assertThat(output.toString())
-        .contains("ns a pair", "all sizes", "most MB held", "columns", "in all: ", "blocks read");
+        .contains("ns a pair", "all sizes", "most MB held", "columns", "in all: ", "blocks read")
+        .containsPattern("[0-9] plans a second");
   }
 
   private int run(String... steps) {
