@@ -29,6 +29,11 @@ public interface PairSource {
     return low;
   }
 
+  /// The first segment after those whose ID starts with `prefix`.
+  default int endOf(String prefix) {
+    return firstFrom(prefix + Character.MAX_VALUE);
+  }
+
   /// The number of the segment with this ID, or -1.
   default int find(String id) {
     int segment = firstFrom(id);

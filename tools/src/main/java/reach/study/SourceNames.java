@@ -31,7 +31,7 @@ public record SourceNames(PairSource source) implements Names {
   public RoaringBitmap withPrefixes(List<String> prefixes) {
     RoaringBitmap found = new RoaringBitmap();
     for (String prefix : prefixes) {
-      found.add((long) source.firstFrom(prefix), source.firstFrom(prefix + Character.MAX_VALUE));
+      found.add((long) source.firstFrom(prefix), source.endOf(prefix));
     }
     return found;
   }

@@ -7,7 +7,7 @@ import java.util.Set;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.Selection;
-import reach.api.Target;
+import reach.bench.exact.Pool;
 
 /// The promises that can be judged from a question and its answer alone.
 public final class Rules {
@@ -56,10 +56,7 @@ public final class Rules {
       forbidden.removeAll(matching(picks, request.candidates()));
     }
     forbidden.addAll(matching(picks, request.exclude()));
-    Target target = request.target();
-    for (List<String> named : List.of(target.allOf(), target.anyOf(), target.noneOf())) {
-      forbidden.addAll(matching(picks, new Selection(List.of(), named)));
-    }
+    forbidden.addAll(matching(picks, Pool.namedIn(request.target())));
     return forbidden;
   }
 

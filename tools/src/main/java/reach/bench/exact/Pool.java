@@ -2,8 +2,10 @@ package reach.bench.exact;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import reach.api.PlanRequest;
 import reach.api.Selection;
+import reach.api.Target;
 import reach.generate.PairSource;
 
 /// Works out which segments a question allows.
@@ -19,20 +21,21 @@ public final class Pool {
       mark(source, request.candidates(), pool, true);
     }
     mark(source, request.exclude(), pool, false);
-    for (List<String> named :
-        List.of(
-            request.include(),
-            request.target().allOf(),
-            request.target().alternatives().stream().flatMap(List::stream).toList(),
-            request.target().noneOf())) {
-      mark(source, new Selection(List.of(), named), pool, false);
-    }
+    mark(source, new Selection(List.of(), request.include()), pool, false);
+    mark(source, namedIn(request.target()), pool, false);
     return pool;
+  }
+
+  /// The segments that a target names, which are never picked.
+  public static Selection namedIn(Target target) {
+    Stream<List<String>> lists =
+        Stream.concat(Stream.of(target.allOf(), target.noneOf()), target.alternatives().stream());
+    return new Selection(List.of(), lists.flatMap(List::stream).toList());
   }
 
   private static void mark(PairSource source, Selection selection, BitSet pool, boolean allowed) {
     for (String prefix : selection.prefixes()) {
-      pool.set(source.firstFrom(prefix), source.firstFrom(prefix + Character.MAX_VALUE), allowed);
+      pool.set(source.firstFrom(prefix), source.endOf(prefix), allowed);
     }
     for (int segment : known(source, selection.segments())) {
       pool.set(segment, allowed);

@@ -102,9 +102,7 @@ final class ThetaGreedy {
 
     Coverage(Target target) {
       target.allOf().forEach(id -> keepOnly(List.of(id)));
-      if (!target.anyOf().isEmpty()) {
-        keepOnly(target.anyOf());
-      }
+      target.alternatives().forEach(this::keepOnly);
       for (int segment : Pool.known(source, target.noneOf())) {
         pick(segment);
       }

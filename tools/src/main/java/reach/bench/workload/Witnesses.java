@@ -39,7 +39,7 @@ public final class Witnesses {
   /// A segment on the given shelf, or none if the data set is too small to show one.
   List<String> on(String shelf, Dice dice) {
     int from = data.firstFrom(shelf);
-    int to = data.firstFrom(shelf + Character.MAX_VALUE);
+    int to = data.endOf(shelf);
     for (int tries = 0; tries < MOST_TRIES; tries++) {
       int[] found = household(dice).intStream().filter(s -> s >= from && s < to).toArray();
       if (found.length > 0) {
@@ -54,7 +54,7 @@ public final class Witnesses {
     return filled.computeIfAbsent(
         shelf,
         _ ->
-            IntStream.range(data.firstFrom(shelf), data.firstFrom(shelf + Character.MAX_VALUE))
+            IntStream.range(data.firstFrom(shelf), data.endOf(shelf))
                 .filter(segment -> ((LayeredGenerator) data).slots(segment) > 0)
                 .mapToObj(data::name)
                 .toList());
