@@ -79,8 +79,9 @@ public final class ConfigureCommand implements Callable<Integer> {
     ClusterFolder folder = ClusterFolder.at(dir);
     try (var _ = folder.lock()) {
       boolean https = !plainHttp && !listed.stream().allMatch(Blueprint::isLoopback);
+      boolean existed = ClusterFolder.holdsCluster(dir);
       Blueprint blueprint =
-          ClusterFolder.holdsCluster(dir)
+          existed
               ? grown(folder.blueprint(), listed, https)
               : options.found(
                   SuggestedRoles.fill(listed, List.of(), dense), /* local= */ false, https);
@@ -89,7 +90,8 @@ public final class ConfigureCommand implements Callable<Integer> {
         folder.reissue(blueprint, Duration.ofDays(reissueDays));
       }
       folder.list(blueprint, Map.of());
-      report(folder, blueprint);
+      report(blueprint);
+      sayWhatToCopy(folder.dir().resolve("nodes"), existed);
     }
     return 0;
   }
@@ -113,7 +115,7 @@ public final class ConfigureCommand implements Callable<Integer> {
     return existing.with(listed.stream().filter(m -> !known.containsKey(m.name())).toList());
   }
 
-  private void report(ClusterFolder folder, Blueprint blueprint) {
+  private void report(Blueprint blueprint) {
     PrintWriter err = spec.commandLine().getErr();
     warnIfShort(err, blueprint, Role.CATALOG, 5, 3);
     warnIfShort(err, blueprint, Role.LOG, 4, 3);
@@ -123,15 +125,25 @@ public final class ConfigureCommand implements Callable<Integer> {
         .getOut()
         .printf(
             "Configured %d nodes, with %d shards in %d groups.%n"
-                + "Roles: %s. cluster.json gives each node's.%n"
-                + "Copy each folder in %s to its machine, and run `reach node FOLDER` there.%n",
+                + "Roles: %s. cluster.json gives each node's.%n",
             blueprint.members().size(),
             blueprint.sharding().shards(),
             blueprint.sharding().groups(),
             Arrays.stream(Role.values())
                 .map(role -> Blueprint.count(blueprint.members(), role) + " " + role.label())
-                .collect(Collectors.joining(", ")),
-            folder.dir().resolve("nodes"));
+                .collect(Collectors.joining(", ")));
+  }
+
+  /// A running node's folder must not be copied again, since the one here has no data.
+  private void sayWhatToCopy(Path nodes, boolean existed) {
+    PrintWriter out = spec.commandLine().getOut();
+    out.printf(
+        "Copy %s in %s to its machine, and run `reach node FOLDER` there.%n",
+        existed ? "only each new node's folder" : "each folder", nodes);
+    if (existed && reissueDays != null) {
+      out.println(
+          "Give every other node just its new secrets/node.pem and node.key, and restart them one at a time.");
+    }
   }
 
   private static void warnIfShort(

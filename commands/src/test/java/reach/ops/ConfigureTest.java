@@ -92,7 +92,8 @@ class ConfigureTest {
     configure(HOSTS);
     String key = Files.readString(node("a.example").resolve("secrets/node.key"));
 
-    configure("new.example shard rack-2\n" + HOSTS).succeeded();
+    assertThat(configure("new.example shard rack-2\n" + HOSTS).succeeded())
+        .contains("only each new node's folder");
 
     NodeConfig added = NodeFile.load(node("new.example"));
     assertThat(added.founders()).isEqualTo(NodeFile.load(node("a.example")).founders()).hasSize(2);
@@ -129,7 +130,7 @@ class ConfigureTest {
     String key = Files.readString(secrets.resolve("node.key"));
     X509Certificate authority = certificate(secrets.resolve("ca.pem"));
 
-    configure(HOSTS, "--reissue-days", 365).succeeded();
+    assertThat(configure(HOSTS, "--reissue-days", 365).succeeded()).contains("secrets/node.pem");
 
     assertThat(secrets.resolve("node.key")).content().isNotEqualTo(key);
     certificate(secrets.resolve("node.pem")).verify(authority.getPublicKey());

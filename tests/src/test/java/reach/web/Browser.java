@@ -123,6 +123,13 @@ final class Browser implements AutoCloseable {
             find(selector)));
   }
 
+  /// Whether the first match's content is no wider than it is.
+  boolean fits(String selector) {
+    return Boolean.TRUE.equals(
+        driver.executeScript(
+            "return arguments[0].scrollWidth <= arguments[0].clientWidth", find(selector)));
+  }
+
   /// Runs some steps on a phone's screen.
   void onPhone(Runnable steps) {
     driver.executeCdpCommand(

@@ -396,6 +396,21 @@ class PageIT {
   }
 
   @Test
+  void restoredClustersSnapshotAndAGreatReachFitTheirCards() {
+    browser.intercept(
+        "v1/plans",
+        """
+        async (url, init) => Response.json(
+          {...await (await realFetch(url, init)).json(), snapshot: 2 ** 40, reach: 300000000})""");
+    run(1);
+    browser.awaitText("#snapshot", "1099511627776");
+    browser.script("document.querySelector('.figures').style.width = '190px'");
+
+    assertThat(browser.fits("#snapshot")).isTrue();
+    assertThat(browser.fits("#reach")).isTrue();
+  }
+
+  @Test
   void phoneShowsTheHighlightedSuggestionAndAPicksNameWithItsGain() {
     browser.onPhone(
         () -> {
