@@ -164,9 +164,11 @@ final class Replica {
 
   private Duration flush() throws IOException {
     diskBytes = store.use(Store::diskBytes);
-    if (flushed >= applied) {
+    // Parts of a huge snapshot want a flush before it counts as applied.
+    boolean wanted = store.use(Store::wantsFlush);
+    if (flushed >= applied && !wanted) {
       nextFlush = scheduler.after(FLUSH_AFTER);
-    } else if (nextFlush.passed() || store.use(Store::wantsFlush)) {
+    } else if (wanted || nextFlush.passed()) {
       node.diskHealth().watch(() -> store.run(Store::flush));
       long durable = store.use(Store::flushed);
       // The log is truncated on the strength of this figure.

@@ -21,6 +21,9 @@ public interface Store extends AutoCloseable {
   /// Adds the snapshots after [#applied], one slice from [PairBatch#slices] for each, in order. An
   /// empty array stands for a snapshot that adds nothing here. Many at once cost much less than one
   /// at a time; pass up to about 16 MB.
+  ///
+  /// A snapshot with more changes than memory should hold is flushed as it is applied. If that
+  /// fails with an [java.io.UncheckedIOException], go on from [#applied].
   void apply(List<byte[]> slices);
 
   /// Whether so much awaits [#flush] or [#compact] that the caller should hold back [#apply].

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import reach.change.Change;
@@ -82,6 +83,33 @@ public final class Scenario {
       }
       shared.addAll(own);
       model.addSlice(SliceFormat.join(shared));
+    }
+    return model;
+  }
+
+  /// Rounds of a load and its commit. Each commit shares its snapshot with the load's last pairs,
+  /// and in any order with live pairs, a deletion and an erasure.
+  public PairModel correctedModel(int rounds, int pairs) {
+    PairModel model = new PairModel();
+    for (long load = 1; load <= rounds; load++) {
+      int[] all = IntStream.range(0, segments).map(segment -> spacing * segment).toArray();
+      byte[] declared = SliceFormat.write(new Change.Declare(load, all));
+      model.addSlice(
+          SliceFormat.join(
+              List.of(
+                  declared,
+                  slice(batch(pairs), load, 0),
+                  slice(batch(pairs), Change.Pairs.LIVE, 0))));
+      List<byte[]> changes =
+          Arrays.asList(
+              SliceFormat.write(new Change.Commit(load)),
+              SliceFormat.write(new Change.Delete(sorted(some(3)))),
+              SliceFormat.write(new Change.Erase(listOf(List.of(household())))),
+              slice(batch(pairs), Change.Pairs.LIVE, 0.3));
+      Collections.shuffle(changes, random);
+      model.addSlice(
+          SliceFormat.join(
+              Stream.concat(Stream.of(slice(batch(pairs), load, 0)), changes.stream()).toList()));
     }
     return model;
   }

@@ -2,6 +2,8 @@ package reach.store.engine;
 
 import static reach.base.Checks.invariant;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -15,7 +17,7 @@ import reach.store.log.LogFile;
 import reach.store.run.PageCache;
 import reach.store.table.Tables;
 
-/// Makes each new [Memory]. A snapshot is published whole, or not at all.
+/// Makes each new [Memory]. A snapshot can be read only when all of it is published.
 final class Applier {
   /// The buffers of a snapshot that was logged in more bytes than this are not kept.
   private static final int LARGE_BYTES = 1 << 20;
@@ -30,6 +32,7 @@ final class Applier {
   private final Folder folder;
   private final Views views;
   private final Tables tables;
+  private final Flusher flusher;
 
   /// Fair, so that a freeze need not wait for a long series of snapshots.
   private final ReentrantLock lock = new ReentrantLock(true);
@@ -39,10 +42,14 @@ final class Applier {
   /// A snapshot failed halfway, so the tables are ahead of everything else.
   private boolean broken;
 
-  Applier(Folder folder, Views views, Tables tables) {
+  /// How many of the next snapshot's changes are applied.
+  private int reached;
+
+  Applier(Folder folder, Views views, Tables tables, Flusher flusher) {
     this.folder = folder;
     this.views = views;
     this.tables = tables;
+    this.flusher = flusher;
     work = new Workspace(tables);
   }
 
@@ -60,9 +67,18 @@ final class Applier {
         }
       }
       for (List<Change> changes : snapshots) {
-        advance(views.memory().snapshot() + 1, false, draft -> changes.forEach(draft::apply));
+        advance(views.memory().snapshot() + 1, false, draft -> applyAll(changes, draft));
       }
     }
+  }
+
+  /// A snapshot whose flush failed goes on from the change that it had reached.
+  private void applyAll(List<Change> changes, Draft draft) {
+    changes.subList(0, reached).forEach(draft::closeLoadOf);
+    for (; reached < changes.size(); reached++) {
+      draft.apply(changes.get(reached));
+    }
+    reached = 0;
   }
 
   void importPairs(long snapshot, Change.Pairs pairs) {
@@ -75,26 +91,56 @@ final class Applier {
 
   private void advance(long snapshot, boolean imported, Consumer<Draft> changes) {
     lock.lock();
-    try (View view = views.open()) {
+    try (var draft =
+        new Draft(views, tables, work, folder.limits(), part -> publishPart(snapshot, part))) {
       if (broken) {
         throw new Refusal(Reason.DAMAGED, folder.identity() + " failed to apply a snapshot");
       }
       broken = true;
-      var draft = new Draft(view, tables, work, folder.limits());
       changes.accept(draft);
       List<LogEntry> entries = draft.finish();
-      Memory before = isHuge(entries) ? view.memory().freeze(false) : view.memory();
-      Memory next = entries.isEmpty() ? before.at(snapshot) : logged(before, snapshot, entries);
-      if (imported) {
-        next = next.with(next.totals().importedAt(snapshot), Recent.since(snapshot), next.update());
+      Memory before = views.memory();
+      if (before.isUnfinished()) {
+        publish(withPart(before, snapshot, entries), true);
+      } else {
+        Memory next = logged(isHuge(entries) ? before.freeze(false) : before, snapshot, entries);
+        if (imported) {
+          next =
+              next.with(next.totals().importedAt(snapshot), Recent.since(snapshot), next.update());
+        }
+        publish(next, false);
       }
-      Memtable active = next.active();
-      boolean full = active != null && active.isFull(folder.limits());
-      views.publish(full ? next.freeze(tablesAreDue(view.index(), next)) : next);
       broken = false;
     } finally {
       lock.unlock();
     }
+  }
+
+  /// Publishes a part that is not the snapshot's last, and makes room for the next. If that fails,
+  /// the snapshot can be applied again.
+  private void publishPart(long snapshot, List<LogEntry> entries) {
+    publish(withPart(views.memory(), snapshot, entries).at(snapshot - 1), true);
+    broken = false;
+    try {
+      if (views.memory().isFull()) {
+        flusher.flush();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    broken = true;
+  }
+
+  /// Each part has a generation of its own, and is never among the recent deltas.
+  private Memory withPart(Memory before, long snapshot, List<LogEntry> entries) {
+    Memory next = logged(before.freeze(false), snapshot, entries);
+    return next.with(next.totals(), Recent.since(snapshot), next.update());
+  }
+
+  private void publish(Memory next, boolean endsGeneration) {
+    Memtable active = next.active();
+    boolean ends = active != null && (endsGeneration || active.isFull(folder.limits()));
+    views.publish(ends ? next.freeze(tablesAreDue(next)) : next);
   }
 
   /// Such a snapshot gets a generation of its own. Readers of earlier snapshots then undo it from
@@ -108,6 +154,9 @@ final class Applier {
   }
 
   private Memory logged(Memory before, long snapshot, List<LogEntry> entries) {
+    if (entries.isEmpty()) {
+      return before.at(snapshot);
+    }
     Memtable active = before.active();
     LogFile log =
         active == null
@@ -127,7 +176,9 @@ final class Applier {
     return before.with(generation, entries, tables.newest(), folder.limits());
   }
 
-  private boolean tablesAreDue(Index index, Memory memory) {
+  private boolean tablesAreDue(Memory next) {
+    Index index = views.index();
+    Memory memory = next.without(index);
     long bytes = 0;
     for (Flushed flushed : index.history()) {
       Generation generation = flushed.generation();

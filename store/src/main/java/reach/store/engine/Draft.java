@@ -5,8 +5,8 @@ import static reach.store.SnapshotReader.ABSENT;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import reach.change.Change;
 import reach.sketch.Households;
 import reach.store.log.LogEntry;
@@ -15,6 +15,7 @@ import reach.store.record.Merge;
 import reach.store.record.Probe;
 import reach.store.record.RecordSource;
 import reach.store.record.Records;
+import reach.store.run.Run;
 import reach.store.table.HouseholdTable;
 import reach.store.table.Tables;
 import reach.store.tree.RangeReader;
@@ -22,35 +23,53 @@ import reach.store.tree.TreeName;
 
 /// The snapshot that is being applied. It turns [Change]s into [LogEntry]s, and updates the tables
 /// as it goes. Each change sees the view and the changes before it.
-final class Draft {
+///
+/// A commit, deletion or erasure may change more pairs than the heap holds. So once the draft has a
+/// memtable's worth, it gives up its entries as a *part* of the snapshot, and goes on from there.
+/// After a crash the whole snapshot is applied again over the parts that were saved. That ends in
+/// the same state, since each change sets pairs whatever they were, and only the last part closes
+/// loads.
+final class Draft implements AutoCloseable {
   private static final int MOST_BATCH_PAIRS = 1 << 18;
-
-  /// No household has the highest number, but a segment may.
-  private static final int LAST_HOUSEHOLD = Integer.MAX_VALUE - 1;
 
   private static final int STAGE = 1024;
 
-  private final View view;
+  private final Views views;
   private final Tables tables;
   private final HouseholdTable households;
   private final Workspace work;
+  private final Consumer<List<LogEntry>> parts;
+  private final int partRecords;
 
   /// Replacing and erasing read about this many pairs at a time.
   private final int batchPairs;
 
   private final List<LogEntry> entries = new ArrayList<>();
+  private final List<LogEntry.Closed> closed = new ArrayList<>();
   private final LongArrayList newPositions = new LongArrayList();
   private final IntArrayList newPlacements = new IntArrayList();
 
-  /// This snapshot's changes so far, oldest first.
+  /// Ascending batches of changes that the tables have yet to count.
+  private final List<long[]> found = new ArrayList<>();
+
+  /// This part's changes so far, oldest first.
   private List<Delta> own = List.of();
 
-  Draft(View view, Tables tables, Workspace work, Limits limits) {
-    this.view = view;
+  /// The records of this part, with those that are only found.
+  private long records;
+
+  private View view;
+
+  /// @param parts publishes each part but the last
+  Draft(Views views, Tables tables, Workspace work, Limits limits, Consumer<List<LogEntry>> parts) {
+    this.views = views;
     this.tables = tables;
     this.work = work;
-    batchPairs = Math.min(MOST_BATCH_PAIRS, limits.memtableRecords());
+    this.parts = parts;
+    partRecords = limits.memtableRecords();
+    batchPairs = Math.min(MOST_BATCH_PAIRS, partRecords);
     households = tables.households();
+    view = views.open();
   }
 
   void apply(Change change) {
@@ -64,12 +83,19 @@ final class Draft {
       case Change.Erase(Households erased) -> erase(erased);
       case Change.Declare(long load, int[] segments) ->
           entries.add(new LogEntry.Staged(load, declarations(segments)));
-      case Change.Commit(long load) -> {
-        replace(stagedUnder(load));
-        entries.add(new LogEntry.Closed(load));
-      }
-      case Change.Abandon(long load) -> entries.add(new LogEntry.Closed(load));
+      case Change.Commit(long load) -> commit(load);
+      case Change.Abandon _ -> {}
       case Change.Delete(int[] segments) -> replace(RecordSource.of(declarations(segments)));
+    }
+    closeLoadOf(change);
+  }
+
+  /// All that is left to do for a change that an earlier part has.
+  void closeLoadOf(Change change) {
+    if (change instanceof Change.Commit(long load)) {
+      closed.add(new LogEntry.Closed(load));
+    } else if (change instanceof Change.Abandon(long load)) {
+      closed.add(new LogEntry.Closed(load));
     }
   }
 
@@ -93,15 +119,58 @@ final class Draft {
     }
   }
 
-  /// All the snapshot's entries.
+  /// The entries of the snapshot, or of its last part.
   List<LogEntry> finish() {
     resolve();
+    entries.addAll(closed);
+    return takeEntries();
+  }
+
+  @Override
+  public void close() {
+    view.close();
+  }
+
+  private List<LogEntry> takeEntries() {
     if (!newPositions.isEmpty()) {
       entries.addFirst(
           new LogEntry.Numbered(
               new Households(newPositions.toLongArray(), newPlacements.toIntArray())));
     }
-    return entries;
+    List<LogEntry> taken = List.copyOf(entries);
+    entries.clear();
+    newPositions.clear();
+    newPlacements.clear();
+    own = List.of();
+    records = 0;
+    return taken;
+  }
+
+  /// Takes changes that follow those found before, and first ends the part if it is full.
+  private void collect(TreeName order, long[] changes) {
+    if (changes.length == 0) {
+      return;
+    }
+    if (records >= partRecords) {
+      changeFound(order);
+      parts.accept(takeEntries());
+      View next = views.open();
+      view.close();
+      view = next;
+    }
+    found.add(changes);
+    records += changes.length;
+  }
+
+  private void changeFound(TreeName order) {
+    long[] changes = Longs.join(found);
+    found.clear();
+    long[] swapped = work.sorter().swapped(changes);
+    if (order.equals(TreeName.LISTS)) {
+      change(changes, swapped);
+    } else {
+      change(swapped, changes);
+    }
   }
 
   /// The number of one of these households, or `ABSENT` if its pairs can change nothing.
@@ -129,6 +198,7 @@ final class Draft {
     if (work.net().size() > 0) {
       NetChanges.Result net = work.net().resolve(this::search);
       change(net.lists(), net.rows());
+      records += net.lists().length;
     }
   }
 
@@ -148,7 +218,7 @@ final class Draft {
   }
 
   /// The live pairs of some ascending segments or households, in a range of the other number.
-  private Longs read(TreeName order, IntArrayList majors, int first, int last) {
+  private Longs removalsOf(TreeName order, IntArrayList majors, int first, int last) {
     RangeReader reader = work.ranges();
     reader.start(majors.toIntArray(), first, last);
     own.reversed().forEach(delta -> delta.addTo(reader, order));
@@ -156,34 +226,49 @@ final class Draft {
       memtable.deltas().reversed().forEach(delta -> delta.addTo(reader, order));
     }
     reader.add(view.index().tree(order));
-    return reader.present();
+    Longs pairs = reader.present();
+    for (int i = 0; i < pairs.size; i++) {
+      pairs.values[i] |= Records.REMOVAL;
+    }
+    return pairs;
   }
 
   private void stage(Change.Pairs pairs) {
-    Longs records = new Longs();
+    Longs staged = new Longs();
     for (int i = 0; i < pairs.households().size(); i++) {
       int number = numberOf(pairs, i);
       for (int at = pairs.starts()[i]; number != ABSENT && at < pairs.starts()[i + 1]; at++) {
         if (!pairs.removes(at)) {
-          records.add(Records.of(pairs.segment(at), number));
+          staged.add(Records.of(pairs.segment(at), number));
         }
       }
     }
-    entries.add(new LogEntry.Staged(pairs.load(), distinct(records)));
+    entries.add(new LogEntry.Staged(pairs.load(), distinct(staged)));
   }
 
   /// A staged list has no removals, so one such record marks its segment as declared.
   private long[] declarations(int[] segments) {
-    Longs records = new Longs();
+    Longs staged = new Longs();
     for (int segment : segments) {
-      records.add(Records.of(segment, 0) | Records.REMOVAL);
+      staged.add(Records.of(segment, 0) | Records.REMOVAL);
     }
-    return distinct(records);
+    return distinct(staged);
   }
 
-  private long[] distinct(Longs records) {
-    work.sorter().sortDistinct(records);
-    return records.toArray();
+  private long[] distinct(Longs staged) {
+    work.sorter().sortDistinct(staged);
+    return staged.toArray();
+  }
+
+  private void commit(long load) {
+    // The staged runs are still read when later parts have other views.
+    List<Run> runs = view.index().tree(TreeName.staged(load)).runs().toList();
+    runs.forEach(Run::retain);
+    try {
+      replace(stagedUnder(load));
+    } finally {
+      runs.forEach(Run::release);
+    }
   }
 
   private RecordSource stagedUnder(long load) {
@@ -203,91 +288,12 @@ final class Draft {
     return Merge.UNION.of(view.index().tree(name).merged(Merge.UNION), newer);
   }
 
-  /// Makes each declared segment of some staged lists hold exactly its staged households. Only the
-  /// difference is kept in memory.
   private void replace(RecordSource staged) {
-    long[] lists = differenceFrom(staged);
-    change(lists, work.sorter().swapped(lists));
-  }
-
-  private long[] differenceFrom(RecordSource staged) {
-    List<long[]> parts = new ArrayList<>();
-    while (staged.has(1)) {
-      if (isLong(nextSegment(staged))) {
-        compareLongList(staged, parts);
-      } else {
-        parts.add(compareShortLists(staged));
-      }
-    }
-    return Longs.join(parts);
-  }
-
-  private static int nextSegment(RecordSource staged) {
-    return Records.major(staged.records[staged.at]);
-  }
-
-  private boolean isLong(int segment) {
-    return tables.sizes().of(segment) >= batchPairs;
-  }
-
-  /// The difference for the next few segments.
-  private long[] compareShortLists(RecordSource staged) {
-    Longs wanted = new Longs();
-    var segments = new IntArrayList();
-    long live = 0;
-    while (live + wanted.size + segments.size() < batchPairs
-        && staged.has(1)
-        && !isLong(nextSegment(staged))) {
-      int segment = nextSegment(staged);
-      int before = wanted.size;
-      if (takeList(staged, segment, LAST_HOUSEHOLD, wanted)) {
-        segments.add(segment);
-        live += tables.sizes().of(segment);
-      } else {
-        wanted.size = before;
-      }
-    }
-    return difference(read(TreeName.LISTS, segments, 0, LAST_HOUSEHOLD), wanted);
-  }
-
-  /// Adds the difference for the next segment, a range of households at a time.
-  private void compareLongList(RecordSource staged, List<long[]> parts) {
-    int segment = nextSegment(staged);
-    int ranges = Math.ceilDiv(tables.sizes().of(segment), batchPairs);
-    boolean declared = false;
-    for (int range = 1, last = -1; range <= ranges; range++) {
-      int first = last + 1;
-      last = (int) ((long) LAST_HOUSEHOLD * range / ranges);
-      Longs wanted = new Longs();
-      declared |= takeList(staged, segment, last, wanted);
-      if (declared) {
-        parts.add(difference(read(TreeName.LISTS, IntArrayList.of(segment), first, last), wanted));
-      }
-    }
-  }
-
-  private static long[] difference(Longs live, Longs wanted) {
-    long[] changes = new long[live.size + wanted.size];
-    int size =
-        Merge.SUM.merge(
-            asRemovals(live).values, 0, live.size, wanted.values, 0, wanted.size, changes, 0);
-    return size == changes.length ? changes : Arrays.copyOf(changes, size);
-  }
-
-  /// Consumes a segment's staged records through a household, and adds those whose households have
-  /// not been erased. Says whether the declaration was among them; it has the lowest household.
-  private boolean takeList(RecordSource staged, int segment, int last, Longs wanted) {
-    boolean declared = false;
-    long end = Records.of(segment, last) | Records.REMOVAL;
-    while (staged.has(1) && staged.records[staged.at] <= end) {
-      long record = staged.records[staged.at++];
-      if (Records.sign(record) < 0) {
-        declared = true;
-      } else if (!households.isErased(Records.minor(record))) {
-        wanted.add(record);
-      }
-    }
-    return declared;
+    Replacement.LiveLists live =
+        (segments, first, last) -> removalsOf(TreeName.LISTS, segments, first, last);
+    new Replacement(staged, tables, live, batchPairs)
+        .forEachBatch(changes -> collect(TreeName.LISTS, changes));
+    changeFound(TreeName.LISTS);
   }
 
   private void erase(Households erased) {
@@ -303,28 +309,30 @@ final class Draft {
             .sorted()
             .distinct()
             .toArray();
-    Longs removals = new Longs();
     for (int next = 0; next < fresh.length; ) {
       numbers.clear();
-      for (long pairs = 0; next < fresh.length && pairs < batchPairs; next++) {
+      long pairs = 0;
+      do {
         numbers.add(fresh[next]);
-        pairs += households.degree(fresh[next]);
-      }
-      Longs rows = asRemovals(read(TreeName.ROWS, numbers, 0, Integer.MAX_VALUE));
-      removals.addAll(rows.values, 0, rows.size);
+        pairs += households.degree(fresh[next++]);
+      } while (next < fresh.length && pairs + households.degree(fresh[next]) <= batchPairs);
+      removeRows(numbers, pairs);
     }
-    long[] rows = removals.toArray();
-    change(work.sorter().swapped(rows), rows);
+    changeFound(TreeName.ROWS);
     if (fresh.length > 0) {
       households.markErased(fresh);
       entries.add(new LogEntry.Erased(fresh));
     }
   }
 
-  private static Longs asRemovals(Longs pairs) {
-    for (int i = 0; i < pairs.size; i++) {
-      pairs.values[i] |= Records.REMOVAL;
+  /// Only one row may have more than a batch of pairs, and it is read a range of segments at a
+  /// time.
+  private void removeRows(IntArrayList numbers, long pairs) {
+    long width = pairs > batchPairs ? MOST_BATCH_PAIRS : 1L << 31;
+    for (long first = 0, left = pairs; left > 0 && first <= Integer.MAX_VALUE; first += width) {
+      Longs removals = removalsOf(TreeName.ROWS, numbers, (int) first, (int) (first + width - 1));
+      left -= removals.size;
+      collect(TreeName.ROWS, removals.toArray());
     }
-    return pairs;
   }
 }

@@ -27,7 +27,7 @@ final class ErasedHouseholds {
       if (snapshot < Math.min(generation.last(), totals.lastErasure())) {
         generation
             .log()
-            .read(snapshot, (at, frame) -> at <= totals.snapshot() && erased.count(frame));
+            .read(snapshot, (at, frame) -> at <= generation.last() && erased.count(frame));
       }
     }
     return IntStream.of(table.firstErased(totals.erased() - erased.later));

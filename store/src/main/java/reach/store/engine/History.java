@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.store.log.LogFile;
@@ -150,10 +149,28 @@ final class History {
     }
   }
 
-  private boolean readLogs(long after, long through, Predicate<Delta> visitor) {
+  /// The snapshots in `(after, through]` that are not recent and have generations to themselves, in
+  /// order. They may be too large to decode, and [#between] gives them without that.
+  long[] apart(long after, long through) {
+    if (after >= view.memory().recent().after()) {
+      return new long[0];
+    }
+    return generations().stream()
+        .filter(generation -> generation.first() == generation.last())
+        .mapToLong(Generation::last)
+        .filter(each -> each > after && each <= Math.min(through, view.memory().recent().after()))
+        .distinct()
+        .toArray();
+  }
+
+  private List<Generation> generations() {
     List<Generation> generations = new ArrayList<>();
     view.index().history().forEach(flushed -> generations.add(flushed.generation()));
     view.memory().memtables().forEach(memtable -> generations.add(memtable.generation()));
+    return generations;
+  }
+
+  private boolean readLogs(long after, long through, Predicate<Delta> visitor) {
     var format = new LogFormat();
     boolean[] wanted = {true};
     LogFile.Visitor frames =
@@ -167,14 +184,9 @@ final class History {
           return wanted[0] && snapshot < through;
         };
     try {
-      for (Generation generation : generations) {
+      for (Generation generation : generations()) {
         if (wanted[0] && generation.last() > after && generation.first() <= through) {
-          Delta held = onlyDeltaOf(generation);
-          if (held == null) {
-            generation.log().read(after, frames);
-          } else {
-            wanted[0] = visitor.test(held);
-          }
+          generation.log().read(after, frames);
         }
       }
       return wanted[0];
@@ -184,16 +196,6 @@ final class History {
       // A view does not keep a log from being deleted.
       throw after < views.index().trimmed() ? expired(after) : refusal;
     }
-  }
-
-  /// The changes of a generation of one snapshot, such as a huge one, while a memtable has them.
-  private @Nullable Delta onlyDeltaOf(Generation generation) {
-    return view.memory().memtables().stream()
-        .filter(memtable -> memtable.generation().number() == generation.number())
-        .filter(_ -> generation.first() == generation.last())
-        .flatMap(memtable -> memtable.deltas().stream())
-        .findAny()
-        .orElse(null);
   }
 
   private static Refusal expired(long snapshot) {

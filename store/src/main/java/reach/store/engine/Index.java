@@ -15,7 +15,7 @@ import reach.store.tree.TreeName;
 
 /// The part of a store's state that is on disk. It is immutable, and stored in [IndexFormat].
 ///
-/// @param totals of the newest durable snapshot
+/// @param totals of the newest durable snapshot, and any [parts][Draft] of the next
 /// @param trimmed the last snapshot whose changes are no longer kept
 /// @param cleanThrough see [reach.store.Store#cleanThrough]
 /// @param flushedGeneration the trees have the generations up to this one
@@ -106,7 +106,7 @@ record Index(
     List<Flushed> kept = new ArrayList<>(history);
     long last = trimmed;
     while (!kept.isEmpty()
-        && kept.getFirst().last() <= horizon
+        && kept.getFirst().last() <= Math.min(horizon, totals.snapshot())
         && kept.getFirst().generation().number() <= tablesGeneration()) {
       last = kept.removeFirst().last();
     }

@@ -63,7 +63,7 @@ final class LayeredView {
   }
 
   boolean isBehind() {
-    return snapshot < memory().snapshot();
+    return snapshot < memory().snapshot() || memory().isUnfinished();
   }
 
   /// Whether the later changes are few enough to be in memory.
@@ -82,8 +82,8 @@ final class LayeredView {
   /// The later changes that the runs and the begun deltas hold.
   private List<Layer> undone() {
     if (undone == null) {
-      long through = begun == deltas.size() ? memory().snapshot() : deltas.get(begun).first() - 1;
-      undone = history.between(snapshot, through);
+      List<Layer> later = history.between(snapshot, Long.MAX_VALUE);
+      undone = later.subList(0, later.size() - (deltas.size() - begun));
     }
     return undone;
   }

@@ -21,7 +21,6 @@ import reach.store.table.Tables;
 /// A [Store] that keeps its pairs in two log-structured merge trees, as lists and as rows. The
 /// trees hold only the newest state. Older snapshots are read by undoing the change log.
 public final class LsmStore implements Store {
-  private static final int CONGESTED_MEMTABLES = 2;
   private static final int CONGESTED_RUNS = 5 * Limits.MAX_RUNS;
 
   private interface Operation<T, E extends Exception> {
@@ -46,10 +45,10 @@ public final class LsmStore implements Store {
     views = Recovery.read(folder, tables);
     var claims = new Claims();
     var budget = new PurgeBudget(folder.environment().nanos());
-    applier = new Applier(folder, views, tables);
     committer = new Committer(folder, views);
     filters = new Filters(folder, views);
     flusher = new Flusher(folder, views, tables, committer, claims, filters);
+    applier = new Applier(folder, views, tables, flusher);
     var planner = new MergePlanner(folder, claims, budget);
     merger = new Merger(folder, views, tables, committer, planner, filters);
     trimmer = new Trimmer(folder, views, applier, flusher, committer, budget);
@@ -116,7 +115,7 @@ public final class LsmStore implements Store {
 
   @Override
   public boolean congested() {
-    return views.memory().frozen().size() >= CONGESTED_MEMTABLES
+    return views.memory().isFull()
         || views.index().trees().values().stream()
             .flatMap(tree -> tree.partitions().stream())
             .anyMatch(partition -> partition.runs().size() > CONGESTED_RUNS);
@@ -183,7 +182,11 @@ public final class LsmStore implements Store {
       if (snapshot > view.memory().snapshot()) {
         throw new Refusal(Reason.UNAVAILABLE, "snapshot " + snapshot + " is not here yet");
       }
-      return new ViewReader(view, new History(view, views), tables, snapshot, caches);
+      var history = new History(view, views);
+      // The caches know a state by its snapshot, which an unfinished one lacks.
+      return view.memory().isUnfinished()
+          ? new ViewReader(view, history, tables, snapshot)
+          : new ViewReader(view, history, tables, snapshot, caches);
     } catch (RuntimeException e) {
       view.close();
       throw e;

@@ -24,9 +24,21 @@ record Memory(
     Recent recent,
     Tables.Update update,
     @Nullable Memory tablesDue) {
+  private static final int MOST_FROZEN = 2;
 
   long snapshot() {
     return totals.snapshot();
+  }
+
+  /// Whether some [parts][Draft] of the next snapshot are applied. The memtables, the runs, the
+  /// tables and the totals' counts then include them, and every reader must undo them.
+  boolean isUnfinished() {
+    return recent.after() > snapshot();
+  }
+
+  /// Whether no more should be applied before a flush.
+  boolean isFull() {
+    return frozen().size() >= MOST_FROZEN;
   }
 
   /// The memtable that takes the next snapshot, if it has been started.
@@ -41,7 +53,7 @@ record Memory(
     return memtables.subList(0, memtables.size() - (active() == null ? 0 : 1));
   }
 
-  /// After a snapshot that changed nothing.
+  /// The same pairs under another snapshot's number.
   Memory at(long snapshot) {
     return with(totals.at(snapshot), recent, update);
   }

@@ -70,7 +70,12 @@ final class Recovery {
             .filter(TreeName::isStaged)
             .map(TreeName::load)
             .collect(Collectors.toSet());
-    var none = Recent.since(index.totals().snapshot());
+    // A generation past the index's snapshot is a part of an unfinished one.
+    var none =
+        Recent.since(
+            index.generations().stream()
+                .mapToLong(Generation::last)
+                .reduce(index.totals().snapshot(), Math::max));
     var memory =
         new Memory(
             Totals.EMPTY, List.of(), index.flushedGeneration(), loads, none, tables.newest(), null);

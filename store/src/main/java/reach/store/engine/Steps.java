@@ -4,11 +4,15 @@ import static reach.store.HouseholdNumbers.BUCKETS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import reach.question.Step;
 import reach.sketch.Arc;
 import reach.store.HouseholdNumbers;
+import reach.store.record.Merge;
+import reach.store.record.RecordSource;
 import reach.store.record.Records;
 import reach.store.table.HouseholdTable;
+import reach.store.tree.TreeName;
 
 /// Builds one reply to [reach.store.Store#steps].
 final class Steps {
@@ -33,10 +37,21 @@ final class Steps {
 
   static List<Step> between(
       History history, HouseholdTable households, long after, long through, Arc arc, int maxBytes) {
+    history.requireKept(after);
     var reply = new Steps(households, after, arc, maxBytes);
-    history.forEach(after, through, delta -> reply.padTo(delta.last() - 1) && reply.add(delta));
-    boolean _ = reply.padTo(through);
+    for (long apart : history.apart(after, through)) {
+      if (!reply.addThrough(history, apart - 1) || !reply.add(history.between(apart - 1, apart))) {
+        return reply.steps;
+      }
+    }
+    boolean _ = reply.addThrough(history, through);
     return reply.steps;
+  }
+
+  /// Says whether there is room for more.
+  private boolean addThrough(History history, long through) {
+    history.forEach(snapshot, through, delta -> padTo(delta.last() - 1) && add(delta));
+    return padTo(through);
   }
 
   /// Adds steps for snapshots that changed no pair, and says whether there is room for more.
@@ -50,23 +65,67 @@ final class Steps {
 
   private boolean add(Delta delta) {
     Arc reached = narrowed(delta.rows());
-    // The arc may go round into its first bucket again, which is always read.
-    long buckets = reached.length() / HouseholdNumbers.startOf(1) + 1;
+    long buckets = bucketsOf(reached);
     var builder = new Step.Builder(reached);
     for (long record : delta.rows()) {
-      int household = Records.major(record);
-      if (((HouseholdNumbers.bucket(household) - firstBucket) & (BUCKETS - 1)) <= buckets) {
-        builder.add(
-            households.position(household),
-            households.placement(household),
-            Records.minor(record),
-            Records.sign(record) > 0);
+      if (bucketsBefore(record) <= buckets) {
+        addTo(builder, record);
       }
     }
-    Step step = builder.build(++snapshot, ViewReader.sumsOf(List.of(delta))).within(maxBytes);
+    return add(builder.build(++snapshot, ViewReader.sumsOf(List.of(delta))));
+  }
+
+  /// Adds a snapshot that may not fit the heap. It reads rows from the arc's first bucket on, and
+  /// cuts the arc before the bucket in which they become too many.
+  private boolean add(List<Layer> layers) {
+    long start = Records.of(HouseholdNumbers.of(firstBucket, 0), 0);
+    var halves = List.of(rowsOf(layers, row -> row >= start), rowsOf(layers, row -> row < start));
+    RecordSource rows = RecordSource.concatenate(halves.iterator());
+    var builder = new Step.Builder(arc);
+    long length = arc.length();
+    for (long pairs = 0; rows.has(1) && bucketsBefore(rows.records[rows.at]) <= bucketsOf(arc); ) {
+      long record = rows.records[rows.at++];
+      pairs += arc.holds(households.position(Records.major(record))) ? 1 : 0;
+      if (PAIR_BYTES * pairs > maxBytes) {
+        int bucket = HouseholdNumbers.bucket(Records.major(record));
+        length = bucket == firstBucket ? 0 : arc.hashOf(HouseholdNumbers.startOf(bucket));
+        break;
+      }
+      addTo(builder, record);
+    }
+    return add(builder.build(++snapshot, ViewReader.sumsOf(layers)).cutTo(length));
+  }
+
+  private boolean add(Step whole) {
+    Step step = whole.within(maxBytes);
     steps.add(step);
     bytes += step.bytes();
     return bytes <= maxBytes;
+  }
+
+  private static RecordSource rowsOf(List<Layer> layers, LongPredicate wanted) {
+    return Merge.SUM.of(
+        layers.stream().map(layer -> layer.scan(TreeName.ROWS).filtered(wanted)).toList(),
+        layers.stream().mapToLong(Layer::records).toArray());
+  }
+
+  private void addTo(Step.Builder builder, long row) {
+    int household = Records.major(row);
+    builder.add(
+        households.position(household),
+        households.placement(household),
+        Records.minor(row),
+        Records.sign(row) > 0);
+  }
+
+  /// How many buckets after its first an arc may reach. It may go round into the first again, which
+  /// is always read.
+  private static long bucketsOf(Arc arc) {
+    return arc.length() / HouseholdNumbers.startOf(1) + 1;
+  }
+
+  private int bucketsBefore(long row) {
+    return (HouseholdNumbers.bucket(Records.major(row)) - firstBucket) & (BUCKETS - 1);
   }
 
   /// The arc, or a start of it that already has too many pairs. That saves sorting all the pairs of

@@ -124,7 +124,7 @@ final class ViewReader implements SnapshotReader {
   static Tally sumsOf(List<? extends Layer> layers) {
     RecordSource source =
         Merge.SUM.of(
-            layers.stream().map(Layer::scanLists).toList(),
+            layers.stream().map(layer -> layer.scan(TreeName.LISTS)).toList(),
             layers.stream().mapToLong(Layer::records).toArray());
     var tally = new Tally.Builder();
     while (source.has(1)) {

@@ -2,8 +2,11 @@ package reach.store.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.store.StoreContract.checkReader;
+import static reach.store.StoreContract.checkSteps;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -11,10 +14,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import reach.io.SafeFiles;
+import reach.sketch.Arc;
 import reach.store.PairModel;
 import reach.store.Scenario;
 import reach.store.SnapshotReader;
 import reach.store.Store;
+import reach.store.file.Disk;
+import reach.store.table.Tables;
 
 /// A crash at every write step of a seeded history of additions, removals, loads, deletions and
 /// erasures. Whatever is left must open at a flushed snapshot or later, and applying the rest must
@@ -29,6 +35,7 @@ class CrashTest {
   private long promised;
   private long horizon;
   private int crashes;
+  private int unfinished;
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("store.seeds", 4));
@@ -40,6 +47,21 @@ class CrashTest {
     random = new Random(seed * 7919);
     model = new Scenario(seed, 10 << random.nextInt(3), 6).changingModel(20, 40);
     limits = new Limits(16 << random.nextInt(3), 60 << random.nextInt(3), 100, 300, 6);
+    run(seed);
+  }
+
+  /// With memtables this small, commits, deletions and erasures are applied in several parts.
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aCrashInsideASnapshotLeavesTheOneBefore(long seed) throws IOException {
+    random = new Random(seed * 7919);
+    model = new Scenario(seed, 20, 4).correctedModel(2, 24);
+    limits = new Limits(5, 100, 100, 300, 12);
+    run(seed);
+    assertThat(unfinished).isPositive();
+  }
+
+  private void run(long seed) throws IOException {
     Path home = dir.resolve("home");
     var disk = new SimulatedDisk(home);
     disk.step = () -> crash(disk);
@@ -56,6 +78,9 @@ class CrashTest {
           act(store);
         } catch (IOException e) {
           assertThat(e).hasMessage("injected");
+        } catch (UncheckedIOException e) {
+          assertThat(e).cause().hasMessage("injected");
+          unfinished++;
         }
         promised = store.flushed();
         check(store, store.applied());
@@ -82,12 +107,14 @@ class CrashTest {
     Path image = dir.resolve("image");
     try {
       disk.crashInto(image, () -> kind == 0 || (kind == 1 && random.nextBoolean()));
+      unfinished += isUnfinished(image) ? 1 : 0;
       try (Store store = Stores.open(image, limits, random.nextLong())) {
         assertThat(store.applied()).isGreaterThanOrEqualTo(promised).isEqualTo(store.flushed());
         check(store, random.nextLong(horizon, store.applied() + 1));
         model.feed(store, model.snapshots());
         Stores.settle(store, horizon);
         check(store, model.snapshots());
+        checkSteps(store, model, horizon, Arc.whole(random.nextLong(Arc.CIRCLE)), 1 << 16);
         store.verify();
         assertThat(SimulatedDisk.filesIn(image).stream().mapToLong(f -> f.toFile().length()).sum())
             .as("no file is left over")
@@ -97,6 +124,16 @@ class CrashTest {
     } catch (IOException e) {
       throw new AssertionError(e);
     }
+  }
+
+  private boolean isUnfinished(Path image) throws IOException {
+    if (!Files.exists(image.resolve(IndexFormat.FILE))) {
+      return false;
+    }
+    var environment = new Environment(Disk.REAL, () -> 0, () -> 0, () -> limits);
+    Views views = Recovery.read(new Folder(image, Stores.IDENTITY, environment), new Tables());
+    views.close();
+    return views.memory().isUnfinished();
   }
 
   private void check(Store store, long snapshot) {

@@ -1,0 +1,109 @@
+package reach.store.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reach.store.engine.Stores.household;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reach.change.Change;
+import reach.change.ErasureSlices;
+import reach.change.PairBatch;
+import reach.change.SliceFormat;
+import reach.sketch.Arc;
+import reach.sketch.Sharding;
+import reach.store.SnapshotReader;
+import reach.store.Store;
+
+/// Single snapshots whose changes would not fit the heap, in a process of their own.
+class SmallHeapTest {
+  private static final Sharding ONE_GROUP = new Sharding(1, 1);
+  private static final int BATCH = 50_000;
+  private static final int LONG_LIST = 700_000;
+  private static final int LONG_ROW = 2_000_000;
+  private static final int GIANTS = 2;
+
+  @Test
+  void aSnapshotOfAnySizeIsApplied(@TempDir Path dir) throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx96m",
+                "-XX:+UseG1GC",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                SmallHeapTest.class.getName(),
+                dir.toString())
+            .redirectErrorStream(true)
+            .start();
+    try (var output = process.inputReader()) {
+      String printed = String.join("\n", output.lines().toList());
+      assertThat(process.waitFor()).as(printed).isZero();
+    }
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    Path dir = Path.of(arguments[0]);
+    try (Store store = LsmStore.open(dir.resolve("list"), Stores.IDENTITY)) {
+      replace(store, 1, 0);
+      expectChange(store, LONG_LIST);
+      replace(store, 2, LONG_LIST);
+      expectChange(store, 0);
+      apply(store, SliceFormat.write(new Change.Delete(new int[] {0})));
+      expectChange(store, -LONG_LIST);
+    }
+    try (Store store = LsmStore.open(dir.resolve("rows"), Stores.IDENTITY)) {
+      eraseGiants(store);
+      expectChange(store, -GIANTS * LONG_ROW);
+    }
+    // A restart replays those snapshots.
+    for (String name : List.of("list", "rows")) {
+      try (Store store = LsmStore.open(dir.resolve(name), Stores.IDENTITY);
+          SnapshotReader reader = store.read(store.applied())) {
+        assertThat(reader.population()).isZero();
+      }
+    }
+  }
+
+  private static void replace(Store store, long load, int firstHousehold) throws IOException {
+    apply(store, SliceFormat.write(new Change.Declare(load, new int[] {0})));
+    for (int first = firstHousehold; first < firstHousehold + LONG_LIST; first += BATCH) {
+      var batch = new PairBatch();
+      IntStream.range(first, first + BATCH).forEach(number -> batch.add(household(number), 0));
+      apply(store, batch.slices(ONE_GROUP, load)[0]);
+    }
+    apply(store, SliceFormat.write(new Change.Commit(load)));
+  }
+
+  private static void eraseGiants(Store store) throws IOException {
+    var giants = IntStream.range(0, GIANTS).mapToObj(Stores::household).toList();
+    for (int first = 0; first < LONG_ROW; first += BATCH) {
+      var batch = new PairBatch();
+      for (int segment = first; segment < first + BATCH; segment++) {
+        for (var giant : giants) {
+          batch.add(giant, segment);
+        }
+      }
+      apply(store, batch.slices(ONE_GROUP)[0]);
+    }
+    apply(store, ErasureSlices.ofFingerprints(giants, ONE_GROUP)[0]);
+  }
+
+  private static void apply(Store store, byte[] slice) throws IOException {
+    store.apply(List.of(slice));
+    if (store.wantsFlush()) {
+      Stores.settle(store, 0);
+    }
+  }
+
+  private static void expectChange(Store store, long pairs) throws IOException {
+    store.flush();
+    assertThat(store.steps(store.applied() - 1, Arc.whole(0), 1 << 16).getFirst().sums().total())
+        .isEqualTo(pairs);
+    store.verify();
+  }
+}
