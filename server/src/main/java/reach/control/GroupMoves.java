@@ -25,6 +25,12 @@ final class GroupMoves {
   /// A target must have room for a tenth more than the group takes, as it grows during the copy.
   private static final int GROWTH_DIVISOR = 10;
 
+  /// A wave costs a second or more of heartbeats and checks, however little it copies. So it gives
+  /// a target up to this many groups, as long as they are together a few seconds' copying.
+  private static final int WAVE_GROUPS = 16;
+
+  private static final long WAVE_BYTES = 256 << 20;
+
   private final Observation observation;
   private final Layout layout;
   private final Set<String> gone;
@@ -123,30 +129,49 @@ final class GroupMoves {
                 .thenComparing(node -> !partners.contains(node.name())));
   }
 
-  /// Starts one wave of moves that spread domains or even out the load, one to each target. The log
-  /// is pinned while a wave copies, and is truncated before the next.
+  /// Starts one wave of moves that spread domains or even out the load. The log is pinned while a
+  /// wave copies, and is truncated before the next. The fullest nodes give first, so that none
+  /// gives a group that it would have to get back.
   private void rebalance() {
     long domains = targets.stream().map(Member::domain).distinct().count();
-    int lightest = targets.stream().mapToInt(node -> loadOf(node.name())).min().orElse(0);
-    var busy = new HashSet<String>();
-    for (int group : observation.groups().toArray()) {
-      List<String> holders = layout.placement(group).holders();
-      long spread = layout.domainsOf(holders);
-      for (String from : holders) {
-        if (loadOf(from) < lightest + 2 && spread >= Math.min(domains, holders.size())) {
+    var loads = targets.stream().mapToInt(node -> loadOf(node.name())).summaryStatistics();
+    var unmoved = new ArrayList<>(observation.groups().boxed().toList());
+    for (int level = loads.getMax(); level > 0; level--) {
+      for (var groups = unmoved.iterator(); groups.hasNext(); ) {
+        int group = groups.next();
+        List<String> holders = layout.placement(group).holders();
+        boolean spread = layout.domainsOf(holders) >= Math.min(domains, holders.size());
+        if (spread && level < loads.getMin() + 2) {
+          groups.remove();
           continue;
         }
-        var better =
-            bestTarget(group, from)
-                .map(to -> new Placement(holders, to.name(), from))
-                .filter(next -> improves(next, loadOf(from) - loadOf(next.incoming())))
-                .filter(next -> busy.add(next.incoming()));
-        if (better.isPresent()) {
-          move(group, better.get());
-          break;
+        for (String from : holders) {
+          if (loadOf(from) >= level && tryMove(group, from)) {
+            groups.remove();
+            break;
+          }
         }
       }
     }
+  }
+
+  private boolean tryMove(int group, String from) {
+    List<String> holders = layout.placement(group).holders();
+    Optional<Placement> better =
+        bestTarget(group, from)
+            .filter(to -> fitsWave(group, to.name()))
+            .map(to -> new Placement(holders, to.name(), from))
+            .filter(next -> improves(next, loadOf(from) - loadOf(next.incoming())));
+    better.ifPresent(next -> move(group, next));
+    return better.isPresent();
+  }
+
+  /// One group fits whatever its size.
+  private boolean fitsWave(int group, String target) {
+    var given = moves.stream().filter(move -> target.equals(move.placement().incoming())).toList();
+    long bytes = given.stream().mapToLong(move -> observation.bytesOf(move.group())).sum();
+    return given.isEmpty()
+        || (given.size() < WAVE_GROUPS && bytes + observation.bytesOf(group) <= WAVE_BYTES);
   }
 
   /// Whether a move spreads a group over more domains, or over as many with a more even load.

@@ -134,18 +134,22 @@ final class ReplicaManager {
       }
       if (replicas.find(group).isEmpty()) {
         unusableFolders.add(group);
-        withdraw(group);
+        withdraw(List.of(group));
       }
     }
     // A folder that is away, as on a volume that is not mounted, is worth opening if it returns.
     unusableFolders.retainAll(present.keySet());
+    var spare = new ArrayList<Integer>();
     for (var folder : present.entrySet()) {
       int group = folder.getKey();
       if (isPlacedHere(group) && !unusableFolders.contains(group) && !isHeld(group)) {
         open(group, folder.getValue());
       } else if (!isPlacedHere(group) && deletable.contains(group)) {
-        discard(group);
+        spare.add(group);
       }
+    }
+    if (!spare.isEmpty()) {
+      discard(spare);
     }
     starting = false;
     if (convert()) {
@@ -271,26 +275,38 @@ final class ReplicaManager {
     folders.delete(group, Optional.of(folder));
   }
 
-  /// Closes a group's replica and voids what it has claimed. A failure leaves it to the next step.
-  private void withdraw(int group) {
-    Optional<GuardedStore> store = replicas.findEvenRetired(group).map(Replica::store);
-    store.ifPresent(GuardedStore::retire);
+  /// Closes some groups' replicas and voids what they have claimed. That voids the node's other
+  /// claims too until its next report, so it is done once for all. A failure leaves them to the
+  /// next step.
+  private void withdraw(List<Integer> groups) {
+    List<GuardedStore> stores =
+        groups.stream()
+            .flatMap(group -> replicas.findEvenRetired(group).stream())
+            .map(Replica::store)
+            .toList();
+    stores.forEach(GuardedStore::retire);
     boot.renew();
-    while (store.isPresent() && !store.get().closed().isDone()) {
-      host.scheduler().await(store.get().closed(), PERIOD);
+    for (GuardedStore store : stores) {
+      while (!store.closed().isDone()) {
+        host.scheduler().await(store.closed(), PERIOD);
+      }
     }
-    replicas.remove(group);
+    groups.forEach(replicas::remove);
   }
 
-  private void discard(int group) throws IOException {
-    conversions.remove(group);
-    withdraw(group);
-    // Renewing the boot number fetched the newest layout, and voided every claim to this copy. So
-    // if the group is still placed elsewhere, no decision of the controller can rely on it.
-    if (!isPlacedHere(group)) {
-      folders.delete(group, Optional.empty());
-      unusableFolders.remove(group);
-      LOG.info("Deleted the spare replica of {}", describe(group));
+  private void discard(List<Integer> groups) throws IOException {
+    for (int group : groups) {
+      conversions.remove(group);
+    }
+    withdraw(groups);
+    // Renewing the boot number fetched the newest layout, and voided every claim to these copies.
+    // So if a group is still placed elsewhere, no decision of the controller can rely on it.
+    for (int group : groups) {
+      if (!isPlacedHere(group)) {
+        folders.delete(group, Optional.empty());
+        unusableFolders.remove(group);
+        LOG.info("Deleted the spare replica of {}", describe(group));
+      }
     }
   }
 

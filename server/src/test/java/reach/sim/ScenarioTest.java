@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -16,6 +17,7 @@ import reach.cluster.Member;
 import reach.manifest.BlockPage;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
+import reach.manifest.Progress;
 import reach.sim.Cluster.Shape;
 
 /// Faults whose timing chance would seldom find. The invariants watch throughout, and each script
@@ -416,6 +418,35 @@ class ScenarioTest {
               .containsExactly(3, 3, 0, 3, 3);
           cluster.await("deletion", () -> files(drained, SimNode.SHARDS).isEmpty());
           drained.kill();
+        });
+  }
+
+  @Test
+  void aNodeThatReturnsGetsItsGroupsBackInAFewWaves() {
+    play(
+        new Shape(7, 3, 3, 4, 1, 28, 7),
+        cluster -> {
+          SimNode away = cluster.nodes.getLast();
+          away.kill();
+          cluster.await("its replacement", () -> cluster.status().nodes().getLast().groups() == 0);
+          cluster.awaitTruncation();
+          List<Integer> waves = new ArrayList<>();
+          cluster.watch(
+              new Invariant() {
+                @Override
+                public void applied(Command command, Progress before, Progress after) {
+                  if (command instanceof Command.Place place && after.epoch() > before.epoch()) {
+                    var begun =
+                        place.moves().stream().filter(m -> m.placement().incoming() != null);
+                    waves.add((int) begun.count());
+                  }
+                }
+              });
+          away.start();
+          cluster.awaitHealthy();
+          assertThat(waves.stream().filter(moves -> moves > 0)).containsExactly(16, 5);
+          assertThat(cluster.status().nodes().stream().skip(3).map(ClusterStatus.Node::groups))
+              .containsOnly(21);
         });
   }
 
