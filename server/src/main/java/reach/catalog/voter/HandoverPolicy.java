@@ -5,13 +5,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.base.Clock;
 
-/// Decides whether one voter is slow, and whether it should give up the lead. Not thread-safe.
+/// Decides whether one voter is slow, and whether it should give up the lead. Thread-safe.
 ///
 /// A voter is slow if its best of the last few samples is much worse than another's worst. If the
 /// lead itself makes a voter slow, the next leader is slow from the start. So after a handover a
@@ -21,10 +22,14 @@ final class HandoverPolicy {
   static final Duration PROVEN_AFTER = Duration.ofSeconds(30);
   static final Duration HOLD_DOWN = Duration.ofMinutes(5);
 
+  /// A voter that has taken no sample for this long was paused, or out of touch. The others then
+  /// measured a time that it did not, and may have been slow only because it was missing.
+  private static final Duration LONGEST_GAP = Duration.ofSeconds(2);
+
   /// What a voter tells the others.
   ///
   /// @param votersReached how many of the others answered its last round
-  /// @param worst of its last samples, once it has enough
+  /// @param worst of its last samples, if it has enough and they had no gap
   /// @param slowness why it is slow, if it is
   /// @param handover its own, within the last [#HOLD_DOWN]
   record Report(
@@ -45,6 +50,12 @@ final class HandoverPolicy {
   private int votersReached;
   private boolean proven;
   private long quickSinceNanos;
+  private long sampleNanos;
+  private int samplesSinceGap;
+
+  /// When the latest known handover stops holding leaders down. It outlasts that voter's reports.
+  private long heldUntilNanos;
+
   private long handoverNanos;
   private @Nullable String handoverCause;
 
@@ -53,15 +64,19 @@ final class HandoverPolicy {
     this.voters = voters;
     this.clock = clock;
     quickSinceNanos = clock.nanos();
+    sampleNanos = quickSinceNanos;
+    heldUntilNanos = quickSinceNanos;
   }
 
   /// Takes one round's results, and says whether this voter must hand over now.
   ///
   /// @param reached how many other voters answered at all
   /// @param heard from those of them that have caught up
-  boolean update(Latency sample, int reached, List<Report> heard, boolean leads) {
+  synchronized boolean update(Latency sample, int reached, List<Report> heard, boolean leads) {
     others = heard;
     votersReached = reached;
+    samplesSinceGap = isInGap() ? 1 : Math.min(SAMPLES, samplesSinceGap + 1);
+    sampleNanos = clock.nanos();
     samples.addLast(sample);
     if (samples.size() > SAMPLES) {
       samples.removeFirst();
@@ -72,7 +87,8 @@ final class HandoverPolicy {
     }
     proven = leads && (proven || since(quickSinceNanos).compareTo(PROVEN_AFTER) >= 0);
     boolean othersCanElect = heard.stream().anyMatch(other -> other.votersReached > voters / 2);
-    boolean heldDown = !proven && reports().anyMatch(report -> report.handover != null);
+    reports().map(Report::handover).filter(Objects::nonNull).forEach(this::holdDownAfter);
+    boolean heldDown = !proven && since(heldUntilNanos).isNegative();
     if (!leads || slowness.isEmpty() || !othersCanElect || heldDown) {
       return false;
     }
@@ -82,12 +98,12 @@ final class HandoverPolicy {
     return true;
   }
 
-  Report report() {
+  synchronized Report report() {
     Duration age = since(handoverNanos);
     return new Report(
         self,
         votersReached,
-        extreme(Math::max).orElse(null),
+        samplesSinceGap < SAMPLES || isInGap() ? null : extreme(Math::max).orElse(null),
         slowness.orElse(null),
         handoverCause != null && age.compareTo(HOLD_DOWN) < 0
             ? new Handover(age.toSeconds(), handoverCause)
@@ -95,7 +111,7 @@ final class HandoverPolicy {
   }
 
   /// The slow voters and the recent handovers, in sentences for an operator.
-  List<String> warnings() {
+  synchronized List<String> warnings() {
     List<String> lines = new ArrayList<>();
     for (Report report : reports().toList()) {
       if (report.slowness != null) {
@@ -108,6 +124,15 @@ final class HandoverPolicy {
       }
     }
     return List.copyOf(lines);
+  }
+
+  private boolean isInGap() {
+    return since(sampleNanos).compareTo(LONGEST_GAP) > 0;
+  }
+
+  private void holdDownAfter(Handover handover) {
+    long until = clock.nanos() + HOLD_DOWN.minusSeconds(handover.secondsAgo).toNanos();
+    heldUntilNanos += Math.max(0, until - heldUntilNanos);
   }
 
   private Stream<Report> reports() {

@@ -49,8 +49,6 @@ public final class LatencyMonitor implements AutoCloseable {
   private final Executor diskThread;
   private final Loop loop;
   private CompletableFuture<?> syncing = CompletableFuture.completedFuture(null);
-  private volatile Report report;
-  private volatile List<String> warnings = List.of();
 
   private LatencyMonitor(Host host, Voter voter, Supplier<List<Member>> gateways)
       throws IOException {
@@ -60,7 +58,6 @@ public final class LatencyMonitor implements AutoCloseable {
     this.gateways = gateways;
     policy =
         new HandoverPolicy(host.name(), host.config().voters().size(), host.scheduler().clock());
-    report = policy.report();
     diskThread = host.scheduler().pool("disk-probe", 1);
     loop = new Loop(host.scheduler(), "latency-monitor");
   }
@@ -83,7 +80,7 @@ public final class LatencyMonitor implements AutoCloseable {
 
   /// The slow voters and the recent handovers, in sentences for an operator.
   public List<String> warnings() {
-    return warnings;
+    return policy.warnings();
   }
 
   /// A voter that could not take over is no standard for the others.
@@ -91,7 +88,7 @@ public final class LatencyMonitor implements AutoCloseable {
     if (!voter.ready()) {
       throw new Refusal(Reason.UNAVAILABLE, "the voter has not caught up with a leader");
     }
-    return Versioned.write(report);
+    return Versioned.write(policy.report());
   }
 
   private Duration step() throws IOException {
@@ -113,11 +110,9 @@ public final class LatencyMonitor implements AutoCloseable {
             .map(call -> Versioned.read(call.resultNow(), Report.class))
             .toList();
 
-    boolean handOver = policy.update(sample, reached, heard, voter.isLeader());
-    report = policy.report();
-    warnings = policy.warnings();
-    if (handOver) {
-      LOG.warn("{} hands over the lead of the catalog: {}", host.name(), report.slowness());
+    if (policy.update(sample, reached, heard, voter.isLeader())) {
+      LOG.warn(
+          "{} hands over the lead of the catalog: {}", host.name(), policy.report().slowness());
       abstainIfSlow();
       for (Member other : others) {
         var _ = call(other, HANDOVER_METHOD, host.scheduler().after(ABSTENTION));
@@ -128,7 +123,7 @@ public final class LatencyMonitor implements AutoCloseable {
   }
 
   private void abstainIfSlow() {
-    if (report.slowness() != null) {
+    if (policy.report().slowness() != null) {
       voter.abstainFor(ABSTENTION);
     }
   }

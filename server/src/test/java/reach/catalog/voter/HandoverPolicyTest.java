@@ -76,6 +76,26 @@ class HandoverPolicyTest {
     assertThat(run(60, voter -> voter == 0 ? SLOW : QUICK)).isEmpty();
   }
 
+  /// While a gateway that votes is paused, every other voter's mean trip to the gateways is long.
+  @Test
+  void aVoterThatWakesFromAPauseIsNoStandardForTheLeader() {
+    var withAPausedGateway = new Latency(3, 1, 200);
+    assertThat(run(10, _ -> QUICK)).isEmpty();
+    answering = 4;
+    assertThat(run(15, _ -> withAPausedGateway)).isEmpty();
+    answering = 5;
+    assertThat(run(2, voter -> voter == 4 ? QUICK : withAPausedGateway)).isEmpty();
+    assertThat(run(10, _ -> QUICK)).isEmpty();
+  }
+
+  @Test
+  void aHandoverHoldsTheNextLeaderDownThoughItsVoterIsPaused() {
+    leader = 4;
+    assertThat(run(10, voter -> voter == leader ? SLOW : QUICK)).hasSize(1);
+    answering = 4;
+    assertThat(run(280, voter -> voter == leader ? SLOW : QUICK)).isEmpty();
+  }
+
   /// Returns the seconds, from 1, at which a leader handed over.
   private List<Integer> run(int seconds, IntFunction<Latency> latency) {
     List<Integer> handovers = new ArrayList<>();
