@@ -52,6 +52,7 @@ import reach.runtime.Loop;
 import reach.shard.DiskStores;
 import reach.shard.ShardNode;
 import reach.shard.StoreOpener;
+import reach.solver.Concurrency;
 import reach.solver.Hub;
 import reach.solver.Routes;
 import reach.solver.Solver;
@@ -171,7 +172,11 @@ public final class Node implements AutoCloseable {
       throws IOException {
     Dictionary dictionary = own(Dictionary.open(config.scratch(), catalog));
     WarmUp warmUp = own(WarmUp.start(dictionary, manifest, routes, host.transport()));
-    Solver solver = own(new Solver(routes, dictionary.names(), dictionary::sync, meters));
+    int plansAtOnce =
+        Concurrency.plansAtOnce(
+            config.self(), config.founders(), Runtime.getRuntime().availableProcessors());
+    Solver solver =
+        own(new Solver(routes, dictionary.names(), dictionary::sync, plansAtOnce, meters));
     BooleanSupplier othersReady =
         () -> voterReady.getAsBoolean() && warmUp.done() && solver.ready();
     // A missing group holds up every solver, so lag counts against health and not readiness.

@@ -38,11 +38,6 @@ final class QueryScheduler {
 
   private static final int TIME_PER_RESERVE = 3;
 
-  /// A plan takes its snapshot as it starts, and shards must undo every later change for it. So it
-  /// is cheaper to wait here than among many running plans. See journal/cluster-runs.md.
-  static final int PLANS_AT_ONCE =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 4, 16);
-
   /// The gateway bounds how many queries there are.
   private static final int ANY_NUMBER = Integer.MAX_VALUE;
 
@@ -54,13 +49,14 @@ final class QueryScheduler {
   final AdmissionQueue large;
 
   /// A permit for each slow plan that may stay among the small ones.
-  private final Semaphore slowPlans = new Semaphore(PLANS_AT_ONCE / 2);
+  private final Semaphore slowPlans;
 
-  QueryScheduler(long heapBytes, MeterRegistry meters) {
+  QueryScheduler(int plansAtOnce, long heapBytes, MeterRegistry meters) {
+    slowPlans = new Semaphore(plansAtOnce / 2);
     MemoryPool pool = HeapShares.REQUESTS;
     searches = new AdmissionQueue("searches", 4, ANY_NUMBER, heapBytes / 16, pool);
     counts = new AdmissionQueue("counts", 6, ANY_NUMBER, heapBytes / 16, pool);
-    plans = new AdmissionQueue("plans", PLANS_AT_ONCE, ANY_NUMBER, heapBytes / 4, pool);
+    plans = new AdmissionQueue("plans", plansAtOnce, ANY_NUMBER, heapBytes / 4, pool);
     large = new AdmissionQueue("large queries", 8, ANY_NUMBER, heapBytes / 16 * 3, pool);
     for (AdmissionQueue queue : List.of(searches, counts, plans, large)) {
       queue.report(meters, "reach.solver", "queue");

@@ -56,7 +56,13 @@ public final class Solver implements Queries, AutoCloseable {
   private final QueryScheduler scheduler;
 
   /// @param syncNames brings `names` up to date with every name committed so far
-  public Solver(Routes routes, Names names, Consumer<Deadline> syncNames, MeterRegistry meters) {
+  /// @param plansAtOnce see [Concurrency]
+  public Solver(
+      Routes routes,
+      Names names,
+      Consumer<Deadline> syncNames,
+      int plansAtOnce,
+      MeterRegistry meters) {
     this.routes = routes;
     this.names = names;
     this.meters = meters;
@@ -70,7 +76,7 @@ public final class Solver implements Queries, AutoCloseable {
     sizes =
         new StandingSizes(routes, names, syncNames, new SketchSubscriber(sketches, meters), meters);
     past = new PastSizes(sizes, routes);
-    scheduler = new QueryScheduler(Runtime.getRuntime().maxMemory(), meters);
+    scheduler = new QueryScheduler(plansAtOnce, Runtime.getRuntime().maxMemory(), meters);
     rounds =
         DistributionSummary.builder("reach.query.rounds")
             .description("Rounds to the shards for one query")

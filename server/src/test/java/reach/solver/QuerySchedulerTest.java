@@ -23,9 +23,10 @@ class QuerySchedulerTest {
   private static final long MIB = 1 << 20;
   private static final long HEAP_BYTES = 1_600 * MIB;
   private static final long SEED = 11;
+  private static final int PLANS_AT_ONCE = 8;
 
   private final QueryScheduler scheduler =
-      new QueryScheduler(HEAP_BYTES, new SimpleMeterRegistry());
+      new QueryScheduler(PLANS_AT_ONCE, HEAP_BYTES, new SimpleMeterRegistry());
   private final CompletableFuture<Void> released = new CompletableFuture<>();
   private final AtomicLong nanos = new AtomicLong();
   private final Deadline deadline = Deadline.after(nanos::get, Duration.ofSeconds(30));
@@ -82,7 +83,7 @@ class QuerySchedulerTest {
     var _ = start(limit -> holdUntilReleased(limit, WorkLimit.MAX_BYTES));
     await().until(() -> scheduler.large.admitted() == 1);
     var runs = new AtomicLong();
-    int half = QueryScheduler.PLANS_AT_ONCE / 2;
+    int half = PLANS_AT_ONCE / 2;
     List<CompletableFuture<Boolean>> slow =
         start(
             half + 1,
@@ -123,8 +124,7 @@ class QuerySchedulerTest {
 
   @Test
   void aLongQueueRefusesPlansBeforeTheirDeadline() {
-    List<CompletableFuture<Boolean>> running =
-        start(QueryScheduler.PLANS_AT_ONCE, _ -> released.join());
+    List<CompletableFuture<Boolean>> running = start(PLANS_AT_ONCE, _ -> released.join());
     await().until(() -> scheduler.plans.admitted() == running.size());
     List<CompletableFuture<Boolean>> waiting = start(100, _ -> {});
     await().until(() -> scheduler.plans.waiting() == waiting.size());
@@ -135,8 +135,7 @@ class QuerySchedulerTest {
 
   @Test
   void aShortQueueLetsPlansWaitUntilTheirDeadline() {
-    List<CompletableFuture<Boolean>> running =
-        start(QueryScheduler.PLANS_AT_ONCE, _ -> released.join());
+    List<CompletableFuture<Boolean>> running = start(PLANS_AT_ONCE, _ -> released.join());
     await().until(() -> scheduler.plans.admitted() == running.size());
     CompletableFuture<Boolean> waiting = start(_ -> {});
     await().until(() -> scheduler.plans.waiting() == 1);

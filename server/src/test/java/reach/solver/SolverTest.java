@@ -126,7 +126,7 @@ class SolverTest {
 
   private Solver solverOn(String host, Names names) {
     Routes routes = routesOf(host, new Address(host, 1));
-    return new Solver(routes, names, _ -> {}, new SimpleMeterRegistry());
+    return new Solver(routes, names, _ -> {}, 8, new SimpleMeterRegistry());
   }
 
   private Routes routesOf(String name, Address address) {

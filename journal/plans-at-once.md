@@ -1,0 +1,30 @@
+# How many plans run at once
+
+## The problem
+
+With 80 planners who ask back to back, the mean wait is 80 over the plans a second, whatever the order. But the p99 was three to four times the median.
+A log of each plan's queueing, running and CPU time showed two causes.
+
+- **Every one of the ten longest waits had started again** for lack of memory, some twice. Eight deep plans do not fit a gateway's 448 MiB.
+- **A plan that takes 0.65 s on free cores ran for over 4 s.** Three gateways each took the machine's cores for their own, so 24 plans shared about 7 cores.
+
+## Options
+
+These are single runs of 24 nodes on 20 cores, with 200M deep pairs, 60 planners, 1.25M changes a second and no standing sketches. Other work ran on the machine's other cores.
+
+| | plans/s | median, s | p99, s | runs repeated | acknowledgement p99, ms |
+|---|---|---|---|---|---|
+| 8 at once | 32 | 1.6 | 6.0 | 97 of 652 | 522 |
+| 8, with half as much memory again, and waiting up to 1 s for more | 34 | 1.6 | 4.2 | 0 | 628 |
+| the same, and plans of over 500 picks start among the large queries if those have room | 31 | 1.7 | 5.6 | 2 | 664 |
+| the second row, but 3 at once | 39 | 1.5 | 2.6 | 0 | 204 |
+
+## The choice
+
+Gateways on one host divide its cores. Few plans at once seldom run out of memory, so the waiting was left out. An adaptive limit was not built. A solver sees only its own
+run queue, and one that is starved by its own ingest looks the same as one that runs too many plans.
+
+## Wrong guesses
+
+- [Earlier](cluster-runs.md#how-many-plans-run-at-once) I took idle cores for a sign of too few plans at once, and tried 16. That only caused more restarts.
+- I expected a head start to help the dearest plans. It added to the plans that share the cores, and so slowed them.

@@ -1,0 +1,36 @@
+package reach.solver;
+
+import java.util.List;
+import java.util.stream.Stream;
+import reach.cluster.Member;
+import reach.cluster.Role;
+
+/// How many plans a solver runs at once: enough to keep its share of the machine busy, and no more.
+///
+/// Plans that share cores all slow down by the same factor, which stretches the dearest ones most.
+/// Their snapshots also age, and the shards must undo every later change for them. A plan that
+/// waits in the queue costs nothing. See journal/plans-at-once.md.
+public final class Concurrency {
+  /// A plan leaves its core idle during each round, so even one core needs several.
+  private static final int LEAST_ON_A_MACHINE = 4;
+
+  private static final int LEAST = 3;
+  private static final int MOST = 16;
+
+  private Concurrency() {}
+
+  /// Gateways on one host divide its cores, and leave half of them to any shard nodes there.
+  ///
+  /// @param members the cluster's, which need not include `self`
+  public static int plansAtOnce(Member self, List<Member> members, int cores) {
+    List<Member> here =
+        Stream.concat(Stream.of(self), members.stream())
+            .filter(member -> member.host().equals(self.host()))
+            .distinct()
+            .toList();
+    long gateways = here.stream().filter(member -> member.has(Role.GATEWAY)).count();
+    boolean shared = here.stream().anyMatch(member -> member.has(Role.SHARD));
+    int onMachine = Math.max(LEAST_ON_A_MACHINE, shared ? cores / 2 : cores);
+    return Math.clamp(onMachine / gateways, LEAST, MOST);
+  }
+}
