@@ -67,7 +67,14 @@ final class Folder {
         inputs.add(new Input.Stored(part.toString(), part, Files.size(part), true));
       }
     }
-    require(!inputs.isEmpty(), folder + " holds no CSV, TSV, Parquet or JSON Lines file");
+    require(
+        !inputs.isEmpty(),
+        folder
+            + " holds no CSV, TSV, Parquet or JSON Lines file"
+            + (parts.isEmpty() && !visible.isEmpty()
+                ? " with a usual name; to load others, such as %s, name them"
+                    .formatted(visible.getFirst())
+                : ""));
     return inputs;
   }
 

@@ -116,10 +116,12 @@ class LoaderTest {
   }
 
   @Test
-  void missingFileAndEmptyFolderAreRefused() {
+  void missingFileAndFolderWithoutDataAreRefused() throws IOException {
     assertThatThrownBy(() -> Loaded.files(folder.resolve("a.csv")))
         .hasMessageEndingWith("a.csv: no such file");
     assertThatThrownBy(() -> Loaded.files(folder)).hasMessageContaining("holds no CSV");
+    Files.writeString(folder.resolve("data_0.json"), "{}");
+    assertThatThrownBy(() -> Loaded.files(folder)).hasMessageContaining("data_0.json, name them");
   }
 
   @Test
