@@ -28,6 +28,7 @@ import reach.ops.DemoCommand;
 import reach.ops.DownCommand;
 import reach.ops.DrainCommand;
 import reach.ops.NodeCommand;
+import reach.ops.PruneCommand;
 import reach.ops.RestoreCommand;
 import reach.ops.RolloutCommand;
 import reach.ops.StatusCommand;
@@ -62,6 +63,7 @@ import reach.ops.UpCommand;
       NodeCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      PruneCommand.class,
       CheckCommand.class,
       GenerateCommand.class,
       CommandLine.HelpCommand.class,

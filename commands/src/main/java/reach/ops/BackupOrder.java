@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import reach.archive.Location;
+import reach.archive.S3Access;
 import reach.client.ReachClient;
 import tools.jackson.databind.JsonNode;
 
@@ -19,6 +21,7 @@ final class BackupOrder {
           + " AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, AWS_REGION and"
           + " AWS_ENDPOINT_URL.";
 
+  private static final String S3 = "s3://";
   private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(15);
 
   /// How long the gateways may be out of reach once the work has begun.
@@ -29,16 +32,37 @@ final class BackupOrder {
   /// A new request's body.
   static Map<String, Object> of(String place, Map<String, String> environment) {
     Map<String, Object> body = new HashMap<>(Map.of("id", UUID.randomUUID().toString()));
-    if (place.startsWith("s3://")) {
-      body.put("place", place);
+    body.put("place", absolute(place));
+    if (place.startsWith(S3)) {
       body.put("s3", s3(environment));
-    } else {
-      require(
-          !place.isEmpty() && !place.matches("\\w+:/.*"),
-          "a place is a folder or s3://bucket/prefix, not '%s'".formatted(place));
-      body.put("place", Path.of(place).toAbsolutePath().toString());
     }
     return body;
+  }
+
+  /// The same place, for this machine to use.
+  static Location locationOf(String place, Map<String, String> environment) {
+    if (!place.startsWith(S3)) {
+      return new Location(absolute(place), null);
+    }
+    Map<String, String> s3 = s3(environment);
+    return new Location(
+        place,
+        new S3Access(
+            s3.getOrDefault("endpoint", ""),
+            s3.getOrDefault("region", S3Access.DEFAULT_REGION),
+            s3.getOrDefault("access_key_id", ""),
+            s3.getOrDefault("secret_access_key", ""),
+            s3.getOrDefault("session_token", "")));
+  }
+
+  private static String absolute(String place) {
+    if (place.startsWith(S3)) {
+      return place;
+    }
+    require(
+        !place.isEmpty() && !place.matches("\\w+:/.*"),
+        "a place is a folder or s3://bucket/prefix, not '%s'".formatted(place));
+    return Path.of(place).toAbsolutePath().toString();
   }
 
   private static Map<String, String> s3(Map<String, String> environment) {

@@ -15,6 +15,7 @@ import reach.archive.Archive;
 import reach.archive.Backup;
 import reach.archive.Chunk;
 import reach.archive.Location;
+import reach.archive.Pruning;
 import reach.archive.SavedNames;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -42,6 +43,7 @@ final class ClusterBackup {
   private final Archive archive;
   private final Job job;
   private final int groups;
+  private final Runnable unpruned;
   private final Optional<Backup> previous;
   private final RoaringBitmap used = new RoaringBitmap();
   private final AtomicInteger savedGroups = new AtomicInteger();
@@ -54,6 +56,7 @@ final class ClusterBackup {
     this.archive = archive;
     this.job = job;
     groups = node.host().config().sharding().groups();
+    unpruned = new Pruning(archive).watch();
     previous = archive.previous();
   }
 
@@ -100,7 +103,7 @@ final class ClusterBackup {
     if (!clusterName().equals(cluster)) {
       throw new Refusal(Reason.SNAPSHOT_EXPIRED, "the catalog lost commits during the backup");
     }
-    archive.finish(backup);
+    archive.finish(backup, unpruned);
     LOG.info("Backed up {} to {}", backup.id(), location.place());
     return new Result(
         snapshot, cluster, backup.pairs(), backup.bytes(), sentBytes.get() + archive.sentBytes());
@@ -166,6 +169,7 @@ final class ClusterBackup {
   private Backup.Group accept(ReplicaBackup.Result result) {
     Backup.Group saved = result.group();
     if (!archive.shows(saved.store())) {
+      unpruned.run();
       throw new Refusal(
           Reason.CONFLICT,
           "%s is not shared: %s cannot see what %s wrote there"

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
@@ -73,7 +74,16 @@ final class Statuses {
             .toList(),
         nodes,
         unservable.orElse(null),
-        idleShardNodes(layout, nodes));
+        Stream.concat(restoring(layout).stream(), idleShardNodes(layout, nodes).stream()).toList());
+  }
+
+  private static Optional<String> restoring(Layout layout) {
+    return Optional.ofNullable(layout.view().restore())
+        .filter(restore -> !restore.whole())
+        .map(
+            restore ->
+                "The cluster is being restored from %s, and refuses requests until that ends. Saved groups that are loaded: %d."
+                    .formatted(restore.backup(), restore.loadedGroups().size()));
   }
 
   private static List<String> idleShardNodes(Layout layout, List<ClusterStatus.Node> nodes) {

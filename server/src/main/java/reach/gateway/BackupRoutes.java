@@ -72,7 +72,7 @@ record BackupRoutes(Backend.Backups backups) {
     }
     return new S3Access(
         body.text("s3.endpoint"),
-        body.has("s3.region") ? body.text("s3.region") : "us-east-1",
+        body.has("s3.region") ? body.text("s3.region") : S3Access.DEFAULT_REGION,
         body.text("s3.access_key_id"),
         body.text("s3.secret_access_key"),
         body.text("s3.session_token"));

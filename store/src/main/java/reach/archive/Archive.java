@@ -33,7 +33,11 @@ public final class Archive implements AutoCloseable {
     T get() throws IOException;
   }
 
-  private record ListName(long series, long snapshot, String cluster) {
+  private interface Change {
+    void make() throws IOException;
+  }
+
+  record ListName(long series, long snapshot, String cluster) {
     String path() {
       return String.format(Locale.ROOT, "%s/%06d-%019d-%s", BACKUPS, series, snapshot, cluster);
     }
@@ -77,23 +81,26 @@ public final class Archive implements AutoCloseable {
 
   /// Whether a chunk that another node saved can be seen from here.
   public boolean shows(Chunk chunk) {
-    return access(() -> place.get(chunk.path(), 0)).isPresent();
+    return get(chunk.path(), 0).isPresent();
   }
 
   /// Makes a backup exist. All that it names must be saved.
-  public void finish(Backup backup) {
+  void finish(Backup backup) {
     long series =
         lists().stream()
             .reduce((_, later) -> later)
             .map(newest -> newest.series() + (newest.cluster().equals(backup.cluster()) ? 0 : 1))
             .orElse(1L);
-    String path = new ListName(series, backup.snapshot(), backup.cluster()).path();
-    var _ =
-        access(
-            () -> {
-              place.put(path, backup.toBytes());
-              return path;
-            });
+    put(new ListName(series, backup.snapshot(), backup.cluster()).path(), backup.toBytes());
+  }
+
+  /// The same in a place that may be pruned.
+  ///
+  /// @param unpruned a [Pruning#watch] from before the first chunk was saved
+  public void finish(Backup backup, Runnable unpruned) {
+    unpruned.run();
+    finish(backup);
+    unpruned.run();
   }
 
   /// The newest backup, unless there is none or its list cannot be read.
@@ -113,7 +120,7 @@ public final class Archive implements AutoCloseable {
     if (lists.isEmpty()) {
       throw new Refusal(
           Reason.CONFLICT,
-          access(() -> place.list(CHUNKS)).isEmpty()
+          list(CHUNKS).isEmpty()
               ? "there is no backup in " + name
               : "the backup in %s is unfinished: it has no list in %s/".formatted(name, BACKUPS));
     }
@@ -133,8 +140,8 @@ public final class Archive implements AutoCloseable {
   }
 
   /// Oldest first.
-  private List<ListName> lists() {
-    return access(() -> place.list(BACKUPS)).stream()
+  List<ListName> lists() {
+    return list(BACKUPS).stream()
         .map(LIST_NAME::matcher)
         .filter(Matcher::matches)
         .map(
@@ -150,7 +157,7 @@ public final class Archive implements AutoCloseable {
         .toList();
   }
 
-  private Backup read(ListName list) {
+  Backup read(ListName list) {
     byte[] json =
         Backup.unseal(read(list.path(), MAX_LIST_BYTES))
             .orElseThrow(() -> damaged(list.path() + " fails its checksum"));
@@ -169,7 +176,36 @@ public final class Archive implements AutoCloseable {
   }
 
   private byte[] read(String path, int limit) {
-    return access(() -> place.get(path, limit)).orElseThrow(() -> damaged(path + " is missing"));
+    return get(path, limit).orElseThrow(() -> damaged(path + " is missing"));
+  }
+
+  String name() {
+    return name;
+  }
+
+  Optional<byte[]> get(String path, int limit) {
+    return access(() -> place.get(path, limit));
+  }
+
+  List<String> list(String folder) {
+    return access(() -> place.list(folder));
+  }
+
+  void put(String path, byte[] content) {
+    change(() -> place.put(path, content));
+  }
+
+  void delete(String path) {
+    change(() -> place.delete(path));
+  }
+
+  private void change(Change change) {
+    var _ =
+        access(
+            () -> {
+              change.make();
+              return change;
+            });
   }
 
   Refusal damaged(String how) {

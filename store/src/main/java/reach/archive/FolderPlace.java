@@ -67,5 +67,13 @@ record FolderPlace(Path root) implements Place {
   }
 
   @Override
+  public void delete(String name) throws IOException {
+    Path file = root.resolve(name);
+    if (Files.deleteIfExists(file)) {
+      SafeFiles.sync(file.resolveSibling("."));
+    }
+  }
+
+  @Override
   public void close() {}
 }

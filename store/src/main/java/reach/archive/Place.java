@@ -19,6 +19,9 @@ interface Place extends AutoCloseable {
   /// The last parts of the names directly under a folder, in no order.
   List<String> list(String folder) throws IOException;
 
+  /// Durably deletes an object, if there is one.
+  void delete(String name) throws IOException;
+
   @Override
   void close();
 }

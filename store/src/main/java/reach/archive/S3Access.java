@@ -12,6 +12,8 @@ public record S3Access(
     String accessKeyId,
     String secretAccessKey,
     String sessionToken) {
+  public static final String DEFAULT_REGION = "us-east-1";
+
   public S3Access {
     require(
         endpoint.isEmpty() || endpoint.matches("https?://[\\w.:\\[\\]-]+(/[\\w./-]*)?"),

@@ -113,6 +113,11 @@ final class S3Place implements Place {
                 .toList());
   }
 
+  @Override
+  public void delete(String name) throws IOException {
+    var _ = send(() -> client.deleteObject(delete -> delete.bucket(bucket).key(prefix + name)));
+  }
+
   private static <T> Optional<T> find(Request<T> request) throws IOException {
     return send(
         () -> {

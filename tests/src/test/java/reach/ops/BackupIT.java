@@ -66,11 +66,19 @@ class BackupIT extends WithModel {
 
       s3.client()
           .putObject(put -> put.bucket(S3Server.BUCKET).key(key), RequestBody.fromBytes(lost));
+      assertThat(
+              Outcome.ofProcess(
+                      s3.environment(), temp, Outcome.LAUNCHER, "prune", PLACE, "--keep", 1)
+                  .succeeded())
+          .contains("Deleted 1 backups");
       String restored = withS3("restore", "--from", PLACE).succeeded();
       assertMatchesModel();
       assertThat(withS3("restore", "--from", PLACE).succeeded()).isEqualTo(restored);
+      assertThat(launch("status").out()).doesNotContain("is being restored");
       assertThat(withS3("restore", "--from", PLACE, "--snapshot", older).err())
-          .contains("not empty");
+          .contains("no backup of snapshot " + older);
+      withS3("backup", "--to", PLACE).succeeded();
+      assertThat(withS3("restore", "--from", PLACE).err()).contains("not empty");
       assertThat(foldersNamed("restoring")).isEmpty();
     }
   }
@@ -81,6 +89,7 @@ class BackupIT extends WithModel {
       assertThat(answer.statusCode()).isEqualTo(503);
       assertThat(answer.body()).contains("is being restored");
     }
+    assertThat(launch("status").out()).contains("is being restored");
   }
 
   private String largestObject() {

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,8 @@ import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
 import reach.api.Target;
 import reach.api.When;
+import reach.archive.Archive;
+import reach.archive.Location;
 import reach.base.Refusal;
 import reach.client.ReachClient;
 import reach.faults.TestPorts;
@@ -110,6 +113,8 @@ class RollbackIT extends WithCluster {
     up().succeeded();
     ingest("late");
     Promised lost = promised();
+    Path place = temp.resolve("place");
+    launch("backup", "--to", place).succeeded();
     down();
     restore("old", 0, 1, 2);
     start(3, 0, 1, 2);
@@ -119,9 +124,14 @@ class RollbackIT extends WithCluster {
     Files.move(data(3), temp.resolve("ahead"));
     up().succeeded();
     ingest("other");
+    launch("backup", "--to", place).succeeded();
 
     assertRefused(lost);
     Promised kept = promised();
+    try (Archive archive = new Location(place.toString(), null).open()) {
+      // The backup from before the loss has the higher snapshot, and must not count as newer.
+      assertThat(archive.find(null).cluster()).isEqualTo(kept.pin().cluster());
+    }
     down();
     up().succeeded();
     assertThat(promised().pin().cluster()).isEqualTo(kept.pin().cluster());

@@ -1,0 +1,49 @@
+package reach.ops;
+
+import static reach.base.Words.grouped;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import reach.archive.Archive;
+import reach.archive.Pruning;
+
+/// `reach prune`.
+@Command(
+    name = "prune",
+    description = {
+      "Deletes all but the newest backups of a place, and the files that only they need.",
+      "It needs no cluster, but this machine must reach the place. A backup that overlaps it fails."
+    })
+public final class PruneCommand implements Runnable {
+  @Spec private CommandSpec spec;
+
+  @Parameters(paramLabel = "PLACE", description = BackupOrder.PLACE)
+  private String place;
+
+  @Option(
+      names = "--keep",
+      required = true,
+      paramLabel = "N",
+      description = "How many of the newest backups to keep.")
+  private int keep;
+
+  @Option(
+      names = "--unlock",
+      description = "Also clear the mark of a prune that was stopped. No other may be running.")
+  private boolean unlock;
+
+  @Override
+  public void run() {
+    try (Archive archive = BackupOrder.locationOf(place, System.getenv()).open()) {
+      Pruning.Result result = new Pruning(archive).run(keep, unlock);
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "Deleted %s backups and %s chunks. The place now has the snapshots %s.%n",
+              grouped(result.deletedBackups()), grouped(result.deletedChunks()), result.kept());
+    }
+  }
+}
