@@ -42,11 +42,12 @@ final class LongPollPolicy implements HedgePolicy {
     }
     Attempt latest = progress.open().getLast();
     long age = progress.now() - latest.startedAt();
-    long waited = age - LongPoll.HOLD.toNanos();
+    // An idle poll says nothing of how slow the other servers are, and nobody waits for it.
+    long wait = LongPoll.HOLD.plus(Timing.MAX_HEDGE_DELAY).toNanos() - age;
     if (due) {
-      waited = Math.max(waited, Math.min(age, progress.now() - dueAt));
+      long delay = latency.stretch(poll.delay(), Timing.MAX_HEDGE_DELAY).toNanos();
+      wait = Math.min(wait, delay - Math.min(age, progress.now() - dueAt));
     }
-    long wait = latency.stretch(poll.delay(), Timing.MAX_HEDGE_DELAY).toNanos() - waited;
     if (wait <= 0) {
       latest.peer().liveness.pingRarely();
     }

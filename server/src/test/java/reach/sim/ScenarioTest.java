@@ -122,6 +122,11 @@ class ScenarioTest {
           SimNode gateway = cluster.nodes.getFirst();
           List<String> methods = List.of("log.put", "log.follow");
           methods.forEach(method -> cluster.network.slowness.put(method, Duration.ofMillis(700)));
+          cluster.passSeconds(6);
+          int idleHedges = cluster.network.overlappingCalls("log.follow");
+          cluster.passSeconds(20);
+          assertThat(cluster.network.overlappingCalls("log.follow")).isEqualTo(idleHedges);
+
           Runnable round =
               () -> {
                 awaitAnswer(cluster, gateway, 0, cluster.on(gateway, cluster.clients::ingest));
@@ -130,10 +135,12 @@ class ScenarioTest {
           IntStream.range(0, 5).forEach(_ -> round.run());
           int puts = cluster.network.calls("log.put");
           int follows = cluster.network.calls("log.follow");
+          int hedges = cluster.network.overlappingCalls("log.follow");
           IntStream.range(0, 10).forEach(_ -> round.run());
           assertThat(cluster.network.calls("log.put") - puts).isEqualTo(10 * 3);
-          // In each round, one poll brings a replica the block and one ends idle.
-          assertThat(cluster.network.calls("log.follow") - follows).isEqualTo(10 * 3 * 2);
+          assertThat(cluster.network.overlappingCalls("log.follow")).isEqualTo(hedges);
+          // In each round, one poll brings a replica the block and at most one ends idle.
+          assertThat(cluster.network.calls("log.follow") - follows).isLessThanOrEqualTo(10 * 3 * 2);
 
           cluster.nodes.stream()
               .filter(node -> !node.equals(gateway) && !node.equals(cluster.raft.leader()))

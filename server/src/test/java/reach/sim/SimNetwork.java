@@ -23,6 +23,7 @@ final class SimNetwork {
   private final Map<String, Endpoint> endpoints = new HashMap<>();
   private final Set<List<String>> cuts = new HashSet<>();
   private final Map<String, Integer> calls = new HashMap<>();
+  private final Map<String, Integer> overlapping = new HashMap<>();
 
   /// The chance that a message is lost, and also that it stalls for seconds or arrives twice.
   double hostility;
@@ -61,6 +62,11 @@ final class SimNetwork {
     return calls.getOrDefault(method, 0);
   }
 
+  /// How many of those calls were made while their node had another of that method open.
+  int overlappingCalls(String method) {
+    return overlapping.getOrDefault(method, 0);
+  }
+
   private void send(String from, String to, Runnable arrive) {
     if (isCut(from, to) || world.chance(hostility)) {
       return;
@@ -75,6 +81,7 @@ final class SimNetwork {
     private final String name;
     private final SimProcess process;
     private final Map<String, Handler> handlers = new HashMap<>();
+    private final Map<String, CompletableFuture<byte[]>> lastCalls = new HashMap<>();
 
     Endpoint(String name, SimProcess process) {
       this.name = name;
@@ -92,6 +99,8 @@ final class SimNetwork {
       process.checkAlive();
       calls.merge(method, 1, Integer::sum);
       var reply = new CompletableFuture<byte[]>();
+      var last = lastCalls.put(method, reply);
+      overlapping.merge(method, last == null || last.isDone() ? 0 : 1, Integer::sum);
       Duration timeout = deadline.remaining();
       process.later(
           timeout,
