@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toList;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -15,6 +16,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.bench.report.Spread;
 import reach.bench.report.Table;
 import reach.bench.workload.QueryClass;
@@ -95,20 +98,43 @@ final class PlanCosts {
   private final Sharding sharding;
   private final Names names;
   private final SizeTable sizes;
+  private final long sizesSnapshot;
+  private int refused;
 
   PlanCosts(Store store, Sharding sharding, Names names, SizeTable sizes) {
     this.store = store;
     this.sharding = sharding;
     this.names = names;
     this.sizes = sizes;
+    sizesSnapshot = store.applied();
+  }
+
+  /// How many plans were refused and left out after the store had changed.
+  int refused() {
+    return refused;
   }
 
   /// The costs of consecutive questions of the benchmark's mix, for as long as their numbers pass.
   List<Cost> ofMix(Workload workload, int first, IntPredicate more) {
     try (ExecutorService workers = Executors.newFixedThreadPool(WORKERS)) {
       return IntStream.iterate(first, more, number -> number + 1)
-          .mapToObj(number -> of(workload.question(number), workers))
+          .mapToObj(number -> unlessOvertaken(workload.question(number), workers))
+          .flatMap(Optional::stream)
           .toList();
+    }
+  }
+
+  /// Once the store changes, the sizes and each answer of the [Copies] are of different snapshots,
+  /// which a cluster never allows. The planner may then rightly find that they do not add up.
+  private Optional<Cost> unlessOvertaken(Question question, Executor workers) {
+    try {
+      return Optional.of(of(question, workers));
+    } catch (Refusal refusal) {
+      if (store.applied() == sizesSnapshot || refusal.reason() == Reason.DAMAGED) {
+        throw refusal;
+      }
+      refused++;
+      return Optional.empty();
     }
   }
 

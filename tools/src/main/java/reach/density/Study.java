@@ -123,10 +123,11 @@ final class Study {
   private void report(PlanCosts costs, List<PlanCosts.Cost> plans) {
     lastPlans = plans;
     out.printf(
-        "%n%s%n%s%n%d plans; live heap %,d MB; load average %.0f%n",
+        "%n%s%n%s%n%d plans, and %d refused once the store had changed; live heap %,d MB; load average %.0f%n",
         costs.byClass(plans),
         costs.byQuestion(plans),
         plans.size(),
+        costs.refused(),
         Meter.liveMegabytes(),
         Meter.loadAverage());
   }

@@ -1,6 +1,7 @@
 package reach.density;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -11,7 +12,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.base.Deadline;
+import reach.base.Refusal;
+import reach.bench.workload.Mix;
+import reach.bench.workload.Workload;
 import reach.change.PairBatch;
+import reach.generate.Generator;
+import reach.generate.Recipe;
+import reach.generate.Shape;
+import reach.plan.SizeTable;
 import reach.question.Audience;
 import reach.question.Question;
 import reach.question.Reply;
@@ -23,6 +31,7 @@ import reach.sketch.Sharding;
 import reach.solver.Gather;
 import reach.store.Store;
 import reach.store.engine.LsmStore;
+import reach.study.SourceNames;
 import reach.tools.Tools;
 
 class DensityTest {
@@ -70,6 +79,21 @@ class DensityTest {
     assertThat(output.toString())
         .contains("ns a pair", "all sizes", "most MB held", "columns", "in all: ", "blocks read")
         .containsPattern("[0-9] plans a second");
+  }
+
+  @Test
+  void aRefusalEndsTheStudyUnlessTheStoreHasChangedUnderIt() throws IOException {
+    Generator data = new Recipe(Shape.DEEP, 1, 1_000_000).generator();
+    var workload = new Workload(data, Mix.STANDARD);
+    try (Store store = LsmStore.open(folder, "test/0")) {
+      var costs = new PlanCosts(store, new Sharding(3, 1), new SourceNames(data), new SizeTable());
+      assertThatThrownBy(() -> costs.ofMix(workload, 0, n -> n < 20)).isInstanceOf(Refusal.class);
+
+      store.apply(List.of(new byte[0]));
+
+      assertThat(costs.ofMix(workload, 0, n -> n < 20)).hasSize(20 - costs.refused());
+      assertThat(costs.refused()).isPositive();
+    }
   }
 
   private int run(String... steps) {
