@@ -320,3 +320,19 @@ an independent model's. Tokens and sketch settings carried over, old pins got 41
 was then changed, checked offline, backed up and restored into other groups, and gave the same picks. No upgrade was run under the harness's load.
 
 A leader that was left running on 0.4.0 lost office and was shown as down, while the others took batches and answered. It rejoined once it was restarted.
+
+## Tests that went with the standing sketches
+
+`00d7375` still has these tests. No limit, seed or workload of the harness or the simulation changed. The simulated solver no longer draws arcs, so a seed now gives another run.
+
+| deleted test | what holds its promise |
+|---|---|
+| `StandingSketchesTest.warmColdAndPinnedPlansAgreeThroughEveryEvent` | `WarmAnswersTest`, with the same data, targets and budgets. A warm answer comes from the stores' caches and sizes that follow steps, a cold one from model stores and a fresh count, and a pinned one from the stores after they have moved on. Flushes and four sizes of cache take the place of narrow steps and falling budgets. |
+| `StandingSketchesTest.everyKindOfReadEqualsTheShards` | `PairCacheTest` compares cached reads with plain ones, and `StoreContract` every kind of question with a model. `WarmAnswersTest` also asks for counts. |
+| `StandingSketchesTest.itKeepsWithinItsBudgetAsThatFalls` | A gateway holds nothing between queries but sizes. `QuerySchedulerTest` bounds what it holds during them. |
+| `StandingSketchesTest.mostWarmPlansOnEveryoneNeedNoRoundThoughThePairsChange` | Withdrawn: plans make rounds. `PairCacheTest.aListThatIsReadOftenStaysCachedAsItChanges` shows that the shards' cache outlives changes. |
+| `StandingSketchesTest.aNarrowTargetGetsItsOwnSketchOnlyOnceItIsUsedAgain` and `afterANarrowStepNothingDeeperIsFilledForAWhile`, `DemandsTest`, `ArcChoiceTest` | Nothing. They tested when to keep a sketch and how deep, and no such choice is left. |
+| `VersionedSetTest` | A running plan keeps its snapshot: `PairCacheTest`, `WarmAnswersTest` and `SolverTest.everyAnswerDuringIngestIsOfExactlyItsSnapshot`. |
+| `StepTest.narrowedAndMergedStepsHoldExactlyTheChangesOnTheirArc` | `StepTest.mergedStepsHoldExactlyTheirGroupsChanges`. `StoreContract` now wants every step to equal the model's byte for byte, with no cut allowed. |
+| `SolverTest.planSucceedsWithoutAShardOnlyFromWhatIsHeldOfTheNewestSnapshot` | `planWithoutAShardIsRefusedByNameEvenIfItWasJustAnswered`, which wants the 503 where that one wanted an answer. `CompletenessIT` now also asks its count once before it kills the shards. |
+| the simulation's check of a step's pairs | It was the only check that would notice one group twice in place of another. Each simulated group now adds its own power of two to a step's sums, which shows that on every step. |

@@ -72,10 +72,10 @@ class ArchitectureTest {
         resideInAnyPackage(
                 "java.io..", "java.net..", "java.nio.file..", "java.nio.channels..", "io.netty..")
             .and(not(equivalentTo(IOException.class)));
-    confine(List.of("wire", "sketch", "change", "question", "plan", "standing"), "base", "api");
+    confine(List.of("wire", "sketch", "change", "question", "plan"), "base", "api");
     noClasses()
         .that()
-        .resideInAnyPackage("reach.sketch", "reach.question", "reach.plan", "reach.standing")
+        .resideInAnyPackage("reach.sketch", "reach.question", "reach.plan")
         .should()
         .dependOnClassesThat(inputAndOutput)
         .check(PRODUCT);

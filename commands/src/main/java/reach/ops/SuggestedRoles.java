@@ -14,8 +14,8 @@ final class SuggestedRoles {
   /// Up to this many nodes, a tenth are log nodes and a quarter gateways.
   private static final int SMALL_CLUSTER = 100;
 
-  /// Every gateway follows every change and fills sketches of its own, and every log node follows
-  /// the catalog. So both roles get a smaller share of further nodes.
+  /// Every gateway follows every change, and every log node follows the catalog. So both roles get
+  /// a smaller share of further nodes.
   private static final int FURTHER_NODES_PER_LOG = 16;
 
   private static final int FURTHER_NODES_PER_GATEWAY = 9;

@@ -27,11 +27,6 @@ final class Memory {
     this.limit = limit;
   }
 
-  /// Holds a page that was made without a round.
-  void holdPage(long bytes) {
-    hold(Use.REPLIES, Math.min(bytes, MAX_REPLY_BYTES));
-  }
-
   /// Replaces what is held for one purpose. It may end a query that is no longer wanted.
   @SuppressWarnings("EnumOrdinal") // Only an index into this object's own array.
   void hold(Use use, long bytes) {

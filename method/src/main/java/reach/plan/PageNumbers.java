@@ -1,25 +1,18 @@
 package reach.plan;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import reach.sketch.Columns;
 import reach.sketch.HouseholdIndex;
-import reach.sketch.Households;
 import reach.sketch.Lists;
 
 /// Turns a page's places into a sample's numbers. For one thread.
-///
-/// It remembers the last page's list of households. A source that gives every page the same list
-/// thus spares the sample all searches by fingerprint.
 final class PageNumbers {
   private final HouseholdIndex index;
-  private Households households = Households.NONE;
-  private int[] entries = {};
+  private @Nullable Columns lastPage;
 
-  /// By place, the number plus one, or 0. It reaches as far as the pages have needed.
+  /// By place in the last page, the number plus one, or 0.
   private int[] numbers = {};
-
-  /// Whether some of the index's households came from another list.
-  private boolean mixed;
 
   private int[] fresh = {};
 
@@ -27,27 +20,12 @@ final class PageNumbers {
     this.index = index;
   }
 
-  /// For each place that the page's columns name, its number plus one, or 0 if it has none.
-  @SuppressWarnings("ReferenceEquality") // Lists are told apart, not compared.
+  /// For each of the page's households, its number plus one, or 0 if it has none.
+  @SuppressWarnings("ReferenceEquality") // Pages are told apart, not compared.
   int[] of(Columns page) {
-    if (page.households() != households) {
-      households = page.households();
-      numbers = new int[0];
-      mixed = index.size() > 0;
-    } else if (page.columns().entries() == entries) {
-      return numbers;
-    }
-    entries = page.columns().entries();
-    int last = -1;
-    for (int place : entries) {
-      last = Math.max(last, place);
-    }
-    int known = numbers.length;
-    if (last >= known) {
-      numbers = Arrays.copyOf(numbers, last + 1);
-      if (mixed) {
-        index.findAll(households, known, numbers);
-      }
+    if (page != lastPage) {
+      lastPage = page;
+      numbers = index.findAll(page.households());
     }
     return numbers;
   }
@@ -71,7 +49,7 @@ final class PageNumbers {
     }
     for (int i = 0; i < added; i++) {
       int place = places[from + fresh[i]];
-      open[fresh[i]] = index.addNew(households, place);
+      open[fresh[i]] = index.addNew(page.households(), place);
       byPlace[place] = index.size();
     }
     return least == 0 ? open : atLeast(open, least);

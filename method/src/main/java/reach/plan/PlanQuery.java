@@ -110,18 +110,7 @@ public final class PlanQuery implements Query<PlanAnswer> {
       Problem problem, IntPredicate present, long mostPicks, Setting setting) {
     Budgets chosen = budgets.apply(setting.spec());
     Memory memory = new Memory(setting.limit());
-    var scope =
-        new SourceCache.Scope(
-            problem.audience(),
-            problem.guessHouseholds(),
-            true,
-            setting.shards().groups(),
-            chosen.pageWeight(),
-            memory::holdPage);
-    Source source =
-        setting
-            .cache()
-            .before(new ShardSource(setting.shards(), memory, scope.pageWeight()), scope);
+    Source source = new Source(setting.shards(), memory, chosen.pageWeight());
     Arc circle = Arc.whole(setting.spec().seed());
     Context context = new Context(problem, chosen, source, memory, circle);
     ReachCounter counter = new ReachCounter(source, problem.audience(), circle);

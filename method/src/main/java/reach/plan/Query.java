@@ -18,18 +18,6 @@ public interface Query<A> {
     A run(Setting setting);
   }
 
-  /// The snapshot to answer on, its spec, its shards, the limits of this run, and what the node
-  /// holds of that snapshot.
-  record Setting(
-      long snapshot,
-      int specNumber,
-      SketchSpec spec,
-      Shards shards,
-      WorkLimit limit,
-      SourceCache cache) {
-    /// For a query that reads only the shards.
-    public Setting(long snapshot, int specNumber, SketchSpec spec, Shards shards, WorkLimit limit) {
-      this(snapshot, specNumber, spec, shards, limit, SourceCache.NONE);
-    }
-  }
+  /// The snapshot to answer on, its spec, its shards, and the limits of this run.
+  record Setting(long snapshot, int specNumber, SketchSpec spec, Shards shards, WorkLimit limit) {}
 }

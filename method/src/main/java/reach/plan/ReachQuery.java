@@ -32,7 +32,6 @@ public final class ReachQuery implements Query<ReachAnswer> {
     target.requireKnown(sizes, segments);
     int[] numbers = segments.numbers();
     Audience audience = target.audience(sizes);
-    double households = target.guessHouseholds(sizes);
     double guess =
         Math.min(
             target.maxHouseholds(sizes),
@@ -40,12 +39,7 @@ public final class ReachQuery implements Query<ReachAnswer> {
                 Arrays.stream(numbers).map(sizes::sizeOf).toArray(), (double) sizes.population()));
     return setting -> {
       int pageWeight = Budgets.of(setting.spec()).pageWeight();
-      Memory memory = new Memory(setting.limit());
-      var scope =
-          new SourceCache.Scope(
-              audience, households, false, setting.shards().groups(), pageWeight, memory::holdPage);
-      Source source =
-          setting.cache().before(new ShardSource(setting.shards(), memory, pageWeight), scope);
+      Source source = new Source(setting.shards(), new Memory(setting.limit()), pageWeight);
       var counter = new ReachCounter(source, audience, Arc.whole(setting.spec().seed()));
       Segments all = new Segments.Pool(RoaringBitmap.bitmapOfUnordered(numbers));
       Counts counts = exact ? counter.exactly(all) : counter.count(all, guess);

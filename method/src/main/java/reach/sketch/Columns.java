@@ -4,7 +4,7 @@ import java.util.List;
 
 /// A sketch by segment. A segment's *column* is its sampled households.
 ///
-/// @param households those in any of the columns, in no order, and perhaps others
+/// @param households those in any of the columns, in no order
 /// @param columns for each segment that was asked for, its households' places in `households`
 /// @param sampled the target's households in the sample, in a column or not; 0 unless asked for
 public record Columns(Households households, Lists columns, long sampled) implements Sketch {

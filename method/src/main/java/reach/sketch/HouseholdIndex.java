@@ -38,22 +38,27 @@ public final class HouseholdIndex {
     return slots[slotOf(list.positions()[place], list.placements()[place])] - 1;
   }
 
-  /// Writes the numbers plus one of a list's households from a place on, and 0 for unknown ones.
-  public void findAll(Households list, int from, int[] numbers) {
+  /// The numbers plus one of a list's households, and 0 for unknown ones.
+  public int[] findAll(Households list) {
+    int[] numbers = new int[list.size()];
+    if (size == 0) {
+      return numbers;
+    }
     hashAll();
     long[] wanted = list.positions();
     int[] wantedPlacements = list.placements();
     // This loop has no branch, so its cache misses overlap. Few households need a second probe.
-    for (int place = from; place < numbers.length; place++) {
+    for (int place = 0; place < numbers.length; place++) {
       numbers[place] = slots[home(wanted[place], wantedPlacements[place])];
     }
-    for (int place = from; place < numbers.length; place++) {
+    for (int place = 0; place < numbers.length; place++) {
       int held = numbers[place] - 1;
       if (held >= 0
           && (positions[held] != wanted[place] || placements[held] != wantedPlacements[place])) {
         numbers[place] = slots[slotOf(wanted[place], wantedPlacements[place])];
       }
     }
+    return numbers;
   }
 
   /// The number of a list's household, which gets the next one if it is new.

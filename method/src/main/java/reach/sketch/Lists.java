@@ -96,10 +96,6 @@ public record Lists(int[] starts, int[] entries) {
     return end(list) - start(list);
   }
 
-  public int[] copyOf(int list) {
-    return Arrays.copyOfRange(entries, start(list), end(list));
-  }
-
   /// For each value below `values`, the lists that hold it.
   public Lists transposed(int values) {
     int[] owners = new int[entries.length];

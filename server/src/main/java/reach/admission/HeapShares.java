@@ -1,18 +1,16 @@
 package reach.admission;
 
-/// How a gateway's heap is divided. A sixteenth is left for everything else.
+/// How a gateway's heap is divided. An eighth is left for the collector and everything else.
 public final class HeapShares {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /// All requests, their answers and the work on them. With the default heap it holds the longest
   /// plan together with the most that a plan may work with.
-  public static final MemoryPool REQUESTS = new MemoryPool(HEAP_BYTES / 2);
+  public static final MemoryPool REQUESTS = new MemoryPool(HEAP_BYTES / 16 * 10);
 
   /// The segments' sizes at pinned snapshots. As much again is left for the present sizes, which
   /// take 4 bytes for each segment.
   public static final long PINNED_SIZES_BYTES = HEAP_BYTES / 8;
-
-  public static final long STANDING_SKETCH_BYTES = HEAP_BYTES / 16 * 3;
 
   private HeapShares() {}
 }

@@ -11,7 +11,6 @@ import java.util.Map;
 final class MetricHelp implements MeterFilter {
   private static final Map<String, String> HELP =
       Map.ofEntries(
-          entry("reach.sketches.upkeep", "How long the standing sketches take to apply changes"),
           entry("reach.hedges", "Calls that were repeated on another replica, by cause"),
           entry("reach.http.refusals", "Requests that were refused, by status"),
           entry("reach.http.wait", "How long requests take, by route"),

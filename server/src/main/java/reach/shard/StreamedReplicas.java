@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import reach.question.Step;
 import reach.runtime.Watermark;
-import reach.sketch.Arc;
 import reach.stream.LocalReplicas;
 
 /// Gives the stream the steps of this node's replicas.
@@ -13,11 +12,11 @@ import reach.stream.LocalReplicas;
 /// @param newest makes the replicas' polls of the log due
 record StreamedReplicas(Replicas replicas, Watermark newest) implements LocalReplicas {
   @Override
-  public List<Step> steps(int group, long after, Arc arc, int maxBytes) throws IOException {
+  public List<Step> steps(int group, long after, int maxBytes) throws IOException {
     return replicas
         .require(group)
         .store()
-        .use(store -> store.applied() > after ? store.steps(after, arc, maxBytes) : List.of());
+        .use(store -> store.applied() > after ? store.steps(after, maxBytes) : List.of());
   }
 
   @Override

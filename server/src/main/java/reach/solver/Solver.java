@@ -8,7 +8,6 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.admission.AdmissionQueue;
-import reach.admission.HeapShares;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.ReachAnswer;
@@ -26,30 +25,20 @@ import reach.plan.ReachQuery;
 import reach.plan.SearchQuery;
 import reach.plan.Shards;
 import reach.plan.SizeQuery;
-import reach.plan.SourceCache;
 import reach.plan.WorkLimit;
 import reach.runtime.Timing;
 import reach.sketch.SketchSpec;
-import reach.standing.SizeReader;
-import reach.standing.StandingSketches;
 
 /// Answers queries from the shards, a few at a time, as [QueryScheduler] admits them.
 public final class Solver implements Queries, AutoCloseable {
 
   /// A query with the sizes read, and the snapshot that they were of.
-  ///
-  /// @param lease null for a pinned snapshot, which is read from the shards alone
-  private record Surveyed<A>(
-      Query.Job<A> job,
-      long snapshot,
-      ManifestReader.ActiveSpec active,
-      StandingSketches.@Nullable Lease lease) {}
+  private record Surveyed<A>(Query.Job<A> job, long snapshot, ManifestReader.ActiveSpec active) {}
 
   private final Routes routes;
   private final ManifestReader manifest;
   private final Names names;
   private final StandingSizes sizes;
-  private final StandingSketches sketches;
   private final PastSizes past;
   private final MeterRegistry meters;
   private final DistributionSummary rounds;
@@ -67,14 +56,7 @@ public final class Solver implements Queries, AutoCloseable {
     this.names = names;
     this.meters = meters;
     manifest = routes.manifest;
-    sketches =
-        new StandingSketches(
-            this::readSizes,
-            () -> HeapShares.STANDING_SKETCH_BYTES,
-            SketchSubscriber.UPKEEP_CORES,
-            System::nanoTime);
-    sizes =
-        new StandingSizes(routes, names, syncNames, new SketchSubscriber(sketches, meters), meters);
+    sizes = new StandingSizes(routes, names, syncNames, meters);
     past = new PastSizes(sizes, routes);
     scheduler = new QueryScheduler(plansAtOnce, Runtime.getRuntime().maxMemory(), meters);
     rounds =
@@ -158,27 +140,14 @@ public final class Solver implements Queries, AutoCloseable {
           Query<A> query = parse.apply(limit);
           Surveyed<A> surveyed =
               pinned == null
-                  ? sizes.read((table, at) -> lease(query.survey(table), at))
+                  ? sizes.read(
+                      (table, at) ->
+                          new Surveyed<>(
+                              query.survey(table), at.snapshot(), at.specAt(at.snapshot())))
                   : new Surveyed<>(
-                      past.survey(pinned, query, limit, deadline),
-                      pinned,
-                      head.specAt(pinned),
-                      null);
-          try (var _ = surveyed.lease) {
-            return run(surveyed, limit, stages, deadline);
-          }
+                      past.survey(pinned, query, limit, deadline), pinned, head.specAt(pinned));
+          return run(surveyed, limit, stages, deadline);
         });
-  }
-
-  /// Called while the sizes stand still, so that the sketches still have their snapshot.
-  private <A> Surveyed<A> lease(Query.Job<A> job, ManifestReader.Head at) {
-    ManifestReader.ActiveSpec active = at.specAt(at.snapshot());
-    return new Surveyed<>(
-        job, at.snapshot(), active, sketches.lease(at.snapshot(), active.spec().seed()));
-  }
-
-  private SizeReader.Reading readSizes(int[] segments) {
-    return sizes.read((table, at) -> SizeReader.Reading.of(table, at.snapshot(), segments));
   }
 
   /// Returns the state of the log that the query may rely on.
@@ -213,11 +182,9 @@ public final class Solver implements Queries, AutoCloseable {
     SketchSpec spec = surveyed.active.spec();
     checkSolver(surveyed.snapshot, spec);
     Shards shards = stages.timing(routes.gather(surveyed.snapshot, deadline), limit);
-    SourceCache cache = surveyed.lease == null ? SourceCache.NONE : surveyed.lease;
     A answer =
         surveyed.job.run(
-            new Query.Setting(
-                surveyed.snapshot, surveyed.active.number(), spec, shards, limit, cache));
+            new Query.Setting(surveyed.snapshot, surveyed.active.number(), spec, shards, limit));
     stages.ended("solving");
     rounds.record(shards.usage().rounds());
     return answer;

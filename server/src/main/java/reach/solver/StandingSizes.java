@@ -24,9 +24,7 @@ import reach.question.Step;
 import reach.rpc.Refusals;
 import reach.runtime.Scheduler;
 import reach.runtime.Watermark;
-import reach.sketch.Arc;
 import reach.stream.Follower;
-import reach.stream.Subscriber;
 
 /// Every segment's exact size at a recent snapshot, identical to a fresh count.
 ///
@@ -47,7 +45,6 @@ final class StandingSizes implements Follower.State, AutoCloseable {
   private final MeterRegistry meters;
   private final Names names;
   private final Consumer<Deadline> syncNames;
-  private final Subscriber subscriber;
   private final Follower follower;
   private final Watermark snapshot = new Watermark(-1);
 
@@ -56,16 +53,10 @@ final class StandingSizes implements Follower.State, AutoCloseable {
   private @Nullable Head reached;
   private volatile boolean closed;
 
-  StandingSizes(
-      Routes routes,
-      Names names,
-      Consumer<Deadline> syncNames,
-      Subscriber subscriber,
-      MeterRegistry meters) {
+  StandingSizes(Routes routes, Names names, Consumer<Deadline> syncNames, MeterRegistry meters) {
     this.routes = routes;
     this.names = names;
     this.syncNames = syncNames;
-    this.subscriber = subscriber;
     this.meters = meters;
     manifest = routes.manifest;
     scheduler = routes.scheduler();
@@ -119,14 +110,8 @@ final class StandingSizes implements Follower.State, AutoCloseable {
   }
 
   @Override
-  public Arc arc() {
-    return subscriber.arc();
-  }
-
-  @Override
   public void advance(List<Step> steps, Head head) {
     learnNames(steps.stream().mapToInt(Step::segmentLimit).max().orElse(0));
-    subscriber.advance(steps);
     publish(
         steps.getLast().snapshot(),
         head,
@@ -143,7 +128,6 @@ final class StandingSizes implements Follower.State, AutoCloseable {
       Optional<Sizes> usable = copied.filter(sizes -> sizes.snapshot() >= head.horizon());
       Sizes next = usable.orElseGet(() -> count(head));
       learnNames(next.table().limit());
-      subscriber.leap(next.snapshot());
       publish(next.snapshot(), head, () -> table = next.table());
       String by = usable.isPresent() ? "copy" : "sums";
       meters.counter("reach.sizes.advances", "by", by).increment();

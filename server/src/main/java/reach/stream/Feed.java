@@ -5,38 +5,35 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
 import reach.base.Refusal;
-import reach.question.Step;
 import reach.rpc.Refusals;
 import reach.runtime.Loop;
 import reach.runtime.Scheduler;
 import reach.runtime.Watermark;
-import reach.sketch.Arc;
 
-/// A server's run of consecutive steps, for one section and arc, which all readers near its end
-/// share. It extends the run only while a reader waits at the end, and closes when none has come
-/// for a while.
+/// A server's run of consecutive steps, for one section, which all readers near its end share. It
+/// extends the run only while a reader waits at the end, and closes when none has come for a while.
 final class Feed implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
   private static final Duration IDLE = Duration.ofSeconds(8);
 
-  /// What a cached step's objects take, besides its contents.
-  private static final int STEP_OVERHEAD_BYTES = 512;
+  /// What a cached step's array takes, besides its contents.
+  private static final int STEP_OVERHEAD_BYTES = 32;
 
   private final Scheduler scheduler;
-  private final Arc arc;
   private final Shares shares;
   private final Loop loop;
   private final StepSource source;
-  private final Deque<Cached> steps = new ArrayDeque<>();
+
+  /// Encoded, and oldest first.
+  private final Deque<byte[]> steps = new ArrayDeque<>();
+
   private long bytes;
 
   /// Follows `end`, and passes every cursor once the feed has closed.
@@ -52,7 +49,6 @@ final class Feed implements AutoCloseable {
   Feed(Scheduler scheduler, StepRequest first, Shares shares, Function<Runnable, StepSource> open) {
     this.scheduler = scheduler;
     this.shares = shares;
-    arc = first.arc();
     end = first.after();
     highestCursor = end;
     published = new Watermark(end);
@@ -64,10 +60,6 @@ final class Feed implements AutoCloseable {
 
   long end() {
     return end;
-  }
-
-  Arc arc() {
-    return arc;
   }
 
   Duration untilIdle() {
@@ -84,31 +76,24 @@ final class Feed implements AutoCloseable {
   }
 
   synchronized boolean canServe(StepRequest request) {
-    return !closed
-        && request.arc().start() == arc.start()
-        && request.arc().length() <= arc.length()
-        && request.after() >= end - steps.size()
-        && request.after() <= end;
+    return !closed && request.after() >= end - steps.size() && request.after() <= end;
   }
 
   /// The encoded steps that a request asks for. There are none if the timeout passes first, or if
   /// this feed can no longer serve it.
   List<byte[]> read(StepRequest request, Duration timeout) {
-    // Readers of shorter arcs do not keep it open, or a feed could never narrow.
-    if (request.arc().equals(arc)) {
-      idleAt = scheduler.after(IDLE);
-    }
+    idleAt = scheduler.after(IDLE);
     source.want(request.wanted());
     if (noteCursor(request.after())) {
       loop.wake();
       published.awaitAbove(request.after(), scheduler, timeout);
     }
-    List<Cached> found = after(request.after());
+    List<byte[]> found = after(request.after());
     Refusal refusal = failure;
     if (found.isEmpty() && refusal != null) {
       throw refusal;
     }
-    return found.stream().map(step -> step.encoded(request.arc().length())).toList();
+    return found;
   }
 
   /// Says whether the cursor is at the end.
@@ -117,17 +102,17 @@ final class Feed implements AutoCloseable {
     return cursor >= end;
   }
 
-  private synchronized List<Cached> after(long cursor) {
+  private synchronized List<byte[]> after(long cursor) {
     if (cursor < end - steps.size()) {
       return List.of();
     }
-    List<Cached> newestFirst = steps.reversed().stream().limit(end - cursor).toList();
-    List<Cached> reply = new ArrayList<>();
+    List<byte[]> newestFirst = steps.reversed().stream().limit(end - cursor).toList();
+    List<byte[]> reply = new ArrayList<>();
     long replyBytes = 0;
-    for (Cached step : newestFirst.reversed()) {
+    for (byte[] step : newestFirst.reversed()) {
       if (replyBytes < shares.replyBytes()) {
         reply.add(step);
-        replyBytes += step.step.bytes();
+        replyBytes += step.length;
       }
     }
     return reply;
@@ -144,7 +129,7 @@ final class Feed implements AutoCloseable {
       if (closed || idleAt.passed()) {
         close();
       } else if (isAwaited()) {
-        append(source.take().stream().map(Step::summed).toList());
+        append(source.take().stream().map(StepReply::encode).toList());
         published.raise(end);
       }
     } catch (IOException | RuntimeException e) {
@@ -162,17 +147,17 @@ final class Feed implements AutoCloseable {
   }
 
   /// The steps just added always stay, since a reader waits for them.
-  private synchronized void append(List<Step> added) {
+  private synchronized void append(List<byte[]> added) {
     if (added.isEmpty()) {
       return;
     }
-    for (Step step : added) {
-      steps.add(new Cached(step));
-      bytes += STEP_OVERHEAD_BYTES + step.bytes();
+    for (byte[] step : added) {
+      steps.add(step);
+      bytes += STEP_OVERHEAD_BYTES + step.length;
     }
     end += added.size();
     while (bytes > shares.cachedBytes() && steps.size() > added.size()) {
-      bytes -= STEP_OVERHEAD_BYTES + steps.remove().step.bytes();
+      bytes -= STEP_OVERHEAD_BYTES + steps.remove().length;
     }
   }
 
@@ -182,20 +167,5 @@ final class Feed implements AutoCloseable {
     closed = true;
     published.raise(Long.MAX_VALUE);
     loop.wake();
-  }
-
-  /// A step, encoded once for each length of arc that is asked for.
-  private static final class Cached {
-    private final Step step;
-    private final Map<Long, byte[]> byLength = new HashMap<>();
-
-    Cached(Step step) {
-      this.step = step;
-    }
-
-    synchronized byte[] encoded(long length) {
-      return byLength.computeIfAbsent(
-          Math.min(length, step.arc().length()), cut -> StepReply.encode(step.cutTo(cut)));
-    }
   }
 }

@@ -17,7 +17,6 @@ import reach.runtime.LongPoll;
 import reach.runtime.Loop;
 import reach.runtime.Scheduler;
 import reach.runtime.Timing;
-import reach.sketch.Arc;
 
 /// A solver's end of the stream. One thread fetches every snapshot's step as soon as it exists,
 /// whether or not a query waits.
@@ -34,10 +33,7 @@ public final class Follower implements AutoCloseable {
   /// What the follower keeps current. Its one thread makes every call, and repeats one that is
   /// refused.
   public interface State {
-    /// As [Subscriber#arc].
-    Arc arc();
-
-    /// Takes the next snapshots' steps.
+    /// Takes the next snapshots' steps, in order, each merged over all groups.
     ///
     /// @param head a read of the catalog that has the specs of those snapshots
     void advance(List<Step> steps, Head head);
@@ -54,7 +50,6 @@ public final class Follower implements AutoCloseable {
   private final Loop loop;
   private final AtomicReference<Head> head = new AtomicReference<>(new Head(-1, 0, List.of()));
   private final Deque<Step> waiting = new ArrayDeque<>();
-  private final ArcChoice arc;
   private final Lag lag;
   private volatile long reached = -1;
   private Deadline nextRead;
@@ -68,7 +63,6 @@ public final class Follower implements AutoCloseable {
     this.manifest = manifest;
     this.state = state;
     scheduler = routes.scheduler();
-    arc = new ArcChoice(scheduler.clock(), state::arc);
     lag = new Lag(scheduler.clock());
     nextRead = scheduler.after(Duration.ZERO);
     loop = new Loop(scheduler, "follow-stream");
@@ -118,10 +112,6 @@ public final class Follower implements AutoCloseable {
       dropSteps();
       return Duration.ZERO;
     }
-    if (arc.isOutdated()) {
-      restart();
-      return Duration.ZERO;
-    }
     if (passOn()) {
       return Duration.ZERO;
     }
@@ -132,7 +122,8 @@ public final class Follower implements AutoCloseable {
     Merger current = merger;
     if (current == null) {
       reached = state.leap();
-      current = restart();
+      current = new Merger(routes, routes.sections(), routes.solverTurn(), reached, loop::wake);
+      merger = current;
     }
     current.want(newestRead().snapshot());
     if (waiting.isEmpty()) {
@@ -171,17 +162,8 @@ public final class Follower implements AutoCloseable {
     state.advance(steps, read);
     steps.forEach(_ -> waiting.remove());
     reached = steps.getLast().snapshot();
-    arc.note(steps, lag(read.snapshot()));
     nextRead = scheduler.after(MAX_WAIT);
     return true;
-  }
-
-  private Merger restart() {
-    dropSteps();
-    merger =
-        new Merger(
-            routes, routes.sections(), routes.solverTurn(), reached, arc.choose(), loop::wake);
-    return merger;
   }
 
   private void dropSteps() {

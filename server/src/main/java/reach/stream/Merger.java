@@ -15,7 +15,6 @@ import reach.rpc.Refusals;
 import reach.runtime.Scheduler;
 import reach.runtime.Timing;
 import reach.runtime.Watermark;
-import reach.sketch.Arc;
 
 /// Polls several sections, and gives a snapshot's step once it has every section's part of it.
 ///
@@ -25,7 +24,6 @@ final class Merger implements StepSource {
 
   private final StreamRoutes routes;
   private final int turn;
-  private final Arc arc;
   private final Runnable onReady;
   private final List<Part> parts;
 
@@ -36,16 +34,9 @@ final class Merger implements StepSource {
   private Scheduler.Timer timer = () -> {};
 
   /// @param turn which servers to prefer
-  Merger(
-      StreamRoutes routes,
-      List<Section> sections,
-      int turn,
-      long after,
-      Arc arc,
-      Runnable onReady) {
+  Merger(StreamRoutes routes, List<Section> sections, int turn, long after, Runnable onReady) {
     this.routes = routes;
     this.turn = turn;
-    this.arc = arc;
     this.onReady = onReady;
     newest = new Watermark(after);
     restEnds = routes.scheduler().after(Duration.ZERO);
@@ -56,15 +47,12 @@ final class Merger implements StepSource {
   public List<Step> take() {
     parts.forEach(Part::receive);
     int ready = parts.stream().mapToInt(part -> part.steps.size()).min().orElseThrow();
-    List<List<Step>> taken = new ArrayList<>();
+    List<Step> taken = new ArrayList<>();
     for (int i = 0; i < ready; i++) {
-      taken.add(parts.stream().map(part -> part.steps.remove()).toList());
+      taken.add(Step.merge(parts.stream().map(part -> part.steps.remove()).toList()));
     }
-    // The next replies travel while these are merged.
     pollLowParts();
-    return taken.stream()
-        .map(steps -> steps.size() == 1 ? steps.getFirst() : Step.merge(steps))
-        .toList();
+    return taken;
   }
 
   private void pollLowParts() {
@@ -117,7 +105,7 @@ final class Merger implements StepSource {
         }
         return;
       }
-      List<Step> received = StepReply.read(ended.resultNow(), section, after, arc);
+      List<Step> received = StepReply.read(ended.resultNow(), section, after);
       steps.addAll(received);
       after += received.size();
       lastReplySteps = received.size();
@@ -129,7 +117,7 @@ final class Merger implements StepSource {
 
     void beginPoll() {
       long from = after;
-      poll = routes.poll(section, turn, from, arc, newest);
+      poll = routes.poll(section, turn, from, newest);
       var _ = poll.thenAccept(reply -> newest.raise(from + StepReply.count(reply)));
       var _ = poll.whenComplete((_, _) -> onReady.run());
     }

@@ -5,13 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import reach.question.Step;
-import reach.sketch.Arc;
 
 /// One group's steps, from its replica on this node.
 final class ReplicaSteps implements StepSource {
   private final LocalReplicas replicas;
   private final int group;
-  private final Arc arc;
   private final Shares shares;
   private final Runnable onReady;
   private long after;
@@ -22,7 +20,6 @@ final class ReplicaSteps implements StepSource {
     this.shares = shares;
     this.onReady = onReady;
     group = from.section().first();
-    arc = from.arc();
     after = from.after();
   }
 
@@ -34,7 +31,7 @@ final class ReplicaSteps implements StepSource {
     }
     List<Step> steps = new ArrayList<>();
     for (long bytes = 0; bytes < shares.replyBytes(); ) {
-      List<Step> more = replicas.steps(group, after, arc, shares.pairBytes());
+      List<Step> more = replicas.steps(group, after, shares.replyBytes());
       if (more.isEmpty()) {
         break;
       }

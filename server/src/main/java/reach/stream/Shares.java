@@ -5,19 +5,15 @@ import reach.cluster.Section;
 /// A section's share of the stream's byte limits. They are set for all groups together, so that
 /// what a solver holds does not grow with the number of groups.
 ///
-/// @param pairBytes what one step's pairs may take. A larger step has them on a shorter arc.
 /// @param replyBytes a reply ends with the step that takes it past this
 /// @param cachedBytes how much of the newest steps a server keeps for other readers
-record Shares(int pairBytes, long replyBytes, long cachedBytes) {
+record Shares(int replyBytes, long cachedBytes) {
   static final long REPLY_BYTES = 8 << 20;
 
-  private static final long PAIR_BYTES = 8 << 20;
   private static final long CACHED_BYTES = 8 << 20;
 
   static Shares of(Section section, int groups) {
     return new Shares(
-        (int) (PAIR_BYTES * section.size() / groups),
-        REPLY_BYTES * section.size() / groups,
-        CACHED_BYTES * section.size() / groups);
+        (int) (REPLY_BYTES * section.size() / groups), CACHED_BYTES * section.size() / groups);
   }
 }

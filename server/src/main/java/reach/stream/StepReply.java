@@ -6,14 +6,13 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Section;
 import reach.question.Step;
-import reach.sketch.Arc;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
 /// The reply to a [StepRequest]: a format version, the number of steps, the section's first group
 /// and end, and each step with its length.
 final class StepReply {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   private StepReply() {}
 
@@ -45,20 +44,18 @@ final class StepReply {
   }
 
   /// The steps, if they are exactly those that were asked for.
-  static List<Step> read(byte[] reply, Section section, long after, Arc arc) {
+  static List<Step> read(byte[] reply, Section section, long after) {
     var in = new WireReader(reply);
     int count = readCount(in);
     Section sent = new Section(in.readInt(), in.readInt());
     List<Step> steps = new ArrayList<>();
     for (long expected = after + 1; expected <= after + count; expected++) {
       Step step = Step.read(new WireReader(in.readBytes()));
-      if (!sent.equals(section)
-          || step.snapshot() != expected
-          || step.arc().start() != arc.start()) {
+      if (!sent.equals(section) || step.snapshot() != expected) {
         throw new Refusal(
             Reason.MISMATCH,
-            "step %d of %s on %s came in place of step %d of %s on %s"
-                .formatted(step.snapshot(), sent, step.arc(), expected, section, arc));
+            "step %d of %s came in place of step %d of %s"
+                .formatted(step.snapshot(), sent, expected, section));
       }
       steps.add(step);
     }

@@ -1,7 +1,6 @@
 package reach.stream;
 
 import reach.cluster.Section;
-import reach.sketch.Arc;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
@@ -11,13 +10,13 @@ import reach.wire.WireWriter;
 /// It travels as a format version and then the fields in order.
 ///
 /// @param wanted the newest snapshot that the caller knows to exist
-record StepRequest(Section section, long after, long wanted, Arc arc) {
+record StepRequest(Section section, long after, long wanted) {
   /// The two methods differ only so that the hedger keeps their health and latency apart.
   static final String TO_REPLICA = "stream.steps";
 
   static final String TO_RELAY = "stream.relay";
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   byte[] toBytes() {
     var out = new WireWriter();
@@ -26,14 +25,12 @@ record StepRequest(Section section, long after, long wanted, Arc arc) {
     out.writeInt(section.end());
     out.writeLong(after);
     out.writeLong(wanted);
-    arc.write(out);
     return out.toBytes();
   }
 
   static StepRequest read(byte[] message) {
     var in = new WireReader(message);
     in.expectVersion("a request for steps", VERSION);
-    return new StepRequest(
-        new Section(in.readInt(), in.readInt()), in.readLong(), in.readLong(), Arc.read(in));
+    return new StepRequest(new Section(in.readInt(), in.readInt()), in.readLong(), in.readLong());
   }
 }

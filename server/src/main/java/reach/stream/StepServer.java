@@ -56,7 +56,7 @@ public final class StepServer implements AutoCloseable {
     return StepReply.write(section, steps);
   }
 
-  /// Prefers the feed that is furthest on, and then the widest, so that the others fall idle.
+  /// Prefers the feed that is furthest on, so that the others fall idle.
   private synchronized Feed feedFor(StepRequest request) {
     if (closed) {
       throw new Refusal(Reason.UNAVAILABLE, "the node is stopping");
@@ -65,7 +65,7 @@ public final class StepServer implements AutoCloseable {
     known.removeIf(Feed::isClosed);
     return known.stream()
         .filter(feed -> feed.canServe(request))
-        .max(Comparator.comparingLong(Feed::end).thenComparingLong(feed -> feed.arc().length()))
+        .max(Comparator.comparingLong(Feed::end))
         .orElseGet(() -> open(request, known));
   }
 
@@ -89,12 +89,7 @@ public final class StepServer implements AutoCloseable {
                 section.size() == 1
                     ? new ReplicaSteps(replicas, request, shares, onReady)
                     : new Merger(
-                        routes,
-                        section.groups(),
-                        routes.relayTurn(),
-                        request.after(),
-                        request.arc(),
-                        onReady));
+                        routes, section.groups(), routes.relayTurn(), request.after(), onReady));
     known.add(feed);
     return feed;
   }

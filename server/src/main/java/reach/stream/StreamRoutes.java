@@ -18,7 +18,6 @@ import reach.runtime.LongPoll;
 import reach.runtime.Scheduler;
 import reach.runtime.Timing;
 import reach.runtime.Watermark;
-import reach.sketch.Arc;
 
 /// Whom one node asks for steps. A solver asks a few groups itself, and many through a relay for
 /// each of about √groups sections.
@@ -80,7 +79,7 @@ public final class StreamRoutes {
   }
 
   /// Completes with a [StepReply].
-  CompletableFuture<byte[]> poll(Section section, int turn, long after, Arc arc, Watermark newest) {
+  CompletableFuture<byte[]> poll(Section section, int turn, long after, Watermark newest) {
     boolean relayed = section.size() > 1;
     return hedger.poll(
         () -> servers(section, turn),
@@ -88,7 +87,7 @@ public final class StreamRoutes {
             relayed ? StepRequest.TO_RELAY : StepRequest.TO_REPLICA,
             after,
             newest,
-            wanted -> new StepRequest(section, after, wanted, arc).toBytes(),
+            wanted -> new StepRequest(section, after, wanted).toBytes(),
             relayed ? Timing.RELAY_HEDGE_DELAY : REPLICA_DELAY));
   }
 

@@ -14,7 +14,6 @@ import reach.question.GroupCall;
 import reach.question.Step;
 import reach.question.Tally;
 import reach.runtime.Disk;
-import reach.sketch.Arc;
 import reach.store.Scrub;
 import reach.store.SnapshotReader;
 import reach.store.Store;
@@ -29,7 +28,8 @@ import reach.wire.WireWriter;
 /// compaction replaces them all.
 class FakeStore implements Store {
   /// In steps, every group has one household in this segment while the batches are odd in number,
-  /// and otherwise none. Batch `n` gives segment `n + 1` a household in every group.
+  /// and otherwise none. Batch `n` gives segment `n + 1` as many households as 2 to the power of
+  /// the group, so a sum shows which groups are in it.
   static final int BLINKING = 0;
 
   static final int STEPS_KEPT = 30;
@@ -234,7 +234,7 @@ class FakeStore implements Store {
   }
 
   @Override
-  public List<Step> steps(long after, Arc arc, int maxBytes) {
+  public List<Step> steps(long after, int maxBytes) {
     checkOpen();
     if (after < applied() - STEPS_KEPT) {
       throw new Refusal(Reason.SNAPSHOT_EXPIRED, "the steps after " + after + " are gone");
@@ -248,18 +248,11 @@ class FakeStore implements Store {
     int blink = added.cardinality() % 2 - before.cardinality() % 2;
     added.andNot(before);
     var sums = new Tally.Builder();
-    var pairs = new Step.Builder(arc);
     sums.add(BLINKING, blink);
     for (int batch : added.stream().toArray()) {
-      sums.add(batch + 1, 1);
-      pairs.add(position(batch, group), group, batch + 1, true);
+      sums.add(batch + 1, 1 << group);
     }
-    // Now and then a step is too large for its pairs.
-    return List.of(pairs.build(after + 1, sums.build()).within(after % 7 == group ? 0 : maxBytes));
-  }
-
-  static long position(int batch, int group) {
-    return Arc.whole((long) batch << 16 | group).start();
+    return List.of(new Step(after + 1, sums.build()));
   }
 
   @Override

@@ -3,32 +3,28 @@ package reach.sim;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.manifest.ManifestReader.Head;
 import reach.question.Step;
-import reach.sketch.Arc;
 import reach.stream.Follower;
 import reach.stream.StreamRoutes;
 
 /// A gateway's end of the stream. It rebuilds each snapshot's set of batches from the steps, and
-/// shows it to the invariants like any answer. It checks that each step has every group's sums, and
-/// on its arc every group's pairs. The arc that it wants keeps widening, narrowing and turning.
+/// shows it to the invariants like any answer. It checks that each step has every group's sums
+/// exactly once.
 final class SimSolver implements Follower.State {
   private final Cluster cluster;
   private final SimNode gateway;
   private final SimProcess process;
   final Follower follower;
   private BitSet batches = new BitSet();
-  private Arc arc = Arc.whole(0);
   private int blinking;
 
   long snapshot = -1;
   int leaps;
-  long pairsSeen;
+  long batchesSeen;
 
   SimSolver(Cluster cluster, SimNode gateway) {
     this.cluster = cluster;
@@ -39,11 +35,6 @@ final class SimSolver implements Follower.State {
             cluster.groups(), gateway.manifest, gateway.host.hedger(), gateway.member.name());
     follower = new Follower(routes, gateway.manifest, this);
     follower.start();
-  }
-
-  @Override
-  public Arc arc() {
-    return arc;
   }
 
   @Override
@@ -61,10 +52,6 @@ final class SimSolver implements Follower.State {
       BitSet copy = (BitSet) batches.clone();
       cluster.tell(invariant -> invariant.answered(step.snapshot(), copy));
     }
-    if (cluster.world.chance(0.2)) {
-      long seed = cluster.world.random.nextInt(2);
-      arc = Arc.whole(seed).atRate(cluster.world.random.nextDouble(1.5));
-    }
   }
 
   private void take(Step step) {
@@ -75,24 +62,15 @@ final class SimSolver implements Follower.State {
               if (segment == FakeStore.BLINKING) {
                 blinking += count;
               } else {
-                check(count == cluster.groups(), "a step lacks a group, or has one twice");
+                check(
+                    count == (1 << cluster.groups()) - 1, "a step lacks a group, or has one twice");
                 added.set(segment - 1);
               }
             });
     check(!added.intersects(batches), "a batch was added twice");
     batches.or(added);
     check(blinking == blinkingSize(), "a removal was lost or repeated");
-    LongStream expected =
-        added.stream()
-            .boxed()
-            .flatMapToLong(
-                batch ->
-                    IntStream.range(0, cluster.groups())
-                        .mapToLong(group -> FakeStore.position(batch, group)))
-            .filter(step.arc()::holds);
-    List<Long> sent = LongStream.of(step.households().positions()).sorted().boxed().toList();
-    check(sent.equals(expected.sorted().boxed().toList()), "a step's pairs are not complete");
-    pairsSeen += sent.size();
+    batchesSeen += added.cardinality();
   }
 
   private long blinkingSize() {

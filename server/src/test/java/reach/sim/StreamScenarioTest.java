@@ -31,7 +31,7 @@ class StreamScenarioTest {
             assertThat(timeToFollow(cluster)).isLessThan(Duration.ofMillis(50));
             cluster.pass(cluster.world.upToMillis(3_000));
           }
-          assertThat(solver(cluster).pairsSeen).isPositive();
+          assertThat(solver(cluster).batchesSeen).isPositive();
           cluster.clients.busy = true;
         });
   }

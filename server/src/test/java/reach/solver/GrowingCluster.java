@@ -22,7 +22,6 @@ import reach.question.Tally;
 import reach.rpc.LocalNetwork;
 import reach.runtime.Hedgers;
 import reach.runtime.Signal;
-import reach.sketch.Arc;
 import reach.sketch.Sharding;
 import reach.sketch.SketchSpec;
 import reach.stream.FakeReplicas;
@@ -63,7 +62,10 @@ final class GrowingCluster implements ManifestReader, AutoCloseable {
       Routes routes = routesOf(node);
       routes.transport.serve(GroupCall.METHOD, (message, _) -> answer(GroupCall.read(message)));
       Hub.serve(routes);
-      servers.add(StepServer.start(routes.stream(), new FakeReplicas(this::steps, applied)));
+      servers.add(
+          StepServer.start(
+              routes.stream(),
+              new FakeReplicas((group, after, _) -> steps(group, after), applied)));
     }
     gateways.forEach(gateway -> sizes.add(start(gateway)));
   }
@@ -75,8 +77,7 @@ final class GrowingCluster implements ManifestReader, AutoCloseable {
 
   StandingSizes start(Member gateway) {
     var names = FixedNames.of(IntStream.rangeClosed(0, GROUPS).mapToObj(i -> "s" + i).toList());
-    return new StandingSizes(
-        routesOf(gateway), names, _ -> {}, new NoPairs(), new SimpleMeterRegistry());
+    return new StandingSizes(routesOf(gateway), names, _ -> {}, new SimpleMeterRegistry());
   }
 
   Routes routesOf(Member node) {
@@ -106,7 +107,7 @@ final class GrowingCluster implements ManifestReader, AutoCloseable {
     return tally.build();
   }
 
-  private List<Step> steps(int group, long after, Arc arc, int maxBytes) {
+  private List<Step> steps(int group, long after) {
     if (after >= snapshot) {
       return List.of();
     }
@@ -114,7 +115,7 @@ final class GrowingCluster implements ManifestReader, AutoCloseable {
       throw new Refusal(Reason.SNAPSHOT_EXPIRED, "the steps are gone");
     }
     stepsMade.incrementAndGet();
-    return List.of(Step.ofSums(after + 1, sums(group, 1), arc).within(maxBytes));
+    return List.of(new Step(after + 1, sums(group, 1)));
   }
 
   private byte[] answer(GroupCall call) {

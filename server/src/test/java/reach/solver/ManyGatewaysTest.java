@@ -134,9 +134,7 @@ class ManyGatewaysTest {
     Routes routes = cluster.routesOf(cluster.gateways().getFirst());
     Consumer<Deadline> never = _ -> Refusals.await(new CompletableFuture<>());
     cluster.sizes.set(
-        0,
-        new StandingSizes(
-            routes, FixedNames.of(List.of()), never, new NoPairs(), new SimpleMeterRegistry()));
+        0, new StandingSizes(routes, FixedNames.of(List.of()), never, new SimpleMeterRegistry()));
     cluster.growTo(5_000);
     expectTrueSizesFrom(1);
     assertThat(cluster.sizes.getFirst().has(0)).isFalse();

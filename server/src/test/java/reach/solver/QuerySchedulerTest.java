@@ -48,7 +48,8 @@ class QuerySchedulerTest {
             .mapToObj(bytes -> start(limit -> growInSteps(limit, bytes, held, peak)))
             .toList();
     assertThat(plans).as("seed %d", SEED).allMatch(CompletableFuture::join);
-    assertThat(peak.get()).isBetween(WorkLimit.MAX_BYTES, WorkLimit.MAX_BYTES + HEAP_BYTES / 4);
+    assertThat(peak.get())
+        .isBetween(WorkLimit.MAX_BYTES, WorkLimit.MAX_BYTES + HEAP_BYTES / 16 * 6);
     assertThat(scheduler.plans.heldBytes() + scheduler.large.heldBytes()).isZero();
   }
 

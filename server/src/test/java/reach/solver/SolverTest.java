@@ -110,8 +110,8 @@ class SolverTest {
       Hub.serve(routes);
       var replicas =
           new FakeReplicas(
-              (group, after, arc, maxBytes) ->
-                  stores.get(group).steps(after, arc, maxBytes).stream()
+              (group, after, maxBytes) ->
+                  stores.get(group).steps(after, maxBytes).stream()
                       .takeWhile(step -> step.snapshot() <= snapshot)
                       .toList(),
               applied);
@@ -325,14 +325,14 @@ class SolverTest {
   }
 
   @Test
-  void planSucceedsWithoutAShardOnlyFromWhatIsHeldOfTheNewestSnapshot() {
+  void planWithoutAShardIsRefusedByNameEvenIfItWasJustAnswered() {
     commit();
-    List<PlanAnswer.Pick> picks = solver.plan(plan(1).request()).segments();
+    assertThat(solver.plan(plan(1).request()).reach()).isEqualTo(300);
     shardOne =
         (_, _) -> {
           throw new Refusal(Reason.UNAVAILABLE, "it is down");
         };
-    assertThat(solver.plan(plan(1).request()).segments()).isEqualTo(picks);
+    refusal(plan(1).when(BRIEFLY), Reason.UNAVAILABLE).hasMessageContaining("shard 1");
     refusal(plan(1).when(new When(1L, null, 1_500)), Reason.UNAVAILABLE)
         .hasMessageContaining("shard 1");
     applyWithoutShardOne();

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import reach.question.Step;
 import reach.runtime.Signal;
-import reach.sketch.Arc;
 
 /// A node's replicas, for tests that make their own steps.
 ///
@@ -12,12 +11,12 @@ import reach.sketch.Arc;
 public record FakeReplicas(Steps source, Signal changed) implements LocalReplicas {
   @FunctionalInterface
   public interface Steps {
-    List<Step> of(int group, long after, Arc arc, int maxBytes);
+    List<Step> of(int group, long after, int maxBytes);
   }
 
   @Override
-  public List<Step> steps(int group, long after, Arc arc, int maxBytes) {
-    return source.of(group, after, arc, maxBytes);
+  public List<Step> steps(int group, long after, int maxBytes) {
+    return source.of(group, after, maxBytes);
   }
 
   @Override

@@ -9,13 +9,12 @@ import java.util.stream.IntStream;
 import reach.plan.SizeTable;
 import reach.question.Step;
 import reach.question.Tally;
-import reach.sketch.Arc;
 import reach.wire.WireReader;
 
 /// A solver's processor time for each change that it follows, apart from the network. Changes fall
 /// evenly on all segments, which is the worst case.
 ///
-/// Arguments: segments, sections, changes in a step, and the share of the circle with pairs.
+/// Arguments: segments, sections, and changes in a step.
 public final class FollowerBenchmark {
   private static final int STEPS = 40;
 
@@ -25,13 +24,12 @@ public final class FollowerBenchmark {
     int segments = Integer.parseInt(args[0]);
     int sections = Integer.parseInt(args[1]);
     int changes = Integer.parseInt(args[2]);
-    Arc arc = Arc.whole(1).atRate(Double.parseDouble(args[3]));
     var random = new SplittableRandom(1);
     List<List<byte[]>> steps = new ArrayList<>();
     for (int i = 0; i < STEPS; i++) {
       steps.add(
           IntStream.range(0, sections)
-              .mapToObj(_ -> StepReply.encode(part(segments, changes / sections, arc, random)))
+              .mapToObj(_ -> StepReply.encode(part(segments, changes / sections, random)))
               .toList());
     }
     var table = new SizeTable();
@@ -47,7 +45,7 @@ public final class FollowerBenchmark {
         long decoded = cpu();
         Step merged = Step.merge(parts);
         long joined = cpu();
-        table.add(merged.sums());
+        merged.parts().forEach(table::add);
         nanos[2] += cpu() - joined;
         nanos[1] += joined - decoded;
         nanos[0] += decoded - start;
@@ -75,17 +73,14 @@ public final class FollowerBenchmark {
     return cpu() - start;
   }
 
-  private static Step part(int segments, int changes, Arc arc, SplittableRandom random) {
+  private static Step part(int segments, int changes, SplittableRandom random) {
     var counts = new TreeMap<Integer, Integer>();
-    var pairs = new Step.Builder(arc);
     for (int i = 0; i < changes; i++) {
-      int segment = random.nextInt(segments);
-      counts.merge(segment, 1, Integer::sum);
-      pairs.add(random.nextLong(Arc.CIRCLE), random.nextInt(1 << 30), segment, true);
+      counts.merge(random.nextInt(segments), 1, Integer::sum);
     }
     var sums = new Tally.Builder();
     counts.forEach(sums::add);
-    return pairs.build(1, sums.build());
+    return new Step(1, sums.build());
   }
 
   private static long cpu() {

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.List;
 import reach.base.Deadline;
 import reach.question.Step;
-import reach.sketch.Arc;
 
 /// All the pairs of one replica of a shard group. Safe to share between threads, provided that only
 /// one at a time calls [#apply].
@@ -75,10 +74,9 @@ public interface Store extends AutoCloseable {
   /// The net changes of the snapshots that follow `after`, one step for each, in order. There are
   /// none only if nothing later is applied. Refuses as `SNAPSHOT_EXPIRED` if they are gone.
   ///
-  /// @param arc where pairs are wanted. A step may have them for only a start of it.
-  /// @param maxBytes each step's pairs are cut to fit [within][Step#within] this, and the list ends
-  ///   with the step that takes its [bytes][Step#bytes] past it, if not before
-  List<Step> steps(long after, Arc arc, int maxBytes);
+  /// @param maxBytes the list ends with the step that takes its [bytes][Step#bytes] past this, if
+  ///   not before
+  List<Step> steps(long after, int maxBytes);
 
   /// No file holds a pair of a household that was erased at or before this snapshot.
   long cleanThrough();

@@ -18,7 +18,6 @@ import reach.change.SliceFormat;
 import reach.question.Request;
 import reach.question.Step;
 import reach.question.Tally;
-import reach.sketch.Arc;
 import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.store.query.Answers;
@@ -177,26 +176,19 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public synchronized List<Step> steps(long after, Arc arc, int maxBytes) {
+  public synchronized List<Step> steps(long after, int maxBytes) {
     requireKept(after);
     List<Step> steps = new ArrayList<>();
     long bytes = 0;
     for (long at = after; at < applied() && bytes <= maxBytes; at++) {
-      steps.add(step(at + 1, arc).within(maxBytes));
+      steps.add(step(at + 1));
       bytes += steps.getLast().bytes();
     }
     return steps;
   }
 
-  synchronized Step step(long snapshot, Arc arc) {
-    Step.Builder step = new Step.Builder(arc);
-    changes
-        .get((int) snapshot - 1)
-        .forEach(
-            (pair, added) ->
-                step.add(
-                    pair.household.position(), pair.household.placement(), pair.segment, added));
-    return step.build(snapshot, sums(snapshot - 1, snapshot));
+  synchronized Step step(long snapshot) {
+    return new Step(snapshot, sums(snapshot - 1, snapshot));
   }
 
   private void requireKept(long snapshot) {

@@ -23,6 +23,7 @@ import reach.question.Segments;
 import reach.sketch.Arc;
 import reach.sketch.Columns;
 import reach.sketch.Household;
+import reach.sketch.Lists;
 import reach.sketch.Rows;
 import reach.sketch.Sharding;
 import reach.sketch.Sketch;
@@ -108,7 +109,7 @@ public final class PairModel {
       Columns columns = (Columns) sketch;
       Map<Household, List<Integer>> found = new HashMap<>();
       for (int column = 0; column < columns.columns().size(); column++) {
-        for (int place : columns.columns().copyOf(column)) {
+        for (int place : entriesOf(columns.columns(), column)) {
           found
               .computeIfAbsent(MemoryStore.at(columns.households(), place), _ -> new ArrayList<>())
               .add(column);
@@ -132,7 +133,7 @@ public final class PairModel {
         List<Integer> row = expected.remove(MemoryStore.at(rows.households(), i));
         assertThat(rows.degrees()[i]).as("%s at %d", question, snapshot).isEqualTo(row.size());
         boolean leftOut = row.size() > question.cap() || (!fits && rows.isCapped(i));
-        assertThat(Arrays.stream(rows.rows().copyOf(i)).sorted().boxed().toList())
+        assertThat(Arrays.stream(entriesOf(rows.rows(), i)).sorted().boxed().toList())
             .isEqualTo(leftOut ? List.of() : row);
       }
       assertThat(expected).as("rows missing from %s at %d", question, snapshot).isEmpty();
@@ -225,5 +226,9 @@ public final class PairModel {
         yield segment -> ranks.getOrDefault(segment, -1);
       }
     };
+  }
+
+  private static int[] entriesOf(Lists lists, int list) {
+    return Arrays.copyOfRange(lists.entries(), lists.start(list), lists.end(list));
   }
 }

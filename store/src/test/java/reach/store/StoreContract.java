@@ -30,7 +30,6 @@ import reach.change.Change;
 import reach.change.SliceFormat;
 import reach.question.Step;
 import reach.question.Tally;
-import reach.sketch.Arc;
 import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.wire.WireWriter;
@@ -64,7 +63,7 @@ public abstract class StoreContract {
       assertThat(rowsAt(store, 1)).isEqualTo(Map.of(A, Set.of(1, 2), B, Set.of(1)));
       assertThat(rowsAt(store, 2)).isEqualTo(Map.of(B, Set.of(1, 2)));
       assertThat(rowsAt(store, 3)).isEqualTo(Map.of(A, Set.of(1), B, Set.of(1, 2)));
-      Step second = store.steps(1, Arc.whole(0), 1 << 20).getFirst();
+      Step second = store.steps(1, 1 << 20).getFirst();
       assertThat(entries(second.sums())).isEqualTo(Map.of(1, -1, 2, 0));
       assertThat(second.sums().households()).isEqualTo(-1);
     }
@@ -149,7 +148,7 @@ public abstract class StoreContract {
         checkReader(reader, model, random);
         checkSums(reader, model, random.nextInt(4) == 0 ? 0 : random.nextLong(horizon, at + 1));
       }
-      checkSteps(store, model, at, scenario.arc(), 1 << random.nextInt(24));
+      checkSteps(store, model, at, 1 << random.nextInt(24));
       model.check(store, at, scenario.question(horizon, at), scenario.question(horizon, at));
       model.check(store, at, turn % 2 == 0 ? scenario.review() : scenario.adjacentCounts());
     }
@@ -197,7 +196,7 @@ public abstract class StoreContract {
             () -> {
               long at = Math.max(0, store.applied() - lag);
               model.check(store, at, questions.question(0, at));
-              checkSteps(store, model, Math.max(0, at - 1), questions.arc(), 2_000);
+              checkSteps(store, model, Math.max(0, at - 1), 2_000);
               return null;
             });
       }
@@ -264,19 +263,17 @@ public abstract class StoreContract {
     assertThat(sums.households()).isEqualTo(expected.households());
   }
 
-  public static void checkSteps(Store store, PairModel model, long after, Arc arc, int maxBytes) {
+  public static void checkSteps(Store store, PairModel model, long after, int maxBytes) {
     boolean due = store.applied() > after;
-    List<Step> steps = store.steps(after, arc, maxBytes);
+    List<Step> steps = store.steps(after, maxBytes);
     assertThat(steps).hasSizeGreaterThanOrEqualTo(due ? 1 : 0);
     long snapshot = after;
     long bytes = 0;
     for (Step step : steps) {
       assertThat(bytes).isLessThanOrEqualTo(maxBytes);
       bytes += step.bytes();
-      assertThat(step.pairBytes()).isLessThanOrEqualTo(maxBytes);
-      Step whole = model.truth().step(++snapshot, arc);
-      long length = whole.pairBytes() <= maxBytes / 4 ? arc.length() : step.arc().length();
-      assertThat(bytesOf(step)).as("step %d", snapshot).isEqualTo(bytesOf(whole.cutTo(length)));
+      Step expected = model.truth().step(++snapshot);
+      assertThat(bytesOf(step)).as("step %d", snapshot).isEqualTo(bytesOf(expected));
     }
   }
 
@@ -285,7 +282,7 @@ public abstract class StoreContract {
     for (Runnable check :
         List.<Runnable>of(
             () -> assertThat(rowsAt(store, at)).isEqualTo(model.rowsAt(at)),
-            () -> checkSteps(store, model, at, Arc.whole(at), 1))) {
+            () -> checkSteps(store, model, at, 1))) {
       try {
         check.run();
       } catch (Refusal refusal) {

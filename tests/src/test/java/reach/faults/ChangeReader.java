@@ -10,9 +10,9 @@ import reach.faults.Event.Kind;
 
 /// Asks about the data that changes, so that warm, cold and pinned answers can be compared.
 ///
-/// A question that recurs is *warm*: a gateway can answer it from what it has kept current. A new
-/// one is *cold*. Each answer is asked for again by its snapshot, at once at every other gateway,
-/// and later at any, when only the shards can still have that snapshot.
+/// A question that recurs is *warm*: the shards can answer it from their caches. A new one is
+/// *cold*. Each answer is asked for again by its snapshot, at once at every other gateway, and
+/// later at any, when the sizes and the caches have moved on.
 final class ChangeReader {
   private static final int WARM_QUESTIONS = 12;
   private static final int RECENT_ANSWERS = 30;

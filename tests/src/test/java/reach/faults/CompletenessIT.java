@@ -85,6 +85,8 @@ class CompletenessIT {
 
   @Test
   void shardWithNoReplicaIsNamedInTheRefusal() throws Exception {
+    // Having just been answered must not help.
+    assertThat(caller.ask(COUNT).body().reach()).isEqualTo(HOUSEHOLDS);
     List<String> holders = cluster.withRole("shard");
     cluster.kill(holders.subList(0, 3).toArray(String[]::new));
 

@@ -11,7 +11,6 @@ import reach.base.Refusal;
 import reach.change.Change;
 import reach.question.Request;
 import reach.question.Step;
-import reach.sketch.Arc;
 import reach.store.Scrub;
 import reach.store.SnapshotReader;
 import reach.store.Store;
@@ -199,11 +198,9 @@ public final class LsmStore implements Store {
   }
 
   @Override
-  public List<Step> steps(long after, Arc arc, int maxBytes) {
+  public List<Step> steps(long after, int maxBytes) {
     try (View view = views.open()) {
-      var history = new History(view, views);
-      long newest = view.memory().snapshot();
-      return Steps.between(history, tables.households(), after, newest, arc, maxBytes);
+      return Steps.between(new History(view, views), after, view.memory().snapshot(), maxBytes);
     }
   }
 

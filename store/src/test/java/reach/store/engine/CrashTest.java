@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import reach.io.SafeFiles;
-import reach.sketch.Arc;
 import reach.store.PairModel;
 import reach.store.Scenario;
 import reach.store.SnapshotReader;
@@ -114,7 +113,7 @@ class CrashTest {
         model.feed(store, model.snapshots());
         Stores.settle(store, horizon);
         check(store, model.snapshots());
-        checkSteps(store, model, horizon, Arc.whole(random.nextLong(Arc.CIRCLE)), 1 << 16);
+        checkSteps(store, model, horizon, 1 << 16);
         store.verify();
         assertThat(SimulatedDisk.filesIn(image).stream().mapToLong(f -> f.toFile().length()).sum())
             .as("no file is left over")

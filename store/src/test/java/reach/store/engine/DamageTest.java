@@ -101,7 +101,7 @@ class DamageTest {
         }
       }
       assertDamaged(() -> model.check(store, model.snapshots(), COUNT));
-      rightOrDamaged(() -> checkSteps(store, model, 0, Arc.whole(0), 1 << 20));
+      rightOrDamaged(() -> checkSteps(store, model, 0, 1 << 20));
       assertDamaged(store::verify);
     }
   }
@@ -131,7 +131,7 @@ class DamageTest {
         checkReader(reader, model, new Random(snapshot));
       }
     }
-    checkSteps(store, model, 0, Arc.whole(0), 1 << 20);
+    checkSteps(store, model, 0, 1 << 20);
   }
 
   private Store open() throws IOException {

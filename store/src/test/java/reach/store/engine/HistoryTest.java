@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.question.Tally;
-import reach.sketch.Arc;
 import reach.store.HouseholdNumbers;
 import reach.store.PairKeys;
 import reach.store.SnapshotReader;
@@ -54,7 +53,7 @@ class HistoryTest {
     try (Store store = Stores.open(dir, limits, 2)) {
       for (int snapshot = 1; snapshot < seen.size() - 1; snapshot += 1 + random.nextInt(20)) {
         assertThat(see(store, snapshot)).isEqualTo(seen.get(snapshot));
-        assertThat(store.steps(snapshot, Arc.whole(0), 1).getFirst().sums().total())
+        assertThat(store.steps(snapshot, 1).getFirst().sums().total())
             .isEqualTo(pairsIn(seen.get(snapshot + 1)) - pairsIn(seen.get(snapshot)));
         int later = random.nextInt(snapshot, seen.size());
         try (SnapshotReader reader = store.read(later)) {

@@ -13,7 +13,6 @@ import reach.change.Change;
 import reach.change.ErasureSlices;
 import reach.change.PairBatch;
 import reach.change.SliceFormat;
-import reach.sketch.Arc;
 import reach.sketch.Sharding;
 import reach.store.SnapshotReader;
 import reach.store.Store;
@@ -102,7 +101,7 @@ class SmallHeapTest {
 
   private static void expectChange(Store store, long pairs) throws IOException {
     store.flush();
-    assertThat(store.steps(store.applied() - 1, Arc.whole(0), 1 << 16).getFirst().sums().total())
+    assertThat(store.steps(store.applied() - 1, 1 << 16).getFirst().sums().total())
         .isEqualTo(pairs);
     store.verify();
   }

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.base.Reason;
 import reach.change.Change;
-import reach.sketch.Arc;
 import reach.sketch.Household;
 import reach.store.MemoryStore;
 import reach.store.SnapshotReader;
@@ -60,7 +59,7 @@ class UpkeepTest {
       assertThat(store.diskBytes()).isLessThan(full / 20);
       assertThatThrownBy(() -> store.read(40))
           .hasFieldOrPropertyWithValue("reason", Reason.SNAPSHOT_EXPIRED);
-      assertThatThrownBy(() -> store.steps(40, Arc.whole(0), 100))
+      assertThatThrownBy(() -> store.steps(40, 100))
           .hasFieldOrPropertyWithValue("reason", Reason.SNAPSHOT_EXPIRED);
     }
   }
@@ -258,7 +257,7 @@ class UpkeepTest {
       apply(store, pairs(0, household(1), ~1, ~4));
       assertThat(rowsAt(store, 9))
           .isEqualTo(Map.of(household(1), Set.of(1, 2, 3, 4), household(2), Set.of(1)));
-      assertThat(store.steps(9, Arc.whole(0), 1000).getFirst().sums().total()).isEqualTo(-2);
+      assertThat(store.steps(9, 1000).getFirst().sums().total()).isEqualTo(-2);
       assertThatThrownBy(() -> store.read(8))
           .hasFieldOrPropertyWithValue("reason", Reason.SNAPSHOT_EXPIRED);
     }

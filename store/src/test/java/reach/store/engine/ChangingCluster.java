@@ -1,6 +1,7 @@
-package reach.standing;
+package reach.store.engine;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,19 +13,21 @@ import reach.plan.Names;
 import reach.plan.Query;
 import reach.plan.Shards;
 import reach.plan.SizeTable;
-import reach.plan.SourceCache;
 import reach.plan.WorkLimit;
 import reach.question.Question;
 import reach.question.Reply;
 import reach.question.Request;
+import reach.question.Segments;
 import reach.question.Step;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
 import reach.sketch.SketchSpec;
+import reach.store.MemoryStore;
+import reach.store.SnapshotReader;
 import reach.store.Store;
-import reach.store.engine.LsmStore;
 
-/// Two groups, and a solver's sizes and standing sketches that follow their random changes.
+/// Two groups, and a solver's sizes that follow their random changes. Each group has a store, and a
+/// model of it that caches no list or row.
 final class ChangingCluster implements Names, AutoCloseable {
   static final int SEGMENTS = 120;
 
@@ -33,32 +36,26 @@ final class ChangingCluster implements Names, AutoCloseable {
 
   private static final Sharding SHARDING = new Sharding(600, 2);
 
-  final StandingSketches sketches;
-  long budget = 64 << 20;
-  long nanos;
   long seed;
   long snapshot;
 
-  /// Runs during each round of a query that uses the sketches.
+  /// Runs during each round of a query on the stores.
   Runnable duringRound = () -> {};
 
   private final Random random;
   private final List<Store> stores = new ArrayList<>();
+  private final List<Store> models = new ArrayList<>();
   private final SizeTable sizes = new SizeTable();
   private int households;
 
-  ChangingCluster(Path dir, Random random, int households) throws IOException {
+  /// @param memtable sets the size of the stores' caches too
+  ChangingCluster(Path dir, Random random, int households, int memtable) throws IOException {
     this.random = random;
+    var limits = new Limits(memtable, 100_000, 1 << 20, 1 << 20, 64);
     for (int group = 0; group < SHARDING.groups(); group++) {
-      stores.add(LsmStore.open(dir.resolve("group-" + group), "test/" + group));
+      stores.add(Stores.open(dir.resolve("group-" + group), limits, 1));
+      models.add(new MemoryStore());
     }
-    sketches =
-        new StandingSketches(
-            segments -> SizeReader.Reading.of(sizes, snapshot, segments),
-            () -> budget,
-            0.15,
-            () -> nanos);
-    sketches.leap(0);
     grow(households);
   }
 
@@ -71,27 +68,21 @@ final class ChangingCluster implements Names, AutoCloseable {
         batch.add(household(households), segment());
       }
     }
-    sketches.advance(List.of(commit(batch, Integer.MAX_VALUE)));
+    follow(batch);
   }
 
   /// Adds and removes scattered pairs, and empties a few households.
   void change() {
-    sketches.advance(List.of(commit(changes(), Integer.MAX_VALUE)));
+    follow(changes());
   }
 
-  /// The same, but the step's pairs are complete on only a part of the arc that was wanted.
-  void changeNarrowly() {
-    sketches.advance(List.of(commit(changes(), random.nextInt(400))));
-  }
-
-  /// The same, but the step has no pairs at all.
-  void changeWithoutPairs() {
-    sketches.advance(List.of(commit(changes(), 0).cutTo(0)));
-  }
-
-  /// The same, but the sketches are not told what changed.
+  /// Many changes, which the sizes take in as one sum and not as steps.
   void leap() {
-    sketches.leap(commit(changes(), 0).snapshot());
+    long from = snapshot;
+    for (int left = 1 + random.nextInt(80); left > 0; left--) {
+      commit(changes());
+    }
+    addGrowth(stores, from, snapshot, sizes);
   }
 
   private PairBatch changes() {
@@ -118,50 +109,95 @@ final class ChangingCluster implements Names, AutoCloseable {
     return Household.of("h" + number);
   }
 
-  private Step commit(PairBatch batch, int maxBytes) {
+  private void follow(PairBatch batch) {
+    commit(batch);
+    Step.merge(stores.stream().map(store -> store.steps(snapshot - 1, 0).getFirst()).toList())
+        .parts()
+        .forEach(sizes::add);
+  }
+
+  private void commit(PairBatch batch) {
     byte[][] slices = batch.slices(SHARDING);
-    List<Step> parts = new ArrayList<>();
     for (int group = 0; group < stores.size(); group++) {
       stores.get(group).apply(List.of(slices[group]));
-      parts.add(stores.get(group).steps(snapshot, sketches.arc(), 1 << 30).getFirst());
+      models.get(group).apply(List.of(slices[group]));
     }
-    Step step = Step.merge(parts).within(maxBytes);
-    sizes.add(step.sums());
     snapshot++;
-    return step;
   }
 
-  <A> Query.Job<A> survey(Query<A> query) {
-    return query.survey(sizes);
+  /// Flushes and compacts the stores.
+  void settle() {
+    try {
+      for (Store store : stores) {
+        Stores.settle(store, 0);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  Query.Setting setting(long at, long specSeed, SourceCache cache) {
+  /// How many lists the first store has in its cache.
+  int cachedLists() {
+    try (SnapshotReader reader = stores.getFirst().read(snapshot)) {
+      return reader.cachedLists(IntStream.range(0, SEGMENTS).toArray());
+    }
+  }
+
+  /// Answers on the newest snapshot, from the sizes that were kept current and the stores.
+  <A> A warm(Query<A> query) {
+    return query.survey(sizes).run(setting(stores, snapshot, seed, duringRound));
+  }
+
+  /// Answers from the models alone.
+  <A> A cold(Query<A> query, long at, long specSeed) {
+    return afresh(query, models, at, specSeed, () -> {});
+  }
+
+  /// Answers from the stores, whose caches may have moved on.
+  <A> A pinned(Query<A> query, long at, long specSeed) {
+    return afresh(query, stores, at, specSeed, duringRound);
+  }
+
+  private static <A> A afresh(
+      Query<A> query, List<Store> groups, long at, long specSeed, Runnable eachRound) {
+    SizeTable counted = new SizeTable();
+    addGrowth(groups, 0, at, counted);
+    return query.survey(counted).run(setting(groups, at, specSeed, eachRound));
+  }
+
+  private static void addGrowth(List<Store> groups, long since, long at, SizeTable table) {
+    ask(groups, at, List.of(new Question.Growth(since, new Segments.All())))
+        .forEach(reply -> table.add(reply.tallies().getFirst()));
+  }
+
+  private static List<Reply> ask(List<Store> groups, long at, List<Question> questions) {
+    byte[] request = new Request(at, questions).toBytes();
+    return groups.stream().map(store -> Reply.read(store.answer(request))).toList();
+  }
+
+  /// Its usage is always zero, since that may differ between equal answers.
+  private static Query.Setting setting(
+      List<Store> groups, long at, long specSeed, Runnable eachRound) {
     SketchSpec spec = new SketchSpec(specSeed, 100, 12, 1_000, SketchSpec.SOLVER_VERSION);
     Shards shards =
         new Shards() {
-          private int rounds;
-
           @Override
           public int groups() {
-            return stores.size();
+            return groups.size();
           }
 
           @Override
           public List<Reply> ask(List<Question> questions) {
-            rounds++;
-            if (!cache.equals(SourceCache.NONE)) {
-              duringRound.run();
-            }
-            byte[] request = new Request(at, questions).toBytes();
-            return stores.stream().map(store -> Reply.read(store.answer(request))).toList();
+            eachRound.run();
+            return ChangingCluster.ask(groups, at, questions);
           }
 
           @Override
           public Usage usage() {
-            return new Usage(rounds, 0, 0);
+            return new Usage(0, 0, 0);
           }
         };
-    return new Query.Setting(at, 1, spec, shards, WorkLimit.NONE, cache);
+    return new Query.Setting(at, 1, spec, shards, WorkLimit.NONE);
   }
 
   @Override
