@@ -56,6 +56,20 @@ The same step empties a cluster whose restore met a damaged backup, so an older 
 A backup or restore is a *job* with a lease of 30 s, which the caller renews by polling. A gateway's job polls the shard nodes' jobs in the same way. So when anything dies, everything below it stops and
 gives up its links, and the catalog holds nothing about backups. At first the command polled one gateway at a time. A paused gateway would then have held a poll for the whole lease, so polls are now hedged.
 
+## Pruning
+
+Backups share chunks, and a running one's chunks have no list yet. A prune must not take a chunk that a backup has just found in the place and will name.
+
+| option | result |
+|---|---|
+| Spare chunks that are newer than some age | A backup reuses old chunks, and clocks and ages would decide whether it is whole. |
+| A lock that backups hold | Backups are often killed, and each would leave a lock, and need keys that delete. |
+| Chunk names that change with each prune | Safe even from a prune that stalls, but a new format. |
+| **The prune marks the place, and a backup that overlaps it fails** | A backup only reads two more names. A killed prune blocks backups until an operator unlocks the place. |
+
+One gap is left. If a prune reads the lists between a backup's last look and the writing of its list, that backup fails but leaves a list without its chunks, in place of any earlier one of the same snapshot.
+A restore and the next prune both refuse it by name.
+
 ## Under faults
 
 One run of ten minutes had 6 nodes, every kind of change, and 24 faults, from pauses and partitions to power loss, damaged files and a full disk (`--seed 24 --restores 6`). Of 92 backups, the harness killed

@@ -27,7 +27,34 @@ They were measured only together. [Loading](../docs/loading.md#what-corrections-
 The newest delta was first kept whatever its size, on the grounds that the tables held its arrays anyway. The store alone then passed, but a node died at the second
 replacement: both kept 480 MB until the next live change, and none came. Now neither keeps a huge one.
 
+## Any size
+
+The difference was still in the heap, and a store alone with 2 GiB failed at 40M changes among 40M households. An erasure held all its households' pairs in the same way, and a list that
+was new was read whole.
+
+| option | outcome |
+|---|---|
+| Refuse a large commit at the gateway | Rejected. A gateway cannot tell a refresh that changes a tenth from one that changes everything, one segment is promised to fit, and an erasure must not be refused. |
+| Write the difference straight to runs | Not built. Readers take later changes out of the sizes and degrees from arrays, and a restart replays whole frames of the change log, so both would need a second path. |
+| **Apply it in parts of a memtable each** | A part is an ordinary generation, and readers undo it as they do any later change. No format changes: an index is unfinished if a generation is later than its snapshot. |
+
+A crash needs no record of how far the snapshot had come. Every change sets pairs whatever they were, so applying it again finds the rest. Only closing a load must wait for the last part.
+
+One node with a 2 GiB heap played every role for one group, on three cores of a busy AMD EPYC. These are single runs. The wait is that of a `reach count` begun when the change's command ended, and includes about 1.4 s for starting it.
+
+| change to one segment | pairs changed | wait, s |
+|---|---|---|
+| 20M households, where it had none | 20M | 2.2 |
+| 20M others in their place | 40M | 4.1 |
+| all 40M | 20M | 1.8 |
+| deleted | 40M | 3.9 |
+
+Each count was exact, and the node then restarted in 23 s. `SmallHeapTest` does the like in 96 MB, where the earlier code ran out.
+
+The first version also began a snapshot again after a failed flush. With one write in ten failing, `CrashTest` then ran for minutes, since a commit and a deletion in one snapshot kept undoing each other.
+A store that stays open now goes on from the change that it had reached.
+
 ## What is left
 
-The difference is still in the heap, and a store alone with 2 GiB failed at 40M changes among 40M households. Writing it straight to runs would lift that, and was not built.
-Refusing such a commit was rejected: a gateway cannot tell a refresh that changes a tenth from one that changes everything, and one segment is promised to fit.
+- A reader that stays open keeps every change since it began in the heap, as it does under any load. One that outlasted a whole huge commit would hold 16 bytes for each pair.
+- A restore opens a saved group beside the node's own replicas, so it needs heap for both sets of households. Nothing checks that beforehand.

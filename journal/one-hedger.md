@@ -45,3 +45,10 @@ The study covers only calls to replicas. The other policies passed the simulatio
 
 I expected the hedging code to shrink, and it grew by a quarter. The four loops were short. Most of the lines were their rules, which all remain, and
 the seam between the call and its policies is new. It will shrink only when a rule goes, such as the deputies' trust or the relay through a follower.
+
+## Idle polls
+
+One scenario with slow log nodes failed on 4 of 40 seeds. Only a reply that was due taught a reader how late the servers were. A replica that kept getting its blocks before it heard of them forgot that after 10 s,
+and then hedged every idle poll. Learning from idle polls was rejected: their hedges never win, so one slow server would pass for all. An idle poll now has the longest delay.
+
+Two of the four seeds had made one poll fewer than the scenario expected, which depends only on where its window falls. It now demands no hedge at all and at most as many polls, and passed 120 seeds.

@@ -52,6 +52,17 @@ all of them. None of the segments that were called unknown was in any acknowledg
 
 The gain in the median plan has not been measured on separate machines.
 
+## A paused voter
+
+In one fault run the lead moved several times while a node was paused. Reading the rule found two ways in which a pause could move it, and `HandoverPolicyTest` shows both.
+
+- While a gateway that votes is paused, every other voter's mean trip to the gateways is long. On waking, it answered with its figures from before the pause, and the leader looked slow beside those. A voter now
+  gives no figures until it has four samples without a gap.
+- A leader was held down only while it heard the voter that had handed over. Each voter now remembers the handover.
+
+Neither is shown to be that run's cause, and the first acts only as the pause ends. A likelier one remains. With one of three voters paused, a stall of 600 ms in either of the others makes the leader step down
+for want of a majority, and that machine was overloaded. The timeout was left alone, since it also bounds what a leader that cannot hear costs.
+
 ## The small side of a partition
 
 A gateway could refuse whenever it has not heard from the leader for 5 s. That would also refuse during a long election, and behind a follower that relays
