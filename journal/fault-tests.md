@@ -323,7 +323,7 @@ A leader that was left running on 0.4.0 lost office and was shown as down, while
 
 ## Tests that went with the standing sketches
 
-`00d7375` still has these tests. No limit, seed or workload of the harness or the simulation changed. The simulated solver no longer draws arcs, so a seed now gives another run.
+`8be7bde` still has these tests. No limit, seed or workload of the harness or the simulation changed. The simulated solver no longer draws arcs, so a seed now gives another run.
 
 | deleted test | what holds its promise |
 |---|---|

@@ -20,9 +20,9 @@ final class MemoryReader implements SnapshotReader {
   private final long snapshot;
   private final Map<Household, Integer> numbers;
   private final int[] numbersIn;
-  private final Map<Integer, Household> households = new HashMap<>();
-  private final NavigableSet<Long> lists = new TreeSet<>();
-  private final NavigableSet<Long> rows = new TreeSet<>();
+  private final Map<Integer, Household> households;
+  private final NavigableSet<Long> lists;
+  private final NavigableSet<Long> rows;
   private final long population;
   private boolean reading;
 
@@ -31,6 +31,9 @@ final class MemoryReader implements SnapshotReader {
     this.snapshot = snapshot;
     this.numbers = numbers;
     this.numbersIn = numbersIn;
+    households = new HashMap<>();
+    lists = new TreeSet<>();
+    rows = new TreeSet<>();
     numbers.forEach((household, number) -> households.put(number, household));
     Map<Household, Set<Integer>> live = store.rowsAt(snapshot);
     population = live.size();
@@ -40,6 +43,18 @@ final class MemoryReader implements SnapshotReader {
           row.forEach(segment -> rows.add(PairKeys.of(number, segment)));
           row.forEach(segment -> lists.add(PairKeys.of(segment, number)));
         });
+  }
+
+  /// Another reader of the same copy.
+  MemoryReader(MemoryReader other) {
+    store = other.store;
+    snapshot = other.snapshot;
+    numbers = other.numbers;
+    numbersIn = other.numbersIn;
+    households = other.households;
+    lists = other.lists;
+    rows = other.rows;
+    population = other.population;
   }
 
   @Override

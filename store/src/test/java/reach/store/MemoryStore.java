@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.change.Change;
@@ -44,6 +45,8 @@ public final class MemoryStore implements Store {
   private final int[] numbersIn = new int[HouseholdNumbers.BUCKETS];
   private final Path file;
   private final Answers answers;
+  private @Nullable MemoryReader lastRead;
+  private long appliedAtLastRead;
   private long flushed;
   private long horizon;
   private long cleanLimit = Long.MAX_VALUE;
@@ -172,7 +175,12 @@ public final class MemoryStore implements Store {
     if (snapshot > applied()) {
       throw new Refusal(Reason.UNAVAILABLE, "snapshot " + snapshot + " is not here yet");
     }
-    return new MemoryReader(this, snapshot, new HashMap<>(numbers), numbersIn.clone());
+    // A plan reads one snapshot in every round, and a copy takes long to make.
+    if (lastRead == null || lastRead.snapshot() != snapshot || appliedAtLastRead != applied()) {
+      lastRead = new MemoryReader(this, snapshot, new HashMap<>(numbers), numbersIn.clone());
+      appliedAtLastRead = applied();
+    }
+    return new MemoryReader(lastRead);
   }
 
   @Override
