@@ -1,6 +1,7 @@
 package reach.store;
 
 import java.util.Arrays;
+import java.util.Optional;
 import reach.question.Tally;
 
 /// One group's live pairs at one snapshot, by segment (*lists*) and by household (*rows*). It shows
@@ -21,6 +22,12 @@ public interface SnapshotReader extends AutoCloseable {
   }
 
   long snapshot();
+
+  /// A reader of the same pairs for another thread, if one is cheap to make. It need not be closed,
+  /// and must not be used once this one is.
+  default Optional<SnapshotReader> fork() {
+    return Optional.empty();
+  }
 
   /// The households that have a live pair.
   long population();

@@ -1,6 +1,7 @@
 package reach.store.engine;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import reach.question.Tally;
 import reach.store.HouseholdNumbers;
@@ -29,7 +30,7 @@ final class ViewReader implements SnapshotReader {
   /// Each bucket's count when it was first needed, plus one.
   private final int[] numbers = new int[HouseholdNumbers.BUCKETS];
 
-  private boolean closed;
+  private boolean ownsView = true;
 
   /// Closing the reader closes the view.
   ViewReader(View view, History history, Tables tables, long snapshot, Caches caches) {
@@ -52,6 +53,16 @@ final class ViewReader implements SnapshotReader {
   @Override
   public long snapshot() {
     return snapshot;
+  }
+
+  @Override
+  public Optional<SnapshotReader> fork() {
+    if (!nearNewest) {
+      return Optional.empty();
+    }
+    var fork = new ViewReader(view, history, tables, snapshot, caches);
+    fork.ownsView = false;
+    return Optional.of(fork);
   }
 
   @Override
@@ -223,8 +234,8 @@ final class ViewReader implements SnapshotReader {
 
   @Override
   public void close() {
-    if (!closed) {
-      closed = true;
+    if (ownsView) {
+      ownsView = false;
       view.close();
     }
   }

@@ -15,14 +15,16 @@ public final class Answers {
   private final Store store;
   private final String identity;
   private final ClauseCache clauses;
+  private final Batches.ReadAhead ahead;
   private final Object cacheKey = new Object();
 
   /// @param identity see [Reply#store]
   public Answers(Store store, String identity) {
-    this(store, identity, ClauseCache.NODE);
+    this(store, identity, ClauseCache.NODE, Batches.ReadAhead.NODE);
   }
 
-  Answers(Store store, String identity, ClauseCache clauses) {
+  Answers(Store store, String identity, ClauseCache clauses, Batches.ReadAhead ahead) {
+    this.ahead = ahead;
     this.clauses = clauses;
     this.store = store;
     this.identity = identity;
@@ -38,7 +40,7 @@ public final class Answers {
     Request request = Request.read(bytes);
     try (SnapshotReader reader = store.read(request.snapshot())) {
       Scanner scanner =
-          new Scanner(reader, new SnapshotKey(cacheKey, request.snapshot()), checkpoint);
+          new Scanner(reader, new SnapshotKey(cacheKey, request.snapshot()), ahead, checkpoint);
       Audiences audiences = new Audiences(scanner, clauses);
       Sketches sketcher = new Sketches(scanner, audiences);
       Tallies counter = new Tallies(scanner, audiences);

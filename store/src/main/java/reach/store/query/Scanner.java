@@ -5,6 +5,7 @@ import static reach.store.HouseholdNumbers.BUCKETS;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.Consumer;
 import reach.store.PairBuffer;
 import reach.store.SnapshotReader;
 
@@ -28,19 +29,15 @@ final class Scanner {
   /// Short lists are read whole, however little of them is wanted, so their number is limited too.
   private static final int BATCH_LISTS = 1 << 10;
 
-  private static final int MOST_KEPT_PAIRS = 1 << 19;
-
-  /// A scanner lasts for one request, which is too short to repay growing a buffer.
-  private static final ThreadLocal<PairBuffer> BUFFERS = ThreadLocal.withInitial(PairBuffer::new);
-
   final SnapshotReader reader;
   final SnapshotKey key;
   private final Runnable checkpoint;
-  private final PairBuffer batch = BUFFERS.get();
+  private final Batches.ReadAhead ahead;
   private long scannedPairs;
   private int[] row = IntArrays.EMPTY_ARRAY;
 
-  Scanner(SnapshotReader reader, SnapshotKey key, Runnable checkpoint) {
+  Scanner(SnapshotReader reader, SnapshotKey key, Batches.ReadAhead ahead, Runnable checkpoint) {
+    this.ahead = ahead;
     this.checkpoint = checkpoint;
     this.key = key;
     this.reader = reader;
@@ -85,10 +82,21 @@ final class Scanner {
     }
     int[] sizes = reader.approximateSizes(segments);
     long most = (long) BATCH_PAIRS * BUCKETS / buckets.cardinality();
-    for (int from = 0, to; from < segments.length; from = to) {
-      to = endOfBatch(sizes, from, most);
-      long parts = Math.ceilDiv(to - from == 1 ? sizes[from] : 1, most);
-      readBatch(Arrays.copyOfRange(segments, from, to), from, buckets, parts, visitor);
+    scan(
+        batches -> {
+          for (int from = 0, to; from < segments.length; from = to) {
+            to = endOfBatch(sizes, from, most);
+            long parts = Math.ceilDiv(to - from == 1 ? sizes[from] : 1, most);
+            int[] some = Arrays.copyOfRange(segments, from, to);
+            addLists(batches, some, buckets, parts, visiting(from, to, visitor));
+          }
+        });
+  }
+
+  private void scan(Consumer<Batches> adder) {
+    try (var batches = new Batches(reader, ahead, checkpoint)) {
+      adder.accept(batches);
+      batches.finish();
     }
   }
 
@@ -104,59 +112,65 @@ final class Scanner {
   }
 
   /// @param wantedParts how many parts to cut each range of buckets into
-  private void readBatch(
-      int[] segments, int firstPlace, BitSet buckets, long wantedParts, ListVisitor visitor) {
+  private static void addLists(
+      Batches batches,
+      int[] segments,
+      BitSet buckets,
+      long wantedParts,
+      Consumer<PairBuffer> visit) {
     Buckets.forEachRange(
         buckets,
         (first, end) -> {
           int parts = Math.clamp(wantedParts, 1, end - first);
           for (int part = 0; part < parts; part++) {
-            checkpoint.run();
-            reader.readLists(
-                segments,
-                first + (end - first) * part / parts,
-                first + (end - first) * (part + 1) / parts,
-                batch);
-            visitBatch(firstPlace, segments.length, visitor);
+            int from = first + (end - first) * part / parts;
+            int to = first + (end - first) * (part + 1) / parts;
+            batches.add((reader, batch) -> reader.readLists(segments, from, to, batch), visit);
           }
         });
   }
 
-  /// Visits the lists or rows in the batch that are not empty.
-  private void visitBatch(int firstPlace, int count, ListVisitor visitor) {
-    if (batch.values.length > MOST_KEPT_PAIRS) {
-      BUFFERS.remove();
-    }
-    for (int i = 0; i < count; i++) {
-      if (batch.length(i) > 0) {
-        scannedPairs += batch.length(i);
-        visitor.visit(firstPlace + i, batch.values, batch.starts[i], batch.ends[i]);
+  /// Visits those of a batch's lists or rows that are not empty. They have these places in the
+  /// scan.
+  private Consumer<PairBuffer> visiting(int from, int to, ListVisitor visitor) {
+    return batch -> {
+      for (int i = 0; i < to - from; i++) {
+        if (batch.length(i) > 0) {
+          scannedPairs += batch.length(i);
+          visitor.visit(from + i, batch.values, batch.starts[i], batch.ends[i]);
+        }
       }
-    }
+    };
   }
 
   /// Visits the rows of a set's households in ascending order, leaving out those that are empty.
   /// The visitor may remove those that it has seen.
   void rows(HouseholdSet households, RowVisitor visitor) {
-    households.forEachBatch(
-        numbers ->
-            rows(
-                numbers,
-                (place, segments, from, to) -> {
-                  row = IntArrays.grow(row, to - from, 0);
-                  System.arraycopy(segments, from, row, 0, to - from);
-                  visitor.visit(numbers[place], row, to - from);
-                }));
+    scan(
+        batches ->
+            households.forEachBatch(
+                numbers ->
+                    addRows(
+                        batches,
+                        numbers,
+                        (place, segments, from, to) -> {
+                          row = IntArrays.grow(row, to - from, 0);
+                          System.arraycopy(segments, from, row, 0, to - from);
+                          visitor.visit(numbers[place], row, to - from);
+                        })));
   }
 
   /// Visits distinct households' rows in their order, each whole, as if they were lists.
   void rows(int[] households, ListVisitor visitor) {
+    scan(batches -> addRows(batches, households, visitor));
+  }
+
+  private void addRows(Batches batches, int[] households, ListVisitor visitor) {
     int[] degrees = reader.approximateDegrees(households);
     for (int from = 0, to; from < households.length; from = to) {
       to = endOfBatch(degrees, from, BATCH_PAIRS);
-      checkpoint.run();
-      reader.readRows(Arrays.copyOfRange(households, from, to), batch);
-      visitBatch(from, to - from, visitor);
+      int[] some = Arrays.copyOfRange(households, from, to);
+      batches.add((lane, batch) -> lane.readRows(some, batch), visiting(from, to, visitor));
     }
   }
 

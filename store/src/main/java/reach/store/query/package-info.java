@@ -2,7 +2,7 @@
 ///
 /// A question finds its audience's households as a bitmap, and then reads their pairs by list or by
 /// row, whichever costs less. The choice changes no answer. It holds a few bits for each household
-/// on its arc, one batch of pairs, and no more of a sketch than it may send.
+/// on its arc, a few batches of pairs, and no more of a sketch than it may send.
 ///
 /// Only [reach.store.query.Answers] and the cache of clauses are shared between threads.
 @NullMarked

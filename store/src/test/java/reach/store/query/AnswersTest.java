@@ -41,7 +41,8 @@ class AnswersTest {
     }
   }
 
-  /// The first case has lists and rows of several batches. In the others the cache overflows.
+  /// The first case has lists and rows of several batches. In the others the cache overflows. Other
+  /// threads read all but the first few batches.
   @ParameterizedTest
   @CsvSource({
     "1, 150000, 2000, 150000, 2, 4000000",
@@ -55,7 +56,8 @@ class AnswersTest {
     Scenario scenario = new Scenario(seed, households, segments);
     PairModel model = scenario.changingModel(8, pairs);
     try (Store store = LsmStore.open(dir, "test/0")) {
-      Answers answers = new Answers(store, "test/0", new ClauseCache(cached));
+      var ahead = new Batches.ReadAhead(3, (int) seed % 3, Thread::startVirtualThread);
+      Answers answers = new Answers(store, "test/0", new ClauseCache(cached), ahead);
       model.feed(store, 6);
       store.flush();
       for (int turn = 0; turn < turns; turn++) {
