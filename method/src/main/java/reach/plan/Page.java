@@ -17,6 +17,16 @@ sealed interface Page {
   /// The most that one household can add to a group's sketch beyond its fair share.
   int unevenness();
 
+  /// It is split if it weighs more than this many ordinary pages.
+  default double fullAt() {
+    return 1;
+  }
+
+  /// How many full pages' weight the groups may send in all, however low the guess is.
+  default double leastRoom() {
+    return 1 / 3.0;
+  }
+
   /// How many full pages' weight the groups may send in all, in case the guess is low.
   double mostRoom();
 
@@ -42,9 +52,21 @@ sealed interface Page {
       return to - from;
     }
 
+    /// Every page of a target's columns may scan all its rows, so these pages are larger.
+    @Override
+    public double fullAt() {
+      return read.audience().isSelective() ? 2 : 1;
+    }
+
+    /// Rivals can lie wholly inside a target, and be far longer than their guesses.
+    @Override
+    public double leastRoom() {
+      return read.audience().isSelective() ? 1 : 1 / 3.0;
+    }
+
     @Override
     public double mostRoom() {
-      return 1.5;
+      return read.audience().isSelective() ? 2.25 : 1.5;
     }
 
     @Override

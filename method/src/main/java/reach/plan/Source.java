@@ -37,7 +37,12 @@ final class Source {
       int[] segments,
       double[] lengths,
       double households,
-      boolean countSampled) {}
+      boolean countSampled) {
+    ColumnRead scaled(double factor) {
+      double[] guesses = Arrays.stream(lengths).map(length -> factor * length).toArray();
+      return new ColumnRead(audience, arc, segments, guesses, households, countSampled);
+    }
+  }
 
   /// The rows of an audience's households on an arc, and of others that are listed.
   ///
@@ -67,9 +72,6 @@ final class Source {
   /// Guesses are rough, so a page is given this many times its guessed weight.
   private static final double GUESS_MARGIN = 2;
 
-  /// Guesses are dropped once a page comes this many times lighter than guessed.
-  private static final double OVERRATED = 8;
-
   /// What one column of the greatest length weighs, if no household is in another.
   private static final long MAX_SINGLE_WEIGHT =
       Sketch.weightOf(Budgets.MAX_COLUMN, Budgets.MAX_COLUMN);
@@ -77,6 +79,12 @@ final class Source {
   private final Shards shards;
   private final Memory memory;
   private final int pageWeight;
+
+  /// A target can have far less than its share of the segments, and each page of columns may scan
+  /// all its rows. So the first columns that are read correct the guesses for the later ones.
+  private double lengthScale = 1;
+
+  private boolean scaled;
 
   Source(Shards shards, Memory memory, int pageWeight) {
     this.shards = shards;
@@ -129,23 +137,21 @@ final class Source {
       return;
     }
     long[] brought = {0};
-    BiPredicate<Page, List<Sketch>> pages =
+    read(
+        new Page.OfColumns(read.scaled(lengthScale), 0, count, shards.groups()),
         (page, parts) -> {
           int first = ((Page.OfColumns) page).from();
-          brought[0] += parts.stream().mapToLong(Sketch::weight).sum();
-          return parts.stream().allMatch(Columns.class::isInstance)
-              ? reader.page(first, Columns.merge(as(Columns.class, parts)))
-              : reader.tooLong(first);
-        };
-    var all = new Page.OfColumns(read, 0, count, shards.groups());
-    List<? extends Page> parts = splitFor(all, all.weight());
-    if (parts.size() <= 2) {
-      read(all, pages);
-    } else if (parts.getFirst() instanceof Page.OfColumns first && read(first, pages)) {
-      // A target can have far less than its share of the segments, and each page scans all of it.
-      var rest = new Page.OfColumns(read, first.to(), count, shards.groups());
-      boolean overrated = (double) brought[0] * OVERRATED < first.weight();
-      read(rest, overrated ? Math.min(rest.weight(), pageWeight) : rest.weight(), pages);
+          if (!parts.stream().allMatch(Columns.class::isInstance)) {
+            return reader.tooLong(first);
+          }
+          Columns merged = Columns.merge(as(Columns.class, parts));
+          brought[0] += merged.columns().entries().length;
+          return reader.page(first, merged);
+        });
+    if (!scaled && read.audience().isSelective()) {
+      scaled = true;
+      double guessed = Arrays.stream(read.lengths()).sum();
+      lengthScale = Math.min(1, GUESS_MARGIN * (brought[0] + 100.0) / guessed);
     }
   }
 
@@ -187,15 +193,10 @@ final class Source {
   /// Hands each page's sketches to the reader. They are [Sketch.Oversized] only if the page cannot
   /// be split. Says whether the reader wanted more.
   private boolean read(Page page, BiPredicate<Page, List<Sketch>> reader) {
-    return read(page, page.weight(), reader);
-  }
-
-  /// @param weight a guess
-  private boolean read(Page page, double weight, BiPredicate<Page, List<Sketch>> reader) {
-    List<? extends Page> parts = splitFor(page, weight);
+    List<? extends Page> parts = splitFor(page, page.weight());
     if (parts.isEmpty()) {
-      double room =
-          Math.clamp(GUESS_MARGIN * weight, pageWeight / 3.0, page.mostRoom() * pageWeight);
+      double pages = GUESS_MARGIN * page.weight() / pageWeight;
+      double room = pageWeight * Math.clamp(pages, page.leastRoom(), page.mostRoom());
       int slack = Math.min(page.unevenness(), pageWeight / shards.groups());
       int share = (int) (room / shards.groups()) + slack;
       List<Sketch> sketches = fetch(page, share, (long) share * shards.groups());
@@ -216,9 +217,10 @@ final class Source {
   }
 
   private List<? extends Page> splitFor(Page page, double weight) {
-    return weight <= pageWeight
+    double most = page.fullAt() * pageWeight;
+    return weight <= most
         ? List.of()
-        : page.split((int) Math.min(64, Math.ceil(1.25 * weight / pageWeight)));
+        : page.split((int) Math.min(64, Math.ceil(1.25 * weight / most)));
   }
 
   private List<Sketch> fetch(Page page, int share, long total) {

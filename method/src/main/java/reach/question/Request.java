@@ -56,11 +56,11 @@ public record Request(long snapshot, List<Question> questions) {
         questions.stream().flatMap(question -> question.audience().clauses().stream()).toList();
     return clauses.isEmpty()
         ? 0
-        : HashCommon.murmurHash3((snapshot << 32) + Arrays.deepHashCode(clauses.toArray())) | 1;
+        : HashCommon.murmurHash3((long) Arrays.deepHashCode(clauses.toArray())) | 1;
   }
 
-  /// The same for requests about one target at one snapshot, which are best sent to the replica
-  /// that has cached its households. It is 0 without a target.
+  /// The same for requests about one target, which are best sent to the replica that has cached its
+  /// households and their rows. It is 0 without a target.
   public static long affinityOf(byte[] bytes) {
     WireReader in = new WireReader(bytes);
     readSnapshot(in);

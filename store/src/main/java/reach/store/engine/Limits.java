@@ -53,9 +53,11 @@ record Limits(
         historyRuns);
   }
 
-  /// The cached lists take as much of the heap as a memtable, and so do the cached rows.
-  int cachedInts() {
-    return memtableRecords * (CHANGE_BYTES / Integer.BYTES);
+  /// The cached lists take as much of the heap as one to three memtables, and so do the cached
+  /// rows. More cores serve more plans at once. A node with few needs the memory for its page
+  /// cache.
+  int cachedInts(int cores) {
+    return Math.clamp(cores / 2, 1, 3) * memtableRecords * (CHANGE_BYTES / Integer.BYTES);
   }
 
   /// Whether a snapshot has so many changes that the heap must never hold them twice.

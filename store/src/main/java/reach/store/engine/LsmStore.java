@@ -52,7 +52,8 @@ public final class LsmStore implements Store {
     merger = new Merger(folder, views, tables, committer, planner, filters);
     trimmer = new Trimmer(folder, views, applier, flusher, committer, budget);
     joiner = new HistoryJoiner(folder, views, committer);
-    caches = Caches.of(() -> folder.limits().cachedInts());
+    int cores = Runtime.getRuntime().availableProcessors();
+    caches = Caches.of(() -> folder.limits().cachedInts(cores));
     answers = new Answers(this, folder.identity());
     Environment.OPEN_STORES.incrementAndGet();
   }
