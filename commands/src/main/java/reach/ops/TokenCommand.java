@@ -2,7 +2,6 @@ package reach.ops;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -38,7 +37,7 @@ public final class TokenCommand {
               description = "planner, producer or operator.")
           Token.Role role) {
     try (ReachClient client = connection.open()) {
-      Named wanted = new Named(name, role.name().toLowerCase(Locale.ROOT));
+      Named wanted = new Named(name, role.label());
       spec.commandLine().getOut().println(client.post(PATH, wanted, Issued.class).token());
     }
   }

@@ -39,7 +39,7 @@ record SliceRead(List<Block> blocks, int first, int end) {
       slices.add(parts.shared());
       slices.addAll(List.of(parts.slices()));
     }
-    return new Slices(0, slices).toBytes();
+    return new Slices(slices).toBytes();
   }
 
   /// The parts of each block.

@@ -54,7 +54,7 @@ final class SliceServer {
     require(request.group() >= 0 && request.group() < bands.groups(), "no such group");
     return tail.hold(request.after(), request.wanted(), deadline)
         ? servers.call(() -> read(request, deadline), deadline)
-        : new Slices(request.after(), List.of());
+        : new Slices(List.of());
   }
 
   private Slices read(LogReader.Request request, Deadline deadline) {
@@ -72,7 +72,7 @@ final class SliceServer {
         throw refusal;
       }
     }
-    return new Slices(page.newest(), slices);
+    return new Slices(slices);
   }
 
   private List<Block> span(List<Block> blocks) {

@@ -6,15 +6,12 @@ import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
 /// A log node's reply to a read.
-///
-/// @param newest the newest snapshot that a relay knew; 0 from a holder
-public record Slices(long newest, List<byte[]> slices) {
-  private static final int VERSION = 1;
+public record Slices(List<byte[]> slices) {
+  private static final int VERSION = 2;
 
   byte[] toBytes() {
     var out = new WireWriter(40 + slices.stream().mapToInt(slice -> slice.length + 5).sum());
     out.writeVarint(VERSION);
-    out.writeLong(newest);
     out.writeVarint(slices.size());
     slices.forEach(out::writeBytes);
     return out.toBytes();
@@ -23,7 +20,6 @@ public record Slices(long newest, List<byte[]> slices) {
   static Slices fromBytes(byte[] message) {
     var in = new WireReader(message);
     in.expectVersion("a list of slices", VERSION);
-    return new Slices(
-        in.readLong(), Stream.generate(in::readBytes).limit(in.readCount(1)).toList());
+    return new Slices(Stream.generate(in::readBytes).limit(in.readCount(1)).toList());
   }
 }

@@ -32,9 +32,6 @@ public interface SnapshotReader extends AutoCloseable {
   /// The households that have a live pair.
   long population();
 
-  /// About how many live pairs there are, for choosing how to read.
-  long approximatePairs();
-
   /// How many households a segment holds. One that was never seen holds none.
   int size(int segment);
 

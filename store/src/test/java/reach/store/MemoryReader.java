@@ -68,11 +68,6 @@ final class MemoryReader implements SnapshotReader {
   }
 
   @Override
-  public long approximatePairs() {
-    return rows.size();
-  }
-
-  @Override
   public int size(int segment) {
     return keysOf(lists, segment).size();
   }

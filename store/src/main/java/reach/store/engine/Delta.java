@@ -94,7 +94,7 @@ record Delta(long first, long last, RecordIndex listIndex, RecordIndex rowIndex,
   }
 
   @Override
-  public RecordSource scan(TreeName order) {
-    return RecordSource.of(in(order));
+  public RecordSource scanLists() {
+    return RecordSource.of(lists());
   }
 }

@@ -37,7 +37,7 @@ record Flushed(Generation generation, long gained, List<Run> lists, List<Run> ro
   }
 
   @Override
-  public RecordSource scan(TreeName order) {
-    return RunScan.of(in(order));
+  public RecordSource scanLists() {
+    return RunScan.of(lists);
   }
 }

@@ -19,5 +19,5 @@ sealed interface Layer permits Delta, Flushed {
   /// Adds its lists or its rows to a reader's sum.
   void addTo(RangeReader reader, TreeName order);
 
-  RecordSource scan(TreeName order);
+  RecordSource scanLists();
 }

@@ -71,11 +71,6 @@ final class ViewReader implements SnapshotReader {
   }
 
   @Override
-  public long approximatePairs() {
-    return view.memory().totals().pairs();
-  }
-
-  @Override
   public int size(int segment) {
     return layers.counts(TreeName.LISTS).of(segment);
   }
@@ -135,7 +130,7 @@ final class ViewReader implements SnapshotReader {
   static Tally sumsOf(List<? extends Layer> layers) {
     RecordSource source =
         Merge.SUM.of(
-            layers.stream().map(layer -> layer.scan(TreeName.LISTS)).toList(),
+            layers.stream().map(Layer::scanLists).toList(),
             layers.stream().mapToLong(Layer::records).toArray());
     var tally = new Tally.Builder();
     while (source.has(1)) {
