@@ -19,9 +19,18 @@ These are single runs of 24 nodes on 20 cores, with 200M deep pairs, 60 planners
 | the same, and plans of over 500 picks start among the large queries if those have room | 31 | 1.7 | 5.6 | 2 | 664 |
 | the second row, but 3 at once | 39 | 1.5 | 2.6 | 0 | 204 |
 
+Later, on 32 idle cores with 80 planners, 2M changes a second and the memory that [the sketches](standing-sketch.md#on-a-cluster-they-lost) had held, the number mattered less. These are single runs on 200M pairs.
+
+| plans at once | wide: plans/s, p99 | deep: plans/s, p99 | acknowledgement p99, ms: wide, deep |
+|---|---|---|---|
+| 4 | 65, 1.9 | 59, 2.5 | 134, 181 |
+| **5**; the host was busy for the wide run | 61, 2.2 | 63, 2.4 | 222, 214 |
+| 6 | 71, 1.9 | 56, 2.8 | 161, 266 |
+| 8 | 73, 2.1 | 64, 2.7 | 225, 294 |
+
 ## The choice
 
-Gateways on one host divide its cores. Few plans at once seldom run out of memory, so the waiting was left out. An adaptive limit was not built. A solver sees only its own
+Gateways on one host divide its cores, which gives 3 and 5 in these two cases. Few plans at once seldom run out of memory, so the waiting was left out. An adaptive limit was not built. A solver sees only its own
 run queue, and one that is starved by its own ingest looks the same as one that runs too many plans.
 
 ## Wrong guesses

@@ -1,5 +1,7 @@
 # Standing sketches
 
+They were built, released in 0.4.0, and [removed](#on-a-cluster-they-lost). Commit `8be7bde` is the last that has them.
+
 ## The problem
 
 Every plan read all its columns, rows and counts from the shards: 5.6 rounds and 249 core-ms on wide data, and 10 rounds and 578 on flat.
@@ -67,7 +69,7 @@ The first three rows are from 200M pairs in the earlier store, with no changes a
 - **Saving less of a screen's sums between pages.** 161 ms against 171, while the shards' unchanged part moved by as much. It was not committed.
 - **Comparing with the shards in the same run.** The second asking finds the stores' caches warm, and looked up to twice as cheap. The tables compare separate runs.
 
-## Decision
+## The first decision
 
 Keep the sketch of everyone, and targets' own sketches: they lower the usual mix's cost, and cost nothing when every target is new.
 Hold upkeep to about 15% of each core. On a one-core solver at 2M changes a second, the gain is then about what the upkeep costs, but it comes off the shards and halves
@@ -79,6 +81,36 @@ Not built:
   one-core solver cannot afford however few targets it holds. Steps filtered by target at the shards would have to come first.
 - **Cutting only the touched cells at a narrow step.** A narrow step also hides new households, so the whole sketch is cut.
 - **Waiting for another plan's fill.** Two plans that miss the same cell at once both read it. Only a sketch's members are read by one at a time.
+
+## On a cluster they lost
+
+The figures above left out the stream, the collector and the network. The shards have since gained [a cache that outlives snapshots](live-reads.md#the-cache), which does much of the same job. So we ran
+80 planners with 2M changes a second on 24 nodes and 32 cores, with the sketches on and off. Each row is one run of 15 or 20 s, after 40 or 60 s of warm-up, with 8 plans at once in each of three gateways.
+
+| data | sketches | plans/s | p99, s | reads with no round | cores: shards' queries, solvers, stream | wait for sizes, ms |
+|---|---|---|---|---|---|---|
+| 200M wide | none | **63** | **2.9** | | 9.5, 3.6, 0.3 | 100 |
+| | as released; the host was busy | 49 | 4.1 | 29% | 6.4, 3.9, 0.9 | 438 |
+| | no limit on upkeep | 58 | 3.6 | 33% | 6.3, 4.2, 1.5 | 330 |
+| | that, and nine times the memory | 50 | 3.2 | 33% | 5.9, 4.0, 1.6 | 577 |
+| 200M deep | none | **55** | **3.9** | | 5.6, 6.1, under 0.3 | 69 |
+| | as released | 47 | 4.2 | 19% | 4.6, 5.8, 0.9 | 173 |
+| | no limit on upkeep | 47 | 4.0 | 24% | 4.2, 5.6, 1.1 | 299 |
+| | that, and nine times the memory | 31 | 6.0 | 39% | 2.6, 4.4, 2.2 | 742 |
+| 2B wide | none | 37 | **4.5** | | 11.9, 2.6, 0.3 | 205 |
+| | only the sketch of everyone | 37 | 5.1 | 33% | 10.2, 3.0, 0.3 | 294 |
+
+Two earlier pairs of runs on each shape of 200M, with 16 plans at once, had the same order of p99: 4.6 to 5.6 s with sketches, and 3.6 to 3.9 s without. On [98 one-core machines](cluster-runs.md#tried-and-not-kept) they made no difference to the plans a second.
+The run of all sketches on 2B pairs was lost, because ingest had stopped, probably on a full disk. Without ingest, and with every depth followed, it gave 76 plans a second, and the shards still spent 200 core-ms on each.
+
+- **They serve the cheap reads.** The dear ones are [narrow targets'](narrow-targets.md), which need most of the circle. That is too many changes to follow, and too many targets to hold.
+- **Every solver pays for every change,** and each warms its own copy. A shard's cache pays only for its own group, and grows with the machines.
+- **A warm plan is not cheap.** The prototype's 10 to 14 ms had columns ready in plain arrays, and no changes. Here unpacking, undoing and numbering them cost the solver as much as decoding a reply.
+
+**So they are gone,** with the pairs in the stream: 4,200 lines with their tests. Their memory went to running plans, and the shards' caches grew. Every plan again needs every group, which is a simpler promise.
+
+What we gave up: a cluster with little ingest probably gained a tenth to a quarter from them. And at 3 trillion pairs, a plan without a target needs so little of the circle that upkeep would be nearly free. A solver with tens of GB might then
+spare the shards' disks many reads. We could not measure that, and it is the reason to look at `8be7bde` again.
 
 ## The first prototype
 
