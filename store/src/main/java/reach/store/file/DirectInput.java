@@ -2,19 +2,25 @@ package reach.store.file;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
-/// Reads a file straight from the disk, so that it pushes nothing out of the page cache.
+/// Reads a file straight from the disk, so that it pushes nothing out of the page cache. For one
+/// thread.
 final class DirectInput extends InputStream {
   /// Reads start at multiples of this, which the disk's blocks must divide.
   private static final int BUFFER_BYTES = 1 << 19;
 
   private final FileChannel channel;
-  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+  private final Arena arena = Arena.ofConfined();
+
+  /// Given a buffer on the heap, JDK 25 leaks the aligned one that it reads through.
+  private final ByteBuffer buffer = arena.allocate(BUFFER_BYTES, BUFFER_BYTES).asByteBuffer();
+
   private long position;
 
   private DirectInput(FileChannel channel, long position) {
@@ -25,12 +31,12 @@ final class DirectInput extends InputStream {
   /// Fails on a file system that cannot read directly.
   static InputStream open(Path file, long from) throws IOException {
     var channel = FileChannel.open(file, StandardOpenOption.READ, directOption());
+    var input = new DirectInput(channel, from);
     try {
-      var input = new DirectInput(channel, from);
       input.fill();
       return input;
     } catch (IOException e) {
-      channel.close();
+      input.close();
       throw e;
     }
   }
@@ -70,6 +76,8 @@ final class DirectInput extends InputStream {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    try (arena) {
+      channel.close();
+    }
   }
 }
