@@ -4,9 +4,13 @@ import static reach.base.Checks.invariant;
 import static reach.base.Checks.require;
 import static reach.manifest.BlockId.COMMIT_WINDOW_MILLIS;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -35,6 +39,10 @@ final class BlockLog {
 
   private final List<Block> blocks = new ArrayList<>();
   private final Set<BlockId> live = new HashSet<>();
+
+  /// The snapshots of each log node's blocks, so that its audit need not read the whole log.
+  private final Map<String, LongSet> held = new HashMap<>();
+
   private final TreeMap<BlockId, Committed> recentCommits = new TreeMap<>();
   private long truncated;
   private long barredBeforeMillis;
@@ -74,8 +82,8 @@ final class BlockLog {
 
   /// Appends a block that has no [#earlierFate].
   long commit(Block block) {
-    invariant(live.add(block.id()), "a block would be committed twice");
-    blocks.add(block);
+    invariant(!live.contains(block.id()), "a block would be committed twice");
+    append(block);
     recentCommits.put(block.id(), new Committed(snapshot(), block.checksum()));
     return snapshot();
   }
@@ -86,8 +94,24 @@ final class BlockLog {
   }
 
   long appendEmpty() {
-    blocks.add(Block.EMPTY);
+    append(Block.EMPTY);
     return snapshot();
+  }
+
+  private void append(Block block) {
+    blocks.add(block);
+    if (block.addsPairs()) {
+      live.add(block.id());
+    }
+    block.holders().forEach(node -> heldBy(node).add(snapshot()));
+  }
+
+  private LongSet heldBy(String node) {
+    return held.computeIfAbsent(node, _ -> new LongOpenHashSet());
+  }
+
+  private Block at(long snapshot) {
+    return blocks.get((int) (snapshot - truncated - 1));
   }
 
   void advanceTime(long timeMillis) {
@@ -103,9 +127,13 @@ final class BlockLog {
     require(through <= snapshot(), "cannot truncate past the newest snapshot");
     // Stopping exactly at an origin would make the log look whole; see Progress#logIsWhole.
     if (through > truncated && !Restore.isOrigin(through)) {
-      var dropped = blocks.subList(0, (int) (through - truncated));
-      dropped.forEach(block -> live.remove(block.id()));
-      dropped.clear();
+      for (long snapshot = truncated + 1; snapshot <= through; snapshot++) {
+        live.remove(at(snapshot).id());
+        for (String node : at(snapshot).holders()) {
+          heldBy(node).remove(snapshot);
+        }
+      }
+      blocks.subList(0, (int) (through - truncated)).clear();
       truncated = through;
     }
   }
@@ -114,6 +142,7 @@ final class BlockLog {
   void restartAt(long origin) {
     blocks.clear();
     live.clear();
+    held.clear();
     truncated = origin;
   }
 
@@ -121,7 +150,18 @@ final class BlockLog {
     if (snapshot > truncated && snapshot <= snapshot()) {
       int index = (int) (snapshot - truncated - 1);
       blocks.set(index, blocks.get(index).withHolder(node));
+      heldBy(node).add(snapshot);
     }
+  }
+
+  /// The blocks that a node should keep, apart from some, oldest first.
+  List<Audit.Missing> missingFrom(String node, Set<BlockId> sound) {
+    return held.getOrDefault(node, LongSet.of())
+        .longStream()
+        .filter(snapshot -> !sound.contains(at(snapshot).id()))
+        .sorted()
+        .mapToObj(snapshot -> new Audit.Missing(snapshot, at(snapshot)))
+        .toList();
   }
 
   /// Whether the log does not name this block and never will.
@@ -167,8 +207,7 @@ final class BlockLog {
     var log = new BlockLog();
     log.truncated = in.readLong();
     log.barredBeforeMillis = in.readLong();
-    log.blocks.addAll(Block.readAll(in));
-    log.blocks.stream().filter(Block::addsPairs).forEach(block -> log.live.add(block.id()));
+    Block.readAll(in).forEach(log::append);
     for (int left = in.readCount(28); left > 0; left--) {
       log.recentCommits.put(BlockId.read(in), new Committed(in.readLong(), in.readInt()));
     }

@@ -4,7 +4,6 @@ import static reach.base.Checks.broken;
 import static reach.base.Checks.invariant;
 import static reach.base.Checks.require;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -330,15 +329,7 @@ public final class ManifestMachine implements StateMachine {
   }
 
   public synchronized Audit audit(Audit.Request files) {
-    var sound = new HashSet<>(files.sound());
-    var missing = new ArrayList<Audit.Missing>();
-    long snapshot = log.truncated();
-    for (Block block : log.page(0, Integer.MAX_VALUE).blocks()) {
-      snapshot++;
-      if (block.holders().contains(files.node()) && !sound.contains(block.id())) {
-        missing.add(new Audit.Missing(snapshot, block));
-      }
-    }
+    List<Audit.Missing> missing = log.missingFrom(files.node(), new HashSet<>(files.sound()));
     return new Audit(
         Stream.concat(files.sound().stream(), files.damaged().stream())
             .filter(log::isGarbage)
