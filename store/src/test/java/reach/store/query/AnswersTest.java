@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.question.Audience;
@@ -69,6 +72,43 @@ class AnswersTest {
         model.check(answers::answer, at, review);
         model.check(answers::answer, at, scenario.question(0, at));
       }
+    }
+  }
+
+  /// The store moves on just before a batch is handed over, so a scan's threads begin their reads
+  /// at different snapshots of the tables and the caches.
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void readingAheadKeepsItsSnapshotWhileTheStoreChanges(long seed) throws IOException {
+    Scenario scenario = new Scenario(seed, 10_000, 5_000);
+    PairModel model = scenario.changingModel(100, 1_500);
+    try (Store store = LsmStore.open(dir, "test/0")) {
+      Executor changing =
+          read -> {
+            advance(model, store);
+            Thread.startVirtualThread(read);
+          };
+      var ahead = new Batches.ReadAhead(3, 0, changing);
+      Answers answers = new Answers(store, "test/0", new ClauseCache(40_000), ahead);
+      model.feed(store, 10);
+      for (int turn = 0; turn < 12; turn++) {
+        long at = store.applied() - turn % 3;
+        model.check(answers::answer, at, scenario.review());
+        model.check(answers::answer, at, scenario.question(0, at));
+      }
+      assertThat(store.applied()).as("only reading ahead applies more").isGreaterThan(30);
+    }
+  }
+
+  private static void advance(PairModel model, Store store) {
+    model.feed(store, 1);
+    try {
+      if (store.applied() % 5 == 0) {
+        store.flush();
+        var _ = store.compact(0);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }
