@@ -3,7 +3,7 @@
 ## The problem
 
 A review of 0.3.0 found about 180 time constants in the server, nearly all private and many without a reason. The aim was a server with fewer
-time constants and fewer lines than 0.3.0's. It has fewer constants, and 42% more lines.
+time constants and fewer lines than 0.3.0's. It has fewer constants, and 44% more lines.
 
 ## Counting
 
@@ -22,6 +22,7 @@ count src/main/java/reach/{catalog,cluster,control,deputy,gateway,history,host,l
 | 0.3.0 without `history`, which an earlier count left out | 18,413 | 157 |
 | 0.4.0 | 26,621 | 199 |
 | with backups and the changes below | 28,143 | 134 |
+| 0.5.0 | 28,472 | 133 |
 
 In every tree this misses a handful of numbers that are passed straight to a library.
 
@@ -50,8 +51,13 @@ Each row is the net growth of the server's files in that feature's main commits.
 | Converting the replicas of 0.3.0 | 292 |
 | The access log, and a stop that finishes uploads | 218 |
 | Refusing batches that would save wrong pairs | 217 |
-| The changes in this entry | −295 |
-| All smaller changes | 921 |
+| Catalog reads without a log entry, and names pushed to gateways | 138 |
+| Pacing the scrub | 111 |
+| Splitting three classes that each did several jobs | 104 |
+| Loads that pass slow log nodes | 88 |
+| The changes under [The choice](#the-choice) | −295 |
+| Removing the standing sketches, which took 3,774 lines from all modules together | −300 |
+| All smaller changes | 1,109 |
 
 Getting under 0.3.0's size would take removing features or promises. The largest that a small cluster could do without are the defence against voters' old
 disks (`catalog.recovery.history`, about 1,400 lines) and the deputies (about 700). The first is a published guarantee, and the second was
@@ -61,6 +67,8 @@ disks (`catalog.recovery.history`, about 1,400 lines) and the deputies (about 70
 
 - I expected dead code. A scan of the compiled classes for methods that nothing calls found one in the server, and four that only tests call.
   The largest of those moved to the tests.
+- A second reading of the whole server looked for code that was dead or written twice, and left it larger. It found one field of a message that nobody read, a fallback
+  for 0.4.0, a method that only tests called, and two copies of the rule for choosing log nodes. Splitting `Voter`, `ManifestClient` and `ManifestMachine` added more than those took away.
 - I expected the four hedging policies, or `Signal`, `Watermark` and `LongPoll`, to overlap. They shared only the ranking above. Each of the others has a rule that
   no other has.
 - Jetty's decoder of query strings would have saved 15 lines in `Search`. On 400,000 random queries, 1,724 were refused by one decoder and not by the other, or were read
