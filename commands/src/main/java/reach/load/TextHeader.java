@@ -36,20 +36,28 @@ record TextHeader(
   private static final Pattern WORDS =
       Pattern.compile("(?i)[\\p{L}_ -]+(md5|sha-?1|sha-?256)?[\\p{L}_ -]*|md5|sha1");
 
+  /// A comment, or one cell that has a space or ends in a colon.
+  private static final Pattern TITLE = Pattern.compile("#.*|[^{,\t;| ]*( [^,\t;|]*|:)");
+
   /// How many bytes the whole lines at the start of a slow pipe take, or 0 if they are too few to
-  /// find the header. Only the next line can tell whether a lone word is a header or a household.
+  /// find the header. Only the next line can tell whether a lone word is a header or a household,
+  /// and a header may still follow what looks like a title.
   static int usableLines(byte[] start) {
     int end = start.length;
     while (end > 0 && start[end - 1] != '\n') {
       end--;
     }
     List<String> lines =
-        new String(start, 0, end, UTF_8).lines().filter(line -> !line.isBlank()).limit(2).toList();
+        new String(start, 0, end, UTF_8)
+            .lines()
+            .filter(line -> !line.isBlank())
+            .map(line -> line.replaceAll("[\"\uFEFF]", "").strip())
+            .limit(MOST_TITLE_LINES + 2)
+            .toList();
+    List<String> rest = lines.stream().dropWhile(TITLE.asMatchPredicate()).toList();
     boolean tooFew =
-        lines.isEmpty()
-            || (lines.size() == 1
-                && WORDS.matcher(lines.getFirst().replaceAll("[\"\uFEFF]", "")).matches());
-    return tooFew ? 0 : end;
+        rest.isEmpty() || (rest.size() == 1 && WORDS.matcher(rest.getFirst()).matches());
+    return tooFew && lines.size() <= MOST_TITLE_LINES + 1 ? 0 : end;
   }
 
   /// The delimiter is the one that splits a line into the wanted column names.

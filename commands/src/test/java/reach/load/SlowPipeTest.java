@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reach.base.Reason;
 import reach.base.Refusal;
 
@@ -66,6 +67,19 @@ class SlowPipeTest {
     write("1/");
     assertThat(load.join().errors()).singleElement().asString().contains("subscriber");
     assertThat(saved).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Export 2027-01-06/", "#a,b/Report:/", "Export 1/Page 1//"})
+  void aTitleWaitsForItsHeader(String title) throws IOException {
+    var load = start(csv -> Loaded.save(csv, saved), "--segment=a");
+    write(title);
+    linger();
+    write("household/1/");
+    await().atMost(PATIENCE).until(() -> !saved.isEmpty());
+    producer.close();
+    assertThat(load.join().errors()).isEmpty();
+    assertThat(saved).containsExactly("a>1");
   }
 
   @Test
