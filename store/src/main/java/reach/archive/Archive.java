@@ -17,16 +17,18 @@ import reach.base.Refusal;
 
 /// The backups in one place. Safe to share between threads.
 ///
-///     chunks/ab/ab12…                       a [Chunk]
-///     backups/SERIES-SNAPSHOT-CLUSTER       a [Backup]
+///     chunks/ab/ab12…                               a [Chunk]
+///     backups/SERIES-SNAPSHOT-CLUSTER.TURN.DIGEST   a [Backup]
 ///
 /// The newest backup is the one with the highest series, and then snapshot. The series rises
 /// whenever another cluster begins to use the place. So no clock decides, and nor does the order in
-/// which overlapping backups finish.
+/// which overlapping backups finish. The turn orders the backups of one snapshot. The digest keeps a
+/// list from ever replacing a different one, since a [prune][Pruning] may have taken its chunks.
 public final class Archive implements AutoCloseable {
   static final String CHUNKS = "chunks";
   private static final String BACKUPS = "backups";
-  private static final Pattern LIST_NAME = Pattern.compile("(\\d{6})-(\\d{19})-([\\w-]+)");
+  private static final Pattern LIST_NAME =
+      Pattern.compile("(\\d{6})-(\\d{19})-([\\w-]+)\\.(\\d{6,18})\\.([0-9a-f]{16})");
   private static final int MAX_LIST_BYTES = 64 << 20;
 
   private interface Access<T> {
@@ -37,9 +39,17 @@ public final class Archive implements AutoCloseable {
     void make() throws IOException;
   }
 
-  record ListName(long series, long snapshot, String cluster) {
+  record ListName(long series, long snapshot, String cluster, long turn, String digest) {
     String path() {
-      return String.format(Locale.ROOT, "%s/%06d-%019d-%s", BACKUPS, series, snapshot, cluster);
+      return String.format(
+          Locale.ROOT,
+          "%s/%06d-%019d-%s.%06d.%s",
+          BACKUPS,
+          series,
+          snapshot,
+          cluster,
+          turn,
+          digest);
     }
   }
 
@@ -86,12 +96,21 @@ public final class Archive implements AutoCloseable {
 
   /// Makes a backup exist. All that it names must be saved.
   void finish(Backup backup) {
+    List<ListName> lists = lists();
     long series =
-        lists().stream()
+        lists.stream()
             .reduce((_, later) -> later)
             .map(newest -> newest.series() + (newest.cluster().equals(backup.cluster()) ? 0 : 1))
             .orElse(1L);
-    put(new ListName(series, backup.snapshot(), backup.cluster()).path(), backup.toBytes());
+    byte[] content = backup.toBytes();
+    String digest = Chunk.of(content).sha256().substring(0, 16);
+    long turn =
+        lists.stream()
+            .filter(list -> list.series() == series && list.snapshot() == backup.snapshot())
+            .reduce((_, later) -> later)
+            .map(last -> last.turn() + (last.digest().equals(digest) ? 0 : 1))
+            .orElse(1L);
+    put(new ListName(series, backup.snapshot(), backup.cluster(), turn, digest).path(), content);
   }
 
   /// The same in a place that may be pruned.
@@ -149,11 +168,14 @@ public final class Archive implements AutoCloseable {
                 new ListName(
                     Long.parseLong(parts.group(1)),
                     Long.parseUnsignedLong(parts.group(2)),
-                    parts.group(3)))
+                    parts.group(3),
+                    Long.parseLong(parts.group(4)),
+                    parts.group(5)))
         .sorted(
             comparingLong(ListName::series)
                 .thenComparingLong(ListName::snapshot)
-                .thenComparing(ListName::cluster))
+                .thenComparingLong(ListName::turn)
+                .thenComparing(ListName::path))
         .toList();
   }
 

@@ -177,6 +177,44 @@ class PruningTest {
     assertThat(succeeded).isBetween(1, seeds - 1);
   }
 
+  @Test
+  void aBackupThatStallsDuringAPruneLeavesAnEarlierOneOfItsSnapshotWhole() {
+    int brokenLists = 0;
+    for (int steps = 0; steps < 20; steps++) {
+      Path folder = dir.resolve("steps-" + steps);
+      Archive archive = open(folder);
+      backUp(archive, 2, "before a merge");
+      var backup = new Turns(step -> backUp(open(folder, step), 2, "merged"));
+      backup.take(steps);
+      var _ = new Pruning(archive).run(1, false);
+      List<Archive.ListName> kept = archive.lists();
+      List<String> contents = restore(archive, 2);
+      backup.take(Integer.MAX_VALUE);
+
+      if (!backup.done.isCompletedExceptionally()) {
+        assertThat(restore(archive, 2)).containsExactly("merged");
+        continue;
+      }
+      if (!archive.lists().equals(kept)) {
+        brokenLists++;
+        assertThatThrownBy(() -> restore(archive, 2)).hasMessageContaining("is missing");
+        archive.delete(archive.lists().getLast().path());
+      }
+      assertThat(restore(archive, 2)).as("stalled after %d steps", steps).isEqualTo(contents);
+    }
+    assertThat(brokenLists).isPositive();
+  }
+
+  @Test
+  void theLastBackupOfASnapshotIsTheNewestAndARepeatAddsNone() {
+    Archive archive = open(dir);
+    for (String content : List.of("a", "b", "b", "c", "a")) {
+      backUp(archive, 1, content);
+      assertThat(restore(archive, 1)).containsExactly(content);
+    }
+    assertThat(archive.lists()).hasSize(4);
+  }
+
   /// Work on another thread, which does only as many steps as it is given.
   private static final class Turns {
     private final Semaphore waiting = new Semaphore(0);
