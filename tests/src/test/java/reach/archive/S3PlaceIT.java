@@ -40,7 +40,7 @@ class S3PlaceIT {
   void theNewestBackupIsFoundPastTheFirstPageOfAListing() {
     LongStream.range(0, 1_001)
         .parallel()
-        .mapToObj("many/backups/000001-%019d-a"::formatted)
+        .mapToObj("many/backups/000001-%019d-a.000001.0123456789abcdef"::formatted)
         .forEach(
             key ->
                 server
