@@ -67,6 +67,9 @@ The tail fell by a third or more in every pair, and throughput did not clearly m
 | 98, 17 | 20B deep | `2648c36` with `57b9d3c`; `297ceb6` | 2.5; 1.0 | 128; 91 | Replicas could not keep up with the changes. Scrubbing took a third of the slowest ones' cores. |
 | 996, 200 | 2B wide; deep | `297ceb6` | 62; 42 | 4.1; 7.2 | No role was over half busy at the median. |
 
+On 98 nodes with 2B pairs, the wide run had a median of 1.8 s, and 18 plans a second with a p99 of 9.3 s for new targets. The deep one had 2.1 s, and 26 with 8.6 s. They loaded at 8.0M and 5.6M pairs a second.
+[A later entry](dense-replicas.md) takes up the 20B.
+
 ## What each change gained
 
 | change | evidence |

@@ -54,6 +54,24 @@ Both began cold, with their filters to rebuild, and fell 26 and 16 s behind in t
 
 `--dense` is an option because gateways are what limits plans at 2B pairs. [The manual](../docs/scale.md#ten-times-the-data) has the run on 100 machines.
 
+## On 100 machines
+
+There was one run, of about 87 core-hours. Warm, it gave 11 plans a second and a p99 of 21 s, against 1 and 91 s before. The planner had also changed in between, so not all of that is this entry's.
+Applying took 15 to 35% of most replicas' cores, and they still read 10 to 30 MB a second, since a whole node held 1.4 to 1.7 GB of anonymous memory. Rounds to the shards were over half of a wait, and the slowest group's three
+replicas were saturated while the gateways were two thirds busy.
+
+The run found two faults, which spoiled the measurement straight after the load.
+
+| what we saw | cause | change |
+|---|---|---|
+| Eight shard nodes were killed for memory, with heaps of 1 GB. | Our new direct reads went into a buffer on the heap. JDK 25 reads through an aligned temporary one, and drops that without freeing it unless `malloc` happened to align it. One node held 1.9 GB of them. | The scrub reads into native memory of its own. |
+| The load fell from 17M pairs a second to under 4M, and the leader's core was full. | Two slow replicas kept 34,000 blocks in the log. Each of 80 log nodes' audits read them all, under the manifest's lock. | The manifest indexes blocks by holder. The load was back at 17M after the voters restarted with it. But it had begun to recover as the log shrank, so **the gain is not shown.** |
+
+No test covers the leak, and the runs of one store did not show it. It needs files of over half the memory, and bad luck with `malloc`.
+
+While the leader was saturated and three log nodes were dead, `status` once said that no node held a block, and that batches were refused. The block's three holders were up, the message was gone within half a minute, and the load
+ended with every batch acknowledged. We did not find the cause. A holder counts only while its last audit found nothing missing, so audits that raced with new blocks are the likely one.
+
 ## Not built
 
 | idea | why not |
@@ -65,4 +83,5 @@ Both began cold, with their filters to rebuild, and fell 26 and 16 s behind in t
 ## Wrong guesses
 
 - We had put the miss down to the CPU that a change costs. With the lists cached, 83,000 a second take a seventh of a core.
+- We took the direct reads for harmless because one store ran clean. A rehearsal on five machines stopped too early to show the leak.
 - We had [found](ingest-cost.md) that G1 costs a shard node page cache. That was with the gateways' settings, which are chosen to grow the heap.
