@@ -336,3 +336,59 @@ A leader that was left running on 0.4.0 lost office and was shown as down, while
 | `StepTest.narrowedAndMergedStepsHoldExactlyTheChangesOnTheirArc` | `StepTest.mergedStepsHoldExactlyTheirGroupsChanges`. `StoreContract` now wants every step to equal the model's byte for byte, with no cut allowed. |
 | `SolverTest.planSucceedsWithoutAShardOnlyFromWhatIsHeldOfTheNewestSnapshot` | `planWithoutAShardIsRefusedByNameEvenIfItWasJustAnswered`, which wants the 503 where that one wanted an answer. `CompletenessIT` now also asks its count once before it kills the shards. |
 | the simulation's check of a step's pairs | It was the only check that would notice one group twice in place of another. Each simulated group now adds its own power of two to a step's sums, which shows that on every step. |
+
+### Were the changed tests as strict?
+
+A second reading compared every test that changed after `4be2910` with its earlier form. The harness's code changed only in a comment, and the simulation keeps its limits and seeds.
+
+| test | finding |
+|---|---|
+| `CatalogFaultTest`, `RollbackIT` | Split, with every assertion kept. |
+| `ScenarioTest` | An exact count of polls became an upper bound. It now also wants no hedge, idle or busy, which is what the count stood for. |
+| `QuerySchedulerTest` | **Its bound on memory is looser,** by an eighth of the heap. The plans' share grew by just that much. |
+| `WarmAnswersTest` | It starts half as many queries inside others as the test that it replaced. |
+| `AnswersTest` | Nothing read ahead while the store changed. A new case does, and fails if the other threads read the newest snapshot. |
+
+## The check of 0.5.0
+
+Each run had 8 nodes on 8 cores of its own, of a 32-core virtual machine that ran other work on the rest. Seed 303 shared its cores with another test for its first 80 s.
+`d0a7946` is the frozen build. `d4c4056` adds the repair of pruning below, and one of the loader. All but seed 1 had `--planners 20 --think-ms 1000 --changes add,remove,mix,replace,delete,erase`.
+The options of the earlier seeds 124 and 202 were not written down, so these follow their descriptions and may differ.
+
+**No run gave a wrong answer, lost a change or failed to recover. Three broke `SHORT_WAIT`, the standard run among them.** None was repeated, and no answer was left unjudged.
+
+| commit | options | faults | answers judged | worst error; quality | outcome |
+|---|---|---|---|---|---|
+| `a04d4e4` | `--seed 124 --minutes 4 --groups 72 --faults damaged_files,rollout,pause_one` | 6 | 7,248 | 0.60%; 99.3% | **`SHORT_WAIT` once,** 12.4 s against 4.0. A damaged node was whole again within 81 s. |
+| `a04d4e4` | `--seed 202 --minutes 9 --long-tail --comparers 2 --restores 2` | 16 | 49,623 | 0.87%; 99.0% | Passed, with 49 finished backups. |
+| `a04d4e4` | `--seed 301 --minutes 7 --groups 2 --households 3600000 --comparers 2` | 14 | 20,658 | 0.96%; 99.1% | **`SHORT_WAIT` once,** 4.4 s against 3.7. |
+| `d0a7946` | `--seed 1 --minutes 30 --planners 80` | 55 | 83,241 | 0.93%; 98.8% | **`SHORT_WAIT` twice,** 5.7 and 5.6 s against 4.5. |
+| `d0a7946` | `--seed 302 --minutes 6 --comparers 2 --restores 1` | 12 | 18,598 | 0.93%; 99.2% | Passed, with 29 finished backups. |
+| `d0a7946` | `--seed 303 --minutes 4 --upgrade-from` 0.3.0 | 9 and the upgrade | 7,692 | 0.78%; 99.2% | Passed. |
+| `d4c4056` | `--seed 304 --minutes 4 --restores 1` | 10 | 13,998 | 0.57%; 99.2% | Passed, with 18 finished backups. |
+
+Seed 301 was sized for reading ahead: those threads used 20 core-seconds, and 5,483 answers were asked for again at another gateway. At `d0a7946` the simulation passed seeds 1000 to 1299 on 7 nodes, and 10 seeds on 48.
+
+### The long waits
+
+**In seeds 124 and 301, the wait was one of the run's first plans,** sent to cold JVMs 2 s before the first pause. To tell the two causes apart, we ran seed 124's load with no fault for 70 s, and then paused nodes.
+With no fault the first plans took up to 10.5 s. The cores were 99% busy, and about two fifths of that was compiling. The three later pauses had no wait over 1.3 s. Seed 301 had no such control.
+
+**In seed 1, both waits were spent at a gateway that nearly all the planners were waiting for.** A planner asks again at once, so the planners collect at the slower gateway. Its waits were about 3 s as each kill began, and the other's were 0.1 to 0.3 s while it was up.
+They passed 5 s while the killed node's new JVM started on the same cores. So they grew by under 3 s. The check compares with the p99 of calls that fit between faults, and those gaps last 2 s, so it cannot see a standing queue.
+
+The promise needs spare CPU, and this run had none. But the same seed passed at `1b0df54` on 10 cores, with 134,767 answers. Since then the standing sketches have gone, and a gateway here runs 3 plans at once where it ran 4.
+**We did not measure how much of the difference is the cores, and how much those changes.**
+
+### A stalled backup could destroy a finished one
+
+Reading found this, and a test that stalls a backup at each step showed it. If a prune ran just before a backup wrote its list, that list had lost its chunks, and it replaced the list of an earlier backup of the same snapshot.
+[Lists now have distinct names](backup.md), and `PruningTest` has the case.
+
+### Upgrades under load
+
+Six nodes of 0.3.0 held about 6 million pairs. Four producers and three planners were at work when the cluster was stopped, or in a second trial killed. `d0a7946` was ready after 30 and 19 s.
+All 441 batches that were acknowledged under that load were there, and the 13 that got no answer were absent. Every segment's size and exact count equalled an independent model's. A token and the sketch's seed carried over, and an old pin got 410.
+
+Each cluster then replaced a segment with 2.6 million households and again with 50,000, and erased 98,000 households. Two shard nodes were killed within a second of each change's acknowledgement.
+All 1,793 exact counts made meanwhile, pinned or not, were right for their snapshots. We did not confirm that a kill fell between two parts of a snapshot. `CrashTest` does that in one process.
