@@ -11,10 +11,10 @@ import reach.cluster.Role;
 /// Their snapshots also age, and the shards must undo every later change for them. A plan that
 /// waits in the queue costs nothing. See journal/plans-at-once.md.
 public final class Concurrency {
-  /// A plan leaves its core idle during each round, so even one core needs several.
-  private static final int LEAST_ON_A_MACHINE = 4;
+  /// A plan leaves its core idle during each round, so even one core needs several. And a gateway
+  /// must be able to take over the planners of a neighbour that fails.
+  private static final int LEAST = 4;
 
-  private static final int LEAST = 3;
   private static final int MOST = 16;
 
   private Concurrency() {}
@@ -30,7 +30,6 @@ public final class Concurrency {
             .toList();
     long gateways = here.stream().filter(member -> member.has(Role.GATEWAY)).count();
     boolean shared = here.stream().anyMatch(member -> member.has(Role.SHARD));
-    int onMachine = Math.max(LEAST_ON_A_MACHINE, shared ? cores / 2 : cores);
-    return Math.clamp(onMachine / gateways, LEAST, MOST);
+    return Math.clamp((shared ? cores / 2 : cores) / gateways, LEAST, MOST);
   }
 }

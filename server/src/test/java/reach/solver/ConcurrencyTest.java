@@ -27,7 +27,7 @@ class ConcurrencyTest {
             member("g2", "a", Role.GATEWAY),
             member("s", "a", Role.SHARD));
     assertThat(Concurrency.plansAtOnce(SELF, members, 32)).isEqualTo(5);
-    assertThat(Concurrency.plansAtOnce(SELF, members, 2)).isEqualTo(3);
+    assertThat(Concurrency.plansAtOnce(SELF, members, 2)).isEqualTo(4);
   }
 
   private static Member member(String name, String host, Role role) {
