@@ -378,7 +378,8 @@ With no fault the first plans took up to 10.5 s. The cores were 99% busy, and ab
 They passed 5 s while the killed node's new JVM started on the same cores. So they grew by under 3 s. The check compares with the p99 of calls that fit between faults, and those gaps last 2 s, so it cannot see a standing queue.
 
 The promise needs spare CPU, and this run had none. But the same seed passed at `1b0df54` on 10 cores, with 134,767 answers. Since then the standing sketches have gone, and a gateway here runs 3 plans at once where it ran 4.
-**We did not measure how much of the difference is the cores, and how much those changes.**
+So we put the least back to 4 (`56e4e67`), and ran seed 1 with 80 planners for 14 minutes beside `4be2910`, on 10 cores each. Both kept every promise through 32 faults. **That is not the standard run, which has not passed on 0.5.0.**
+The new build answered 46,789 plans and the old one 67,492. The harness's data is small and its questions recur, which suited the standing sketches, so their removal is the likely cause.
 
 ### A stalled backup could destroy a finished one
 

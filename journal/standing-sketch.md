@@ -109,7 +109,7 @@ The run of all sketches on 2B pairs was lost, because ingest had stopped, probab
 
 **So they are gone,** with the pairs in the stream: 4,200 lines with their tests. Their memory went to running plans, and the shards' caches grew. Every plan again needs every group, which is a simpler promise.
 
-What we gave up: a cluster with little ingest probably gained a tenth to a quarter from them. And at 3 trillion pairs, a plan without a target needs so little of the circle that upkeep would be nearly free. A solver with tens of GB might then
+What we gave up: small data with little ingest gained from them. The fault harness now gets [three tenths fewer plans](fault-tests.md#the-long-waits) on the same number of cores. And at 3 trillion pairs, a plan without a target needs so little of the circle that upkeep would be nearly free. A solver with tens of GB might then
 spare the shards' disks many reads. We could not measure that, and it is the reason to look at `8be7bde` again.
 
 ## The first prototype
