@@ -11,24 +11,29 @@ import reach.sketch.Sketch;
 
 /// A stretch of a read that can be asked of the shards in one round, or split if it is too heavy.
 sealed interface Page {
+  /// A page's bounds, in ordinary pages' weights.
+  ///
+  /// @param full it is split if it weighs more
+  /// @param least the groups may send this much in all, however low the guess is
+  /// @param most they may send up to this much, in case the guess is low
+  record Room(double full, double least, double most) {
+    static final Room COLUMNS = new Room(1, 1 / 3.0, 1.5);
+
+    /// Every page of a target's columns may scan all its rows, so these pages are larger. And
+    /// rivals can lie wholly inside a target, and be far longer than their guesses.
+    static final Room TARGET_COLUMNS = new Room(2, 1, 2.25);
+
+    /// Rows that do not fit cost a round, but no work is wasted.
+    static final Room ROWS = new Room(1, 1 / 3.0, 1);
+  }
+
   /// A guess at its sketch's weight.
   double weight();
 
   /// The most that one household can add to a group's sketch beyond its fair share.
   int unevenness();
 
-  /// It is split if it weighs more than this many ordinary pages.
-  default double fullAt() {
-    return 1;
-  }
-
-  /// How many full pages' weight the groups may send in all, however low the guess is.
-  default double leastRoom() {
-    return 1 / 3.0;
-  }
-
-  /// How many full pages' weight the groups may send in all, in case the guess is low.
-  double mostRoom();
+  Room room();
 
   Question question(int maxWeight);
 
@@ -52,21 +57,9 @@ sealed interface Page {
       return to - from;
     }
 
-    /// Every page of a target's columns may scan all its rows, so these pages are larger.
     @Override
-    public double fullAt() {
-      return read.audience().isSelective() ? 2 : 1;
-    }
-
-    /// Rivals can lie wholly inside a target, and be far longer than their guesses.
-    @Override
-    public double leastRoom() {
-      return read.audience().isSelective() ? 1 : 1 / 3.0;
-    }
-
-    @Override
-    public double mostRoom() {
-      return read.audience().isSelective() ? 2.25 : 1.5;
+    public Room room() {
+      return read.audience().isSelective() ? Room.TARGET_COLUMNS : Room.COLUMNS;
     }
 
     @Override
@@ -120,10 +113,9 @@ sealed interface Page {
       return Math.min(read.cap(), MAX_UNEVENNESS);
     }
 
-    /// Rows that do not fit cost a round, but no work is wasted.
     @Override
-    public double mostRoom() {
-      return 1;
+    public Room room() {
+      return Room.ROWS;
     }
 
     /// The same households with every row left out.

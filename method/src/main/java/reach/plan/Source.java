@@ -196,7 +196,7 @@ final class Source {
     List<? extends Page> parts = splitFor(page, page.weight());
     if (parts.isEmpty()) {
       double pages = GUESS_MARGIN * page.weight() / pageWeight;
-      double room = pageWeight * Math.clamp(pages, page.leastRoom(), page.mostRoom());
+      double room = pageWeight * Math.clamp(pages, page.room().least(), page.room().most());
       int slack = Math.min(page.unevenness(), pageWeight / shards.groups());
       int share = (int) (room / shards.groups()) + slack;
       List<Sketch> sketches = fetch(page, share, (long) share * shards.groups());
@@ -217,7 +217,7 @@ final class Source {
   }
 
   private List<? extends Page> splitFor(Page page, double weight) {
-    double most = page.fullAt() * pageWeight;
+    double most = page.room().full() * pageWeight;
     return weight <= most
         ? List.of()
         : page.split((int) Math.min(64, Math.ceil(1.25 * weight / most)));

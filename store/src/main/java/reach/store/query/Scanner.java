@@ -88,7 +88,7 @@ final class Scanner {
             to = endOfBatch(sizes, from, most);
             long parts = Math.ceilDiv(to - from == 1 ? sizes[from] : 1, most);
             int[] some = Arrays.copyOfRange(segments, from, to);
-            addLists(batches, some, buckets, parts, visiting(from, to, visitor));
+            queueLists(batches, some, buckets, parts, visiting(from, to, visitor));
           }
         });
   }
@@ -112,7 +112,7 @@ final class Scanner {
   }
 
   /// @param wantedParts how many parts to cut each range of buckets into
-  private static void addLists(
+  private static void queueLists(
       Batches batches,
       int[] segments,
       BitSet buckets,
@@ -150,7 +150,7 @@ final class Scanner {
         batches ->
             households.forEachBatch(
                 numbers ->
-                    addRows(
+                    queueRows(
                         batches,
                         numbers,
                         (place, segments, from, to) -> {
@@ -162,10 +162,10 @@ final class Scanner {
 
   /// Visits distinct households' rows in their order, each whole, as if they were lists.
   void rows(int[] households, ListVisitor visitor) {
-    scan(batches -> addRows(batches, households, visitor));
+    scan(batches -> queueRows(batches, households, visitor));
   }
 
-  private void addRows(Batches batches, int[] households, ListVisitor visitor) {
+  private void queueRows(Batches batches, int[] households, ListVisitor visitor) {
     int[] degrees = reader.approximateDegrees(households);
     for (int from = 0, to; from < households.length; from = to) {
       to = endOfBatch(degrees, from, BATCH_PAIRS);
