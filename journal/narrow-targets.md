@@ -11,8 +11,8 @@ lists of places and the newcomers are under a third of the questions. They scann
 
 ## Measurements
 
-17 nodes on 16 cores held 800M wide pairs in two groups, and took 500,000 changes a second. Twelve planners asked the standard mix, without standing sketches. Each row is one run of 15 s after 30 s of warm-up, on
-new questions. Other work ran on the machine's other cores, and equal settings differed by about 8%. The last column is the longest run of a plan of 1,000 picks.
+17 nodes on 16 cores held 800M wide pairs in two groups, and took 500,000 changes a second. Twelve planners asked the standard mix, without standing sketches. Each row is one run of 15 s after 30 s of warm-up. No question
+was asked twice, but all but one in twenty had a target that others share. **None of these changes was timed by itself with every target new.** Other work ran on the machine's other cores, and equal settings differed by about 8%. The last column is the longest run of a plan of 1,000 picks.
 
 | | shards' core-ms a plan | plans/s | longest run, s |
 |---|---|---|---|
@@ -30,6 +30,8 @@ new questions. Other work ran on the machine's other cores, and equal settings d
 - **The pages** cut the pairs scanned for a plan's first full read from 3.2M to 2.2M. Their gain in CPU is within the noise. They also replace a special case that dropped guesses in the middle of a read.
 
 The larger caches are only for nodes with four cores or more. On a one-core machine that holds more than its memory, the page cache is worth more.
+
+The losing rows were switches in a scratch copy, and were never committed.
 
 ## What is left
 
