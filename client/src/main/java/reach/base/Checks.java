@@ -20,11 +20,15 @@ public final class Checks {
   }
 
   /// Stops the node. Write `throw broken(...)`, since outside a node this returns.
+  public static BrokenInvariant broken(String detail) {
+    return fatal(new BrokenInvariant(detail));
+  }
+
+  /// Stops the node, for a fault that only a restart mends. Write `throw fatal(...)`.
   ///
   /// A node halts in its handler of uncaught exceptions. The error is handed to that handler here,
   /// because futures and some libraries catch even errors.
-  public static BrokenInvariant broken(String detail) {
-    var failure = new BrokenInvariant(detail);
+  public static <E extends Error> E fatal(E failure) {
     Thread thread = Thread.currentThread();
     thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
     return failure;

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.names.NameList;
+import reach.wire.Checksum;
 
 /// A queue of the names that a batch would add, which must wait until the whole batch is known to
 /// be good. They can take 256 MB, so all but the first few lists wait in a temporary file.
@@ -46,10 +47,11 @@ final class NewNames implements AutoCloseable {
       return;
     }
     try {
-      for (var bytes = ByteBuffer.wrap(packed); bytes.hasRemaining(); ) {
+      byte[] sealed = Checksum.seal(packed);
+      for (var bytes = ByteBuffer.wrap(sealed); bytes.hasRemaining(); ) {
         file().write(bytes);
       }
-      spilledLengths.add(packed.length);
+      spilledLengths.add(sealed.length);
     } catch (IOException e) {
       throw diskFailed(e);
     }
@@ -61,9 +63,9 @@ final class NewNames implements AutoCloseable {
     }
     try {
       int length = spilledLengths.remove();
-      byte[] packed = Channels.newInputStream(file().position(readOffset)).readNBytes(length);
+      byte[] sealed = Channels.newInputStream(file().position(readOffset)).readNBytes(length);
       readOffset += length;
-      return NameList.unpack(packed);
+      return NameList.unpack(Checksum.unseal(sealed, "the batch's file on this gateway's disk"));
     } catch (IOException e) {
       throw diskFailed(e);
     }

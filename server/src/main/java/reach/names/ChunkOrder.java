@@ -48,13 +48,13 @@ final class ChunkOrder {
   private int gallop(int from, SortedPrefixes prefixes, int prefix, int atLeast) {
     int low = from;
     int high = from;
-    for (int step = 1; high < CHUNK && prefixes.compare(span(high), prefix) < atLeast; step *= 4) {
+    for (int step = 1; high < CHUNK && prefixes.compare(name(high), prefix) < atLeast; step *= 4) {
       low = high + 1;
       high = Math.min(CHUNK, high + step);
     }
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (prefixes.compare(span(middle), prefix) < atLeast) {
+      if (prefixes.compare(name(middle), prefix) < atLeast) {
         low = middle + 1;
       } else {
         high = middle;
@@ -63,8 +63,8 @@ final class ChunkOrder {
     return low;
   }
 
-  private long span(int rank) {
-    return text.span(first + order[rank]);
+  private byte[] name(int rank) {
+    return text.bytes(first + order[rank]);
   }
 
   /// Sorts names that share their first `depth` bytes, as primitive keys: five more bytes, how many
@@ -72,10 +72,10 @@ final class ChunkOrder {
   private void sort(long[] keys, int from, int to, int depth) {
     for (int i = from; i < to; i++) {
       int index = (char) keys[i];
-      long span = text.span(first + index);
-      int remaining = NameText.length(span) - depth;
+      byte[] name = text.bytes(first + index);
+      int remaining = name.length - depth;
       long mask = -1L << (Byte.SIZE * (Long.BYTES - Math.min(remaining, KEY_BYTES)));
-      long digits = (text.word(span, depth) & mask) >>> 1;
+      long digits = (NameWords.word(name, depth) & mask) >>> 1;
       keys[i] = digits | (long) Math.min(remaining, KEY_BYTES + 1) << CHUNK_BITS | index;
     }
     Arrays.sort(keys, from, to);

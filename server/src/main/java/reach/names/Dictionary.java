@@ -30,10 +30,8 @@ public final class Dictionary implements AutoCloseable {
   private final Coalescer.Read<Long> logLength;
 
   Dictionary(Path dir, Catalog catalog, int capacity) throws IOException {
-
-    long textBytes = (long) capacity * NameList.MAX_NAME_BYTES + NameText.SLACK_BYTES;
-    text = new ScratchFile(dir, textBytes, arena);
-    locators = new ScratchFile(dir, (long) capacity * Integer.BYTES, arena);
+    text = new ScratchFile(dir, (long) capacity * NameList.MAX_NAME_BYTES, arena);
+    locators = new ScratchFile(dir, (long) capacity * NameText.LOCATOR_BYTES, arena);
     table = new NameTable(text, locators, capacity, arena);
     follower = new Follower(catalog, table);
     interner = new Interner(catalog, table, follower);

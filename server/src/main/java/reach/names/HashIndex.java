@@ -88,7 +88,7 @@ final class HashIndex {
       for (int at = hash; (slot = page.slot(at)) != 0; at++) {
         if (hashIn(slot) == hash) {
           VarHandle.acquireFence();
-          if (text.matches(text.span(numberIn(slot)), name, offset, length)) {
+          if (text.matches(numberIn(slot), name, offset, length)) {
             return numberIn(slot);
           }
         }

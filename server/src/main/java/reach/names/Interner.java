@@ -75,6 +75,7 @@ final class Interner {
   }
 
   private void append(NameList claimed, Deadline deadline) throws InterruptedException {
+    int room = table.capacity() - table.size();
     // Another claim may have settled between the caller's look-up and its own claim.
     int[] numbers = table.findAll(claimed);
     var missing = new NameList();
@@ -86,7 +87,7 @@ final class Interner {
     if (missing.size() == 0) {
       return;
     }
-    if (missing.size() > table.capacity() - table.size()) {
+    if (missing.size() > room) {
       throw new Refusal(
           Reason.TOO_LARGE,
           String.format(

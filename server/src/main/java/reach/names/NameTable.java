@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.lang.foreign.Arena;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
@@ -58,12 +59,12 @@ final class NameTable implements Names {
 
   @Override
   public String name(int segment) {
-    return new String(text.bytes(text.checkedSpan(segment)), UTF_8);
+    return new String(text.bytes(segment), UTF_8);
   }
 
   @Override
   public int compare(int left, int right) {
-    return text.compare(text.checkedSpan(left), text.checkedSpan(right));
+    return Arrays.compareUnsigned(text.bytes(left), text.bytes(right));
   }
 
   @Override
@@ -85,24 +86,19 @@ final class NameTable implements Names {
   int[] findAll(NameList names) {
     int[] numbers = new int[names.size()];
     int[] hashes = new int[STRIDE];
-    long[] spans = new long[STRIDE];
+    long[] guesses = new long[STRIDE];
     long[] touched = new long[STRIDE];
     for (int first = 0; first < numbers.length; first += STRIDE) {
       int count = hashAndTouch(names, first, hashes, touched);
       int guessed = 0;
       for (int i = 0; i < count; i++) {
         int guess = index.guess(hashes[i]);
-        numbers[first + i] = guess;
-        spans[guessed] = guess;
+        guesses[guessed] = guess;
         guessed += ~guess >>> 31;
       }
-      text.loadSpans(spans, guessed, touched);
-      for (int i = 0, next = 0; i < count; i++) {
-        int start = names.start(first + i);
-        int length = names.length(first + i);
-        if (numbers[first + i] < 0 || !text.matches(spans[next++], names.bytes(), start, length)) {
-          numbers[first + i] = index.find(hashes[i], names.bytes(), start, length);
-        }
+      text.touch(guesses, guessed, touched);
+      for (int i = 0, at = first; i < count; i++, at++) {
+        numbers[at] = index.find(hashes[i], names.bytes(), names.start(at), names.length(at));
       }
     }
     return numbers;

@@ -13,14 +13,12 @@ import java.util.stream.IntStream;
 final class PrefixHashes {
   private static final int FILTER_BITS_PER_PREFIX = 32;
 
-  private final NameText text;
   private final SortedPrefixes prefixes;
   private final int[] lengths;
   private final long[] filter;
   private final Long2IntMap indexes;
 
-  PrefixHashes(NameText text, SortedPrefixes prefixes) {
-    this.text = text;
+  PrefixHashes(SortedPrefixes prefixes) {
     this.prefixes = prefixes;
     int count = prefixes.size();
     lengths = IntStream.range(0, count).map(prefixes::length).distinct().sorted().toArray();
@@ -40,21 +38,21 @@ final class PrefixHashes {
   }
 
   /// The index of the prefix that a name starts with, or -1.
-  int prefixOf(long span) {
+  int prefixOf(byte[] name) {
     long chain = 0;
     int at = 0;
-    long word = text.word(span, at);
-    for (int i = 0; i < lengths.length && lengths[i] <= NameText.length(span); i++) {
+    long word = NameWords.word(name, at);
+    for (int i = 0; i < lengths.length && lengths[i] <= name.length; i++) {
       while (lengths[i] - at > Long.BYTES) {
         chain = hash(chain, word, Long.BYTES);
         at += Long.BYTES;
-        word = text.word(span, at);
+        word = NameWords.word(name, at);
       }
       long hash = hash(chain, word, lengths[i] - at);
       int index = (filter[slot(hash)] & 1L << hash) == 0 ? -1 : indexes.get(hash);
       if (index >= 0) {
         // If two texts share a hash, a search settles it.
-        return prefixes.compare(span, index) == 0 ? index : prefixes.search(span);
+        return prefixes.compare(name, index) == 0 ? index : prefixes.search(name);
       }
     }
     return -1;

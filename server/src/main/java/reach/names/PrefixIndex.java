@@ -63,11 +63,7 @@ final class PrefixIndex {
       return known.numbers;
     }
     RoaringBitmap numbers =
-        match(
-            new SortedPrefixes(text, prefixes),
-            known == null ? 0 : known.through,
-            size,
-            checkpoint);
+        match(new SortedPrefixes(prefixes), known == null ? 0 : known.through, size, checkpoint);
     if (known != null) {
       numbers = numbers.isEmpty() ? known.numbers : RoaringBitmap.or(known.numbers, numbers);
     }
@@ -91,7 +87,7 @@ final class PrefixIndex {
     Set<String> unmatched = new HashSet<>();
     // A search takes prefixes that do not overlap, so each level of nesting has its own.
     while (!unsettled.isEmpty()) {
-      var outermost = new SortedPrefixes(text, unsettled);
+      var outermost = new SortedPrefixes(unsettled);
       int[] examples = examples(outermost, present, checkpoint);
       for (int i = 0; i < outermost.size(); i++) {
         String prefix = outermost.get(i);
@@ -163,7 +159,7 @@ final class PrefixIndex {
       this.prefixes = prefixes;
       this.from = from;
       this.to = to;
-      hashes = new PrefixHashes(text, prefixes);
+      hashes = new PrefixHashes(prefixes);
     }
 
     /// Visits a chunk's matches, and perhaps some of them that are outside the pass.
@@ -174,7 +170,7 @@ final class PrefixIndex {
       }
       int end = Math.min(to, (chunk + 1) * CHUNK);
       for (int number = Math.max(from, chunk * CHUNK); number < end; number++) {
-        int prefix = hashes.prefixOf(text.span(number));
+        int prefix = hashes.prefixOf(text.bytes(number));
         if (prefix >= 0) {
           visitor.visit(prefix, number);
         }

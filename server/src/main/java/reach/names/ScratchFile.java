@@ -12,7 +12,8 @@ import reach.base.Refusal;
 import reach.io.MemoryAdvice;
 
 /// Memory that the system may page out: a mapped, sparse file. The file has no name once it is
-/// open, so a crash leaves nothing behind and nothing else can change it.
+/// open, so a crash leaves nothing behind and no other program can change it. The disk can, so its
+/// reader must verify what it reads.
 final class ScratchFile implements Region {
   /// Linux caches a write of this size as one huge page.
   private static final byte[] ZEROS = new byte[MemoryAdvice.HUGE_PAGE_BYTES];

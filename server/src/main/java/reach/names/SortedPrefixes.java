@@ -10,12 +10,10 @@ import java.util.List;
 /// Prefixes in byte order, without those that another covers. They share one array, so that a pass
 /// over many of them reads memory in order. Immutable.
 final class SortedPrefixes {
-  private final NameText text;
   private final byte[] bytes;
   private final int[] starts;
 
-  SortedPrefixes(NameText text, Collection<String> prefixes) {
-    this.text = text;
+  SortedPrefixes(Collection<String> prefixes) {
     List<byte[]> kept = new ArrayList<>();
     for (byte[] prefix :
         prefixes.stream().map(p -> p.getBytes(UTF_8)).sorted(Arrays::compareUnsigned).toList()) {
@@ -24,7 +22,7 @@ final class SortedPrefixes {
       }
     }
     starts = new int[kept.size() + 1];
-    bytes = new byte[kept.stream().mapToInt(prefix -> prefix.length).sum() + NameText.SLACK_BYTES];
+    bytes = new byte[kept.stream().mapToInt(prefix -> prefix.length).sum()];
     for (int i = 0; i < kept.size(); i++) {
       byte[] prefix = kept.get(i);
       System.arraycopy(prefix, 0, bytes, starts[i], prefix.length);
@@ -40,9 +38,9 @@ final class SortedPrefixes {
     return starts[index + 1] - starts[index];
   }
 
-  /// As [NameText#word] gives for a name.
+  /// Eight bytes from position `at` of a prefix. Those past its end are junk.
   long word(int index, int at) {
-    return NameText.word(bytes, starts[index] + at);
+    return NameWords.word(bytes, starts[index] + at);
   }
 
   String get(int index) {
@@ -50,15 +48,17 @@ final class SortedPrefixes {
   }
 
   /// Orders a name against all those that start with a prefix; zero if it is one of them.
-  int compare(long span, int index) {
-    return text.compareStart(span, bytes, starts[index], length(index));
+  int compare(byte[] name, int index) {
+    int shared = Math.min(name.length, length(index));
+    return Integer.signum(
+        Arrays.compareUnsigned(name, 0, shared, bytes, starts[index], starts[index + 1]));
   }
 
   /// The index of the prefix that a name starts with, or -1.
-  int search(long span) {
+  int search(byte[] name) {
     for (int low = 0, high = size(); low < high; ) {
       int middle = (low + high) >>> 1;
-      int order = compare(span, middle);
+      int order = compare(name, middle);
       if (order == 0) {
         return middle;
       } else if (order > 0) {

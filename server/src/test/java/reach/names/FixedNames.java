@@ -19,8 +19,9 @@ public final class FixedNames {
   static NameTable table(List<String> names) {
     Arena arena = Arena.ofAuto();
     long bytes = names.stream().mapToLong(name -> name.getBytes(UTF_8).length).sum();
-    MemorySegment text = arena.allocate(bytes + NameText.SLACK_BYTES);
-    MemorySegment locators = arena.allocate((long) Integer.BYTES * names.size(), Integer.BYTES);
+    MemorySegment text = arena.allocate(bytes);
+    MemorySegment locators =
+        arena.allocate((long) NameText.LOCATOR_BYTES * names.size(), Long.BYTES);
     var table = new NameTable(() -> text, () -> locators, names.size(), arena);
     var list = new NameList();
     for (String name : names) {
