@@ -30,7 +30,7 @@ import reach.stream.Follower;
 ///
 /// The stream advances it. At the start, and when the steps are gone, it *leaps*: it copies another
 /// gateway's table, or adds the groups' sums to its own. It moves to a snapshot only once the
-/// dictionary has every segment in it.
+/// dictionary has every segment of that snapshot and of all before it.
 final class StandingSizes implements Follower.State, AutoCloseable {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
 
@@ -127,7 +127,8 @@ final class StandingSizes implements Follower.State, AutoCloseable {
       Head head = manifest.head(Deadline.after(READ_TIMEOUT));
       Optional<Sizes> usable = copied.filter(sizes -> sizes.snapshot() >= head.horizon());
       Sizes next = usable.orElseGet(() -> count(head));
-      learnNames(next.table().limit());
+      // A table lacks the segments that have been emptied, which an older snapshot still has.
+      syncNames.accept(untilClosed());
       publish(next.snapshot(), head, () -> table = next.table());
       String by = usable.isPresent() ? "copy" : "sums";
       meters.counter("reach.sizes.advances", "by", by).increment();

@@ -8,8 +8,10 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,6 +140,20 @@ class ManyGatewaysTest {
     cluster.growTo(5_000);
     expectTrueSizesFrom(1);
     assertThat(cluster.sizes.getFirst().has(0)).isFalse();
+  }
+
+  /// An older snapshot may have segments that no present size tells of.
+  @Test
+  void gatewayLeapsOnlyWithEveryNameEvenIfItHasAllThatHoldPairs() {
+    cluster.sizes.getLast().close();
+    var syncs = new AtomicInteger();
+    var names = FixedNames.of(IntStream.range(0, 2 * GROUPS).mapToObj(i -> "s" + i).toList());
+    Routes routes = cluster.routesOf(cluster.gateways().getLast());
+    cluster.sizes.set(
+        LAST,
+        new StandingSizes(routes, names, _ -> syncs.incrementAndGet(), new SimpleMeterRegistry()));
+    expectTrueSizesFrom(LAST);
+    assertThat(syncs.get()).isPositive();
   }
 
   @Test
