@@ -116,10 +116,11 @@ final class Ingest {
       } finally {
         turn.give();
       }
+      Deadline deadline = exchange.deadline();
       if (!manySegments) {
-        guard.check();
+        guard.check(() -> backend.dictionary().sync(deadline));
       }
-      PairBatch pairs = batch.finish(exchange.deadline());
+      PairBatch pairs = batch.finish(deadline);
       return load == LIVE
           ? new Sliced(rows, BlockParts.of(pairs.slices(sharding)), null)
           : staged(pairs, load);

@@ -2,8 +2,8 @@ package reach.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.HashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Words;
@@ -13,7 +13,9 @@ import reach.plan.Names;
 /// freed, and every gateway holds them all.
 ///
 /// It judges a sample of the rows, and only a batch that is mostly of many new segments. So batches
-/// for known segments, and the launch of a few new ones, always pass. Not thread-safe.
+/// for known segments, and the launch of a few new ones, always pass. A gateway's names may lag, so
+/// it keeps the sampled rows that seem new, and judges them once the names have caught up. Not
+/// thread-safe.
 final class SwapGuard implements BatchCsv.Sink {
   /// A little more than the 40M segments that a gateway with 4 GiB is sized for.
   static final int USUAL_SEGMENTS = 45_000_000;
@@ -31,12 +33,11 @@ final class SwapGuard implements BatchCsv.Sink {
 
   private final Names names;
   private final BatchCsv.Sink next;
-  private final Set<String> newSegments = new HashSet<>();
+  private final List<Row> newRows = new ArrayList<>();
   private int rowsToSkip;
   private int sampledRows;
-  private int newRows;
-  private int swappedRows;
-  private String example = "";
+
+  private record Row(String segment, String household) {}
 
   /// @param next takes every row
   SwapGuard(Names names, BatchCsv.Sink next) {
@@ -67,15 +68,25 @@ final class SwapGuard implements BatchCsv.Sink {
   }
 
   /// Call it after the last row, and before any name is committed.
-  void check() {
-    if (newSegments.size() < MANY_NEW_SEGMENTS || 2 * newRows < sampledRows) {
+  ///
+  /// @param syncNames brings the names up to date
+  void check(Runnable syncNames) {
+    if (!isMostlyNew()) {
       return;
     }
-    if (swappedRows >= SWAPPED_SHARE * newRows) {
+    syncNames.run();
+    newRows.removeIf(row -> names.find(row.segment) >= 0);
+    if (!isMostlyNew()) {
+      return;
+    }
+    List<Row> swapped =
+        newRows.stream().filter(row -> looksSwapped(row.segment, row.household)).toList();
+    if (swapped.size() >= SWAPPED_SHARE * newRows.size()) {
+      Row example = swapped.getFirst();
       throw new Refusal(
           Reason.MALFORMED,
-          "the columns look swapped: the segments are new, and the households look like segments, as in %s; %s"
-              .formatted(example, REMEDY));
+          "the columns look swapped: the segments are new, and the households look like segments, as in segment %s, household %s; %s"
+              .formatted(Limits.quoted(example.segment), Limits.quoted(example.household), REMEDY));
     }
     if (names.size() >= USUAL_SEGMENTS) {
       throw new Refusal(
@@ -88,17 +99,14 @@ final class SwapGuard implements BatchCsv.Sink {
 
   private void sample(String segment, String household) {
     sampledRows++;
-    if (names.find(segment) >= 0) {
-      return;
+    if (names.find(segment) < 0) {
+      newRows.add(new Row(segment, household));
     }
-    newRows++;
-    if (newSegments.size() < MANY_NEW_SEGMENTS) {
-      newSegments.add(segment);
-    }
-    if (looksSwapped(segment, household) && swappedRows++ == 0) {
-      example =
-          "segment %s, household %s".formatted(Limits.quoted(segment), Limits.quoted(household));
-    }
+  }
+
+  private boolean isMostlyNew() {
+    return 2 * newRows.size() >= sampledRows
+        && newRows.stream().map(Row::segment).distinct().count() >= MANY_NEW_SEGMENTS;
   }
 
   private boolean looksSwapped(String newSegment, String household) {

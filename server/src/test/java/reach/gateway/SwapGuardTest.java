@@ -49,7 +49,7 @@ class SwapGuardTest {
     var guard = new SwapGuard(new KnownNames(segments), (_, _, _, _, _, _) -> {});
     BatchCsv.read(new ByteArrayInputStream(csv.getBytes(UTF_8)), false, guard);
     try {
-      guard.check();
+      guard.check(() -> {});
       return "";
     } catch (Refusal refusal) {
       return refusal.detail();

@@ -15,6 +15,7 @@ public final class MemoryCatalog implements Catalog {
   private final UnaryOperator<byte[]> machine;
   private final List<byte[]> entries = new ArrayList<>();
   private boolean down;
+  private int unseen;
   private int visible = Integer.MAX_VALUE;
 
   public MemoryCatalog() {
@@ -32,6 +33,12 @@ public final class MemoryCatalog implements Catalog {
   /// Makes reads lag, as a follower's do.
   synchronized void showOnly(int entries) {
     visible = entries;
+  }
+
+  /// Appends an entry that reads show only after the log's length is asked for, or it grows again.
+  public synchronized void appendUnseen(byte[] entry) {
+    entries.add(entry);
+    unseen = 1;
   }
 
   /// The names in the log, repeats included.
@@ -56,18 +63,24 @@ public final class MemoryCatalog implements Catalog {
       throw new Refusal(Reason.TOO_LARGE, "the entry is too large");
     }
     entries.add(entry);
+    unseen = 0;
     return entries.size();
   }
 
   @Override
   public synchronized List<byte[]> readNames(long from, Deadline deadline) {
     checkUp();
-    return entries.stream().limit(visible).skip(from).limit(ENTRIES_PER_READ).toList();
+    return entries.stream()
+        .limit(Math.min(visible, entries.size() - unseen))
+        .skip(from)
+        .limit(ENTRIES_PER_READ)
+        .toList();
   }
 
   @Override
   public synchronized long nameLogLength(Deadline deadline) {
     checkUp();
+    unseen = 0;
     return entries.size();
   }
 
