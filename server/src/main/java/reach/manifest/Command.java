@@ -13,9 +13,9 @@ public sealed interface Command {
   /// Changes nothing, so its outcome is a linearizable read.
   record Read() implements Command {}
 
-  /// Numbers a block as the next snapshot, unless one of its requests is a replay or is refused.
-  /// Then the whole block is rejected for good, and the outcome has a verdict for each request.
-  /// Sent only once every holder has synced the block.
+  /// Numbers a block as the next snapshot, unless one of its requests is a replay or is refused, or
+  /// one of its holders is draining. Then the whole block is rejected for good, and the outcome has
+  /// a verdict for each request. Sent only once every holder has synced the block.
   ///
   /// @param requests absent in the logs of release 0.3.0
   record Commit(Block block, @Nullable List<ChangeRequest> requests) implements Command {}

@@ -1,6 +1,25 @@
 package reach.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+
 /// A command as it is stored and sent.
 ///
 /// @param viewVersion the view that the sender has; the outcome carries a newer one
-public record Envelope(long viewVersion, Command command) {}
+/// @param rules which rules judge the command. A log must replay to the state that it first gave,
+///   so a stricter rule applies only to the commands that were sent under it. Absent before 0.6.0.
+public record Envelope(
+    long viewVersion,
+    Command command,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer rules) {
+  private static final int RULES = 2;
+
+  public Envelope(long viewVersion, Command command) {
+    this(viewVersion, command, RULES);
+  }
+
+  /// Whether release 0.6.0 or a later one sent it.
+  boolean strict() {
+    return rules != null;
+  }
+}

@@ -82,7 +82,7 @@ public final class ManifestMachine implements StateMachine {
     Progress before = progress();
     long viewBefore = layout.view().version();
     try {
-      Result result = apply(envelope.command());
+      Result result = apply(envelope.command(), envelope.strict());
       invariant(
           progress().includes(before) && layout.view().version() >= viewBefore,
           "a command took the manifest back");
@@ -129,11 +129,12 @@ public final class ManifestMachine implements StateMachine {
             newer));
   }
 
-  private Result apply(Command command) {
+  /// @param strict see [Envelope#strict]
+  private Result apply(Command command, boolean strict) {
     switch (command) {
       case Command.Read() -> {}
       case Command.Commit(Block block, var asked) -> {
-        return commit(block, asked == null ? List.of() : asked);
+        return commit(block, asked == null ? List.of() : asked, strict);
       }
       case Command.Judge(ChangeRequest request) -> {
         return judge(request);
@@ -194,7 +195,7 @@ public final class ManifestMachine implements StateMachine {
   }
 
   /// A repeat of a rejected commit judges its requests afresh, so their verdicts need not be kept.
-  private Result commit(Block block, List<ChangeRequest> asked) {
+  private Result commit(Block block, List<ChangeRequest> asked, boolean strict) {
     long now = timeline.timeMillis();
     require(block.id().bornMillis() <= now, "a block from the future");
     OptionalLong earlier = log.earlierFate(block);
@@ -203,7 +204,9 @@ public final class ManifestMachine implements StateMachine {
     }
     Restore.admit(layout.view().restore(), asked);
     List<Verdict> verdicts = requests.judge(asked, now);
-    if (earlier.isPresent() || !verdicts.stream().allMatch(Verdict.NEW::equals)) {
+    // A node counts as drained once no committed block names it, and may be gone by now.
+    boolean misplaced = strict && block.holders().stream().anyMatch(layout::isDraining);
+    if (earlier.isPresent() || misplaced || !verdicts.stream().allMatch(Verdict.NEW::equals)) {
       log.reject(block);
       return new Result(BlockLog.REJECTED, verdicts, null);
     }

@@ -63,6 +63,24 @@ class ManifestMachineTest {
   }
 
   @Test
+  void aBlockOnADrainingNodeIsRejectedForGood() {
+    var late = commit(1, 11);
+    apply(new Command.SetDraining(0, "n2", true));
+    apply(late);
+    apply(new Command.SetDraining(1, "n2", false));
+    apply(late);
+    assertThat(machine.progress().snapshot()).isZero();
+    assertThat(apply(commit(2, 11)).number()).isEqualTo(1);
+  }
+
+  @Test
+  void aBlockThatAnOlderReleaseCommittedOnADrainingNodeKeepsItsSnapshot() {
+    apply(new Command.SetDraining(0, "n2", true));
+    machine.apply(Versioned.write(new Envelope(0, commit(1, 11), null)));
+    assertThat(machine.progress().snapshot()).isEqualTo(1);
+  }
+
+  @Test
   void anIdWithOtherContentsIsRefused() {
     apply(commit(1, 11));
     assertThat(apply(commit(1, 12)).refused()).isEqualTo(Reason.CONFLICT);

@@ -6,6 +6,7 @@ import static reach.sim.ScenarioTest.files;
 import static reach.sim.ScenarioTest.play;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import reach.manifest.Block;
@@ -48,6 +49,28 @@ class MembershipTest {
           cluster.node("n2").kill();
           assertThat(cluster.onGateway(cluster.clients::ingest)).isPositive();
           cluster.node("n2").start();
+        });
+  }
+
+  @Test
+  void aCommitThatComesAfterADrainNamesNoDrainedNode() {
+    play(
+        FOUR_OF_EACH,
+        cluster -> {
+          var holders = new ArrayList<String>();
+          cluster.raft.holding =
+              command ->
+                  command instanceof Command.Commit commit
+                      && holders.addAll(commit.block().holders());
+          cluster.await("a block", () -> !holders.isEmpty());
+          SimNode drained = cluster.node(holders.getFirst());
+          Operator.drain(cluster, drained);
+          cluster.awaitHealthy();
+          cluster.raft.holding = _ -> false;
+          cluster.raft.release();
+          assertThat(cluster.raft.truth.state().log().blocks())
+              .noneMatch(block -> block.holders().contains(drained.member.name()));
+          assertThat(cluster.onGateway(cluster.clients::ingest)).isPositive();
         });
   }
 
