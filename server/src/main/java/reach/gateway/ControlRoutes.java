@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import reach.api.When;
+import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.gateway.JsonBody.Fields;
@@ -98,7 +99,9 @@ record ControlRoutes(ManifestClient manifest) {
             .findAny()
             .orElseThrow(
                 () -> new Refusal(Reason.MALFORMED, "role must be planner, producer or operator"));
-    String secret = administration().createToken(name, known, exchange.deadline());
+    Deadline deadline = exchange.deadline();
+    String secret =
+        administration().createToken(name, known, () -> exchange.checkToken(deadline), deadline);
     return Reply.json(201, new IssuedToken(name, role, secret));
   }
 

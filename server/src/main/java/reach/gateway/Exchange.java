@@ -10,8 +10,10 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.IOSupplier;
@@ -63,6 +65,10 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   private Duration timeout = Duration.ofMillis(Limits.TIMEOUT_MS);
   private byte @Nullable [] readEarly;
   private boolean reading;
+  private Consumer<Supplier<Deadline>> tokenCheck = _ -> {};
+
+  /// A client can take any time over its body, so its token is checked again before the next step.
+  private boolean readSinceTokenCheck;
 
   /// Waits for a place in the queue. It reserves no memory yet, since the token is still unchecked.
   ///
@@ -90,6 +96,26 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
     long length = context.req().getContentLengthLong();
     boolean known = length >= 0 && context.header("Content-Encoding") == null;
     return known && length <= SHORT_BODY_BYTES;
+  }
+
+  /// Checks the request's token now, and again once its body has been read.
+  ///
+  /// @param check refuses a bad token, and may wait until the deadline that it is given
+  void authorize(Consumer<Supplier<Deadline>> check) {
+    tokenCheck = check;
+    check.accept(this::statedDeadline);
+  }
+
+  void checkToken(Deadline deadline) {
+    tokenCheck.accept(() -> deadline);
+  }
+
+  private Deadline withTokenChecked(Deadline deadline) {
+    if (readSinceTokenCheck) {
+      checkToken(deadline);
+      readSinceTokenCheck = false;
+    }
+    return deadline;
   }
 
   Context context() {
@@ -147,7 +173,8 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   Deadline deadline() {
     long limitNanos = arrivalNanos + lag.totalNanos() + LIMIT_IN_OVERLOAD.toNanos();
     long endNanos = System.nanoTime() + Timing.STEP_TIMEOUT.toNanos();
-    return new RequestClock(this::metOverload, cutOff, endNanos, limitNanos).deadline();
+    return withTokenChecked(
+        new RequestClock(this::metOverload, cutOff, endNanos, limitNanos).deadline());
   }
 
   /// Runs a query until its timeout has passed or its client has gone. The body must have been
@@ -161,7 +188,7 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
             arrivalNanos + timeoutNanos,
             arrivalNanos + timeoutNanos / 3);
     try {
-      clock.deadline().check("room in the gateway");
+      withTokenChecked(clock.deadline()).check("room in the gateway");
       return QueryWatchdog.run(clock, this::clientHasGone, query);
     } catch (Refusal refusal) {
       throw refusal.reason() == Reason.UNAVAILABLE && clock.isShortened()
@@ -202,6 +229,7 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
     }
     String encoding = Objects.requireNonNullElse(context.header("Content-Encoding"), "identity");
     reading = true;
+    readSinceTokenCheck = true;
     InputStream source = readEarly == null ? new FromClient() : new ByteArrayInputStream(readEarly);
     InputStream wire = onWire.apply(new Bounded(source, maxBytes));
     return switch (encoding.toLowerCase(Locale.ROOT)) {

@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.admission.AdmissionQueue;
+import reach.base.Checks;
 import reach.base.Reason;
 import reach.base.Refusal;
 
@@ -85,11 +86,13 @@ final class Router {
                   queues.queries()::overloadedSince,
                   () -> lostQuorum.get().isPresent())) {
             lostQuorum.get().ifPresent(Router::unavailable);
-            access.check(
-                context.header("Authorization"),
-                right,
-                exchange::statedDeadline,
-                name -> Upload.of(context).setAttribute(AccessLog.TOKEN, name));
+            exchange.authorize(
+                deadline ->
+                    access.check(
+                        context.header("Authorization"),
+                        right,
+                        deadline,
+                        name -> Upload.of(context).setAttribute(AccessLog.TOKEN, name)));
             if (path.startsWith("/v1/")) {
               backend.obstacle().get().ifPresent(Router::unavailable);
             }
@@ -106,10 +109,22 @@ final class Router {
   }
 
   private void register(HandlerType method, String path, Handler handler) {
-    routes.addHttpHandler(method, path, handler);
+    Handler guarded =
+        context -> {
+          try {
+            handler.handle(context);
+          } catch (InternalError unreadable) {
+            // The JVM reports a disk's failure under a mapped file, such as the names', this way.
+            throw Checks.fatal(unreadable);
+          } catch (Error error) {
+            // Left alone, Javalin answers with an empty body.
+            throw new IllegalStateException(error);
+          }
+        };
+    routes.addHttpHandler(method, path, guarded);
     if (method.equals(HandlerType.GET)) {
       // Left alone, Javalin answers HEAD with 200 whatever GET would say.
-      routes.head(path, handler);
+      routes.head(path, guarded);
     }
   }
 

@@ -47,7 +47,10 @@ public record Administration(ManifestClient manifest) {
   }
 
   /// Returns the new token's secret, which cannot be had again.
-  public String createToken(String name, Token.Role role, Deadline deadline) {
+  ///
+  /// @param checkIssuer refuses if the caller's own token is revoked. It runs after the view is
+  ///   read, and a revocation changes the view, so no token is made after its maker's revocation.
+  public String createToken(String name, Token.Role role, Runnable checkIssuer, Deadline deadline) {
     var random = ByteBuffer.allocate(32);
     while (random.hasRemaining()) {
       random.putLong(manifest.scheduler().randomLong());
@@ -57,9 +60,11 @@ public record Administration(ManifestClient manifest) {
     manifest.retrying(
         deadline,
         Reason.STALE,
-        () ->
-            submitAndMark(
-                new Command.AddToken(manifest.layout().view().version(), token), deadline));
+        () -> {
+          long decidedOn = manifest.layout().view().version();
+          checkIssuer.run();
+          return submitAndMark(new Command.AddToken(decidedOn, token), deadline);
+        });
     LOG.info("Made the {} token {}", role.label(), name);
     return secret;
   }

@@ -92,6 +92,7 @@ final class TestGateway implements AutoCloseable, Queries {
   volatile Function<Order, JobStatus> backups = _ -> new JobStatus("starting", null, null);
   volatile Runnable beforeCommand = () -> {};
   volatile Runnable beforeSpecChange = () -> {};
+  volatile Runnable beforeTokenIsAdded = () -> {};
   volatile Runnable beforeAnswer = () -> {};
   volatile Runnable beforeAppend = () -> {};
 
@@ -133,9 +134,10 @@ final class TestGateway implements AutoCloseable, Queries {
         new MemoryCatalog(
             command -> {
               beforeCommand.run();
-              if (Versioned.read(command, Envelope.class).command()
-                  instanceof Command.ActivateSpec) {
-                beforeSpecChange.run();
+              switch (Versioned.read(command, Envelope.class).command()) {
+                case Command.ActivateSpec _ -> beforeSpecChange.run();
+                case Command.AddToken _ -> beforeTokenIsAdded.run();
+                default -> {}
               }
               return machine.apply(command);
             });

@@ -29,7 +29,8 @@ class MonitorTokenTest {
   @BeforeEach
   void issueTokenAndLoseTheCatalog() {
     config.voters().forEach(voter -> network.join(voter.rpc()));
-    secret = new Administration(manifest).createToken("monitor", Token.Role.PLANNER, soon());
+    secret =
+        new Administration(manifest).createToken("monitor", Token.Role.PLANNER, () -> {}, soon());
     catalog.setDown(true);
   }
 

@@ -105,7 +105,7 @@ class GatewayViewTest {
                   one,
                   n ->
                       new Administration(n.manifest)
-                          .createToken("ann", Token.Role.PLANNER, soon(n)));
+                          .createToken("ann", Token.Role.PLANNER, () -> {}, soon(n)));
           assertThat(authenticate(cluster, other, secret).map(Token::name)).contains("ann");
           assertThat(authenticate(cluster, other, secret + "x")).isEmpty();
           cluster.on(

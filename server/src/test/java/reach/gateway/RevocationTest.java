@@ -1,0 +1,83 @@
+package reach.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static reach.gateway.TestGateway.json;
+import static reach.gateway.TestGateway.problem;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reach.manifest.Command;
+import reach.manifest.Envelope;
+import reach.manifest.Token;
+import reach.runtime.Versioned;
+
+/// A token is revoked while one of its requests is under way.
+class RevocationTest extends WithGateway {
+  private String secret;
+
+  @BeforeEach
+  void issue() {
+    String leaver = "{\"name\": \"leaver\", \"role\": \"operator\"}";
+    secret = json(server.post("/v1/tokens", leaver), 201).get("token").asString();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          /v1/tokens       | {"name": "again", "role": "operator"}
+          /v1/batches      | segment,household\\nlate,h1
+          /v1/deletions    | {"prefixes": ["a"]}
+          /v1/erasures     | {"households": ["h1"]}
+          /v1/sketch-specs | {"seed": 7}
+          /v1/backups      | {"id": "1", "place": "/backups"}
+          /v1/plans        | {"k": 1}
+          /v1/reach        | {"segments": ["a"]}
+          """)
+  void aBodyThatArrivesAfterTheRevocationIsRefused(String path, String text) throws IOException {
+    byte[] body = text.translateEscapes().getBytes(UTF_8);
+    String head =
+        "POST %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nIdempotency-Key: k\r\n"
+            + "Expect: 100-continue\r\nContent-Length: %d\r\n\r\n";
+    try (Socket socket = server.raw(String.format(head, path, secret, body.length))) {
+      var answer = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      assertThat(answer.readLine()).contains(" 100 ");
+      answer.readLine();
+      revoke();
+      await().until(() -> server.send(asLeaver("/v1/snapshot")).statusCode() == 401);
+      socket.getOutputStream().write(body);
+      assertThat(answer.readLine()).contains(" 401 ");
+    }
+    server.assertNothingSaved();
+    assertThat(server.asked).isEmpty();
+    assertThat(server.machine.layout().view().tokens()).isEmpty();
+  }
+
+  @Test
+  void noTokenIsMadeAfterItsMakerIsRevoked() {
+    server.beforeTokenIsAdded = this::revoke;
+    var again = BodyPublishers.ofString("{\"name\": \"again\", \"role\": \"operator\"}");
+    problem(server.send(asLeaver("/v1/tokens").POST(again)), 401);
+    assertThat(server.machine.layout().view().tokens()).isEmpty();
+  }
+
+  private HttpRequest.Builder asLeaver(String path) {
+    return server.anonymous(path).header("Authorization", "Bearer " + secret);
+  }
+
+  private void revoke() {
+    Token token = server.machine.layout().view().tokens().getFirst();
+    server.machine.apply(Versioned.write(new Envelope(0, new Command.RevokeToken(token))));
+  }
+}
