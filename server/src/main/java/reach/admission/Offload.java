@@ -20,7 +20,16 @@ public final class Offload {
     try {
       return CompletableFuture.supplyAsync(work, WORKERS).join();
     } catch (CompletionException wrapped) {
-      throw wrapped.getCause() instanceof RuntimeException failure ? failure : wrapped;
+      throw failureOf(wrapped);
     }
+  }
+
+  /// What work on another thread threw, for its caller to throw. An error stays an error.
+  public static RuntimeException failureOf(Exception wrapped) {
+    return switch (wrapped.getCause()) {
+      case Error error -> throw error;
+      case RuntimeException failure -> failure;
+      case null, default -> new IllegalStateException(wrapped);
+    };
   }
 }

@@ -75,6 +75,7 @@ public final class Gateway implements AutoCloseable {
               .formatted(config.bind(), config.self().port()),
           e);
     }
+    JettySettings.open(server.jettyServer().server());
   }
 
   /// Listens at once, without waiting for any other node.

@@ -3,6 +3,7 @@ package reach.gateway;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.staticfiles.Location;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.LocalConnector;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.RequestLog;
@@ -103,7 +105,22 @@ final class JettySettings {
     connector.setPort(config.self().http().port());
     connector.setAcceptQueueSize(ACCEPT_QUEUE);
     connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+    connector.setAccepting(false);
     return connector;
+  }
+
+  /// Lets clients in. Javalin sets itself up during its first request, with no lock, so that
+  /// request is made here, alone.
+  static void open(Server server) throws IOException {
+    var inMemory = new LocalConnector(server);
+    try {
+      inMemory.start();
+      inMemory.getResponse("GET /healthz HTTP/1.0\r\n\r\n");
+      inMemory.stop();
+    } catch (Exception e) {
+      throw new IOException("the HTTP server did not start", e);
+    }
+    server.getBeans(ServerConnector.class).forEach(connector -> connector.setAccepting(true));
   }
 
   private static SslContextFactory.Server encryption(SSLContext tls) {

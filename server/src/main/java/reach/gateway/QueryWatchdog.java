@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import reach.admission.Offload;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -36,9 +37,7 @@ final class QueryWatchdog {
       }
       throw new Refusal(Reason.UNAVAILABLE, "timed out waiting for the query to end");
     } catch (ExecutionException failed) {
-      throw failed.getCause() instanceof RuntimeException failure
-          ? failure
-          : new IllegalStateException(failed);
+      throw Offload.failureOf(failed);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new Refusal(Reason.UNAVAILABLE, "the gateway is stopping");
