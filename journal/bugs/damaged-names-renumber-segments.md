@@ -22,6 +22,6 @@ gateway. `NewNames` seals what it spills, and a batch whose file was damaged get
 
 **Also checked.** The hash index, the sorted chunks and the size tables are in anonymous memory. The name log on a voter and the entries in a deputy's cache have checksums. The access log is never read.
 
-**Cost.** Four more bytes a name in the mapped file, and a copy and a checksum for each read. COSTS
+**Cost.** Four more bytes a name in the mapped file, and a copy and a checksum for each read.
 
 **Tests.** `DamagedNamesTest` flips every bit under every kind of read. `NewNamesTest`, and `GatewayFaultsTest` for the dead disk.

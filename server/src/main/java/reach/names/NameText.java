@@ -95,7 +95,7 @@ final class NameText {
     }
     for (int i = 0; i < count; i++) {
       long start = start((int) numbers[i], scratch[i]);
-      numbers[i] = text.get(JAVA_BYTE, start) + text.get(JAVA_BYTE, start + length(scratch[i]) - 1);
+      numbers[i] = text.get(JAVA_BYTE, start) ^ text.get(JAVA_BYTE, start + length(scratch[i]) - 1);
     }
   }
 

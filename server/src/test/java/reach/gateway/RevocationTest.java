@@ -48,9 +48,17 @@ class RevocationTest extends WithGateway {
   void aBodyThatArrivesAfterTheRevocationIsRefused(String path, String text) throws IOException {
     byte[] body = text.translateEscapes().getBytes(UTF_8);
     String head =
-        "POST %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nIdempotency-Key: k\r\n"
-            + "Expect: 100-continue\r\nContent-Length: %d\r\n\r\n";
-    try (Socket socket = server.raw(String.format(head, path, secret, body.length))) {
+        """
+        POST %s HTTP/1.1\r
+        Host: x\r
+        Authorization: Bearer %s\r
+        Idempotency-Key: k\r
+        Expect: 100-continue\r
+        Content-Length: %d\r
+        \r
+        """
+            .formatted(path, secret, body.length);
+    try (Socket socket = server.raw(head)) {
       var answer = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
       assertThat(answer.readLine()).contains(" 100 ");
       answer.readLine();
