@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /// The names are in mapped files, so a disk can change them under a running gateway.
 class DamagedNamesTest {
-  private static final List<String> NAMES = List.of("autos/sedan", "autos/redan", "a", "pets/dogs");
+  private static final List<String> NAMES = List.of("autos/sedan", "autos/redan", "z", "pets/dogs");
   private static final int TEXT_BYTES = String.join("", NAMES).length();
 
   /// Every way to read all the names.
