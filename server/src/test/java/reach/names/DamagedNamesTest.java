@@ -47,11 +47,10 @@ class DamagedNamesTest {
 
   @Test
   void aFlipOfAnyBitStopsTheNodeBeforeItIsUsed() {
-    MemorySegment files = files(NAMES.size(), TEXT_BYTES + 1);
+    MemorySegment files = files(NAMES.size(), TEXT_BYTES + NameList.MAX_NAME_BYTES);
     for (Consumer<NameTable> read : READS) {
       NameTable table = table(files, NAMES);
-      // The last byte is not in use.
-      for (int bit = 0; bit < Byte.SIZE * (files.byteSize() - 1); bit++) {
+      for (int bit = 0; bit < Byte.SIZE * (files.byteSize() - NameList.MAX_NAME_BYTES); bit++) {
         flip(files, bit);
         expectStop(() -> read.accept(table));
         flip(files, bit);
