@@ -2,6 +2,7 @@
 
 const TOKEN_KEY = "reach.token";
 const TIMEOUT_MS = 35_000;
+const ID_BYTES = 256;
 
 /** A refusal. `status` is 0 when the gateway did not answer. */
 export class Problem extends Error {
@@ -33,22 +34,29 @@ async function call(path, body, signal) {
   } catch {
     throw new Problem(0, "The gateway did not answer. Check your connection, or use another gateway’s address.");
   }
-  if (response.ok) return JSON.parse(text);
-  const problem = response.headers.get("Content-Type")?.includes("json") ? JSON.parse(text) : {};
+  const isJson = response.headers.get("Content-Type")?.includes("json");
+  if (response.ok && isJson) return JSON.parse(text);
+  if (response.ok) throw new Problem(0, "The answer did not come from a gateway. A proxy may want you to sign in.");
+  const problem = isJson ? JSON.parse(text) : {};
   const detail = problem.detail ?? `The gateway answered with status ${response.status}.`;
   throw new Problem(response.status, detail, problem.unknown_segments);
 }
 
+/** Whether text is short enough to be an ID or a prefix. */
+export const fits = (text) => new TextEncoder().encode(text).length <= ID_BYTES;
+
 export const plan = (request, signal) => call("v1/plans", request, signal);
 
 /** A search can leave a small segment out, but a count refuses exactly the IDs that are unknown. */
-export async function isSegment(id) {
+export async function unknownAmong(ids) {
+  // One that is too long would have all refused. The plan will report it under its own field.
+  const tooLong = ids.filter((id) => !fits(id));
+  const segments = ids.filter(fits);
   try {
-    await call("v1/reach", { segments: [id] });
-    return true;
+    if (segments.length > 0) await call("v1/reach", { segments });
+    return new Set(tooLong);
   } catch (problem) {
-    // An ID that is too long gets 400, which the plan will report under its own field.
-    if (problem.status === 422 || problem.status === 400) return false;
+    if (problem.status === 422) return new Set([...tooLong, ...problem.unknownSegments]);
     throw problem;
   }
 }

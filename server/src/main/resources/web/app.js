@@ -16,6 +16,10 @@ const pool = pickers.find((picker) => picker.field === "pool");
 
 /** The plan on the screen: {question, answer, isPinned}, with the question pinned to its snapshot. */
 let shown = null;
+/** The question that the plan or message on the screen is about, if any. */
+let answered = null;
+/** Whether a plan is being made that would replace the screen. */
+let isPlanning = false;
 /** Aborts the latest run, so that only its answer is shown. Null before the first. */
 let latestRun = null;
 /** What to go on with once the user has entered a token. */
@@ -26,12 +30,25 @@ function readForm() {
   return { k: Number(byId("k").value), lists };
 }
 
-function noteEdit() {
+function formAsks(question) {
   const unpinned = ({ k, lists }) => JSON.stringify(toRequest({ k, lists }));
-  byId("stale").hidden = !shown || unpinned(shown.question) === unpinned(readForm());
+  return !pickers.some((picker) => picker.isTyping) && unpinned(question) === unpinned(readForm());
+}
+
+function noteEdit() {
+  byId("stale").hidden = !answered || formAsks(answered);
+}
+
+/** A reload asks the address's question, so it would lose any other. */
+function warnOfLoss(event) {
+  const kept = fromLink(new URLSearchParams(location.hash.slice(1)));
+  const isBlank = pickers.every((picker) => picker.entries.length === 0 && !picker.isTyping);
+  if (api.token.get() && !(kept ? formAsks(kept) : isBlank)) event.preventDefault();
 }
 
 function showOnly(panel) {
+  answered = null;
+  noteEdit();
   for (const id of ["problem", "unmatched", "blank", "plan"]) byId(id).hidden = id !== panel;
 }
 
@@ -88,7 +105,7 @@ function describe(problem, retry) {
   }
   if (problem.status === 400 || problem.status === 413) {
     const labels = Object.fromEntries(pickers.map(({ field, label }) => [field, label]));
-    const detail = withLabels(problem.message, { ...labels, k: byId("k").labels[0].textContent });
+    const detail = withLabels(problem.message, { ...labels, k: byId("k").labels[0].textContent }, readForm().lists);
     return { title: "This question cannot be answered as it is", detail };
   }
   return { title: "No answer this time", detail: problem.message, actionLabel: "Try again", action: retry };
@@ -124,6 +141,7 @@ function explainEmptiedPool() {
       runForm();
     },
   });
+  answered = readForm();
 }
 
 function showAnswer(question, answer, isPinned) {
@@ -139,7 +157,7 @@ function showAnswer(question, answer, isPinned) {
     showOnly("plan");
     byId("link-box").hidden = true;
     showPlan(answer, question.k, isPinned);
-    noteEdit();
+    document.querySelector(".picks").scrollTop = 0;
     announce(`${count(answer.segments.length, "segment")} reach ${count(answer.reach, "household")}`);
   }
   showUnmatched(answer.unmatched ?? []);
@@ -154,25 +172,33 @@ function setBusy(isBusy) {
 
 function cancel() {
   latestRun?.abort();
+  isPlanning = false;
   setBusy(false);
 }
 
 /** Plans the question that `ask` gives, or promises. */
 async function run(ask, options) {
   const { isPinned = false, keepsPlan = false, retry = () => run(ask, options) } = options;
+  byId("cancelled").hidden = !(keepsPlan && isPlanning);
   cancel();
   const { signal } = (latestRun = new AbortController());
+  isPlanning = !keepsPlan;
   setBusy(true);
   pickers.forEach((picker) => picker.markUnknown([]));
+  let question = null;
   try {
-    const question = await ask();
+    question = await ask();
     const answer = await api.plan(toRequest(question), signal);
     if (!signal.aborted) showAnswer(question, answer, isPinned);
   } catch (problem) {
     if (!signal.aborted) explain(problem, retry, keepsPlan);
   }
   if (signal.aborted) return;
+  answered ??= question;
+  noteEdit();
+  isPlanning = false;
   setBusy(false);
+  if (!document.activeElement.checkVisibility()) byId("run").focus({ preventScroll: true });
   byId("answer").querySelector(":scope > :not([hidden]) h2").scrollIntoView({ block: "nearest" });
 }
 
@@ -257,6 +283,7 @@ byId("cancel").addEventListener("click", (event) => {
   // This button appears under the pointer between the two clicks of a double click on Run.
   if (event.detail > 1) return;
   cancel();
+  byId("cancelled").hidden = false;
   announce("Cancelled");
 });
 byId("share").addEventListener("click", share);
@@ -266,5 +293,6 @@ byId("sign-out").addEventListener("click", () => {
   api.token.forget();
   location.assign(location.pathname);
 });
+addEventListener("beforeunload", warnOfLoss);
 addEventListener("hashchange", followAddress);
 followAddress();

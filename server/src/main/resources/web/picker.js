@@ -2,15 +2,16 @@
 // It follows the ARIA combobox pattern: arrows move, Enter adds and Escape closes.
 
 import { Chips, labelOf } from "./chips.js";
-import { interpret, suggest } from "./suggestions.js";
+import { interpret, pastedEntries, typedEntry } from "./entered.js";
+import { suggest } from "./suggestions.js";
 import { announce, byId, count, element } from "./text.js";
 
 const TYPING_PAUSE_MS = 120;
 
-const keyOf = ({ text, isPrefix }) => `${isPrefix}:${text}`;
+const keyOf = ({ text, isPrefix, doubt }) => JSON.stringify([text, isPrefix, doubt]);
 
 export class Picker {
-  /** An entry with `isTyped` is not yet known to be an ID or a prefix; see `settle`. */
+  /** An entry with a `doubt` may not mean what it says; see `settle`. */
   #entries = [];
   #unknown = new Set();
   /** What the keyboard can choose. It is empty while the list on the screen is for older text. */
@@ -38,7 +39,10 @@ export class Picker {
     this.options.id = `${this.field}-options`;
     this.options.setAttribute("aria-label", `Matches for ${this.label}`);
     this.input.setAttribute("aria-controls", this.options.id);
-    this.input.addEventListener("input", () => this.#suggest());
+    this.input.addEventListener("input", () => {
+      this.#suggest();
+      onChange();
+    });
     this.input.addEventListener("click", () => this.#suggest());
     this.input.addEventListener("blur", () => this.#close());
     this.input.addEventListener("keydown", (event) => this.#press(event));
@@ -59,6 +63,11 @@ export class Picker {
     this.onChange();
   }
 
+  /** Whether the box holds text that is not an entry yet. */
+  get isTyping() {
+    return this.input.value.trim() !== "";
+  }
+
   /** Replaces the entries, and drops any text that is being typed. */
   reset(entries) {
     this.input.value = "";
@@ -66,21 +75,16 @@ export class Picker {
     this.entries = entries;
   }
 
-  /** Adds what was typed, so that running a plan never ignores it. */
+  /** Adds what was typed, so that neither a run nor a paste drops it. */
   commit() {
-    const typed = this.input.value;
-    if (!typed.trim()) return;
-    if (!this.takesPrefixes) return this.#add([{ text: typed.trim(), isPrefix: false }]);
-    this.#add([{ text: typed, isPrefix: false, isTyped: true }]);
-    // Running a plan settles it again, and reports the failure then.
-    this.settle().catch(() => {});
+    if (this.isTyping) this.#add([typedEntry(this.input.value, this.takesPrefixes)]);
   }
 
-  /** Asks the gateway whether each typed entry is an ID or a prefix. */
+  /** Asks the gateway what the doubtful entries mean. */
   async settle() {
-    for (let typed; (typed = this.#entries.find((entry) => entry.isTyped)); ) {
-      const meant = await interpret(typed.text);
-      this.entries = this.#entries.map((entry) => (entry === typed ? meant : entry));
+    for (let doubtful; (doubtful = this.#entries.filter((entry) => entry.doubt)).length > 0; ) {
+      const meanings = await interpret(doubtful);
+      this.entries = this.#entries.map((entry) => meanings.get(entry) ?? entry);
     }
   }
 
@@ -103,6 +107,8 @@ export class Picker {
   #add(entries) {
     this.reset([...this.#entries, ...entries]);
     announce(`Added ${entries.length === 1 ? labelOf(entries[0]) : count(entries.length, "segment")}`);
+    // Running a plan settles them again, and reports the failure then.
+    this.settle().catch(() => {});
   }
 
   #draw() {
@@ -157,6 +163,7 @@ export class Picker {
     if (!isFolder) return this.#add([{ text, isPrefix }]);
     this.input.value = text;
     this.#suggest();
+    this.onChange();
   }
 
   #highlight(index) {
@@ -176,7 +183,7 @@ export class Picker {
       else if (total > 0) this.#highlight((next + total) % total);
     } else if (event.key === "Enter" && this.#active >= 0) {
       this.#choose(this.#choices[this.#active]);
-    } else if (event.key === "Enter" && this.input.value.trim()) {
+    } else if (event.key === "Enter" && this.isTyping) {
       this.commit();
     } else if (event.key === "Escape") {
       this.#close();
@@ -190,7 +197,10 @@ export class Picker {
     const text = event.clipboardData.getData("text");
     if (!/[\r\n]/.test(text)) return;
     event.preventDefault();
-    const ids = text.split(/[\r\n]+/).map((line) => line.trim()).filter(Boolean);
-    if (ids.length > 0) this.#add(ids.map((id) => ({ text: id, isPrefix: false })));
+    // A paste replaces the text that is selected, as in any box.
+    this.input.setRangeText("");
+    this.commit();
+    const entries = pastedEntries(text, this.takesPrefixes);
+    if (entries.length > 0) this.#add(entries);
   }
 }

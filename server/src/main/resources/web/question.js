@@ -24,15 +24,24 @@ export function toRequest({ k, lists, snapshot, cluster, exact }) {
 
 /** A user's text in quotes, which is left alone, or else a field of the request with its index. */
 const REQUEST_FIELD =
-  /"[^"]*"|\b(?:(candidates|exclude)\.(?:prefixes|segments)|target\.(\w+_of)|^(include)|(k)(?= is | must ))\b(?:\[(\d+)])?/g;
+  /"[^"]*"|\b(?:(candidates|exclude)\.(?:prefixes|segments)|target\.(\w+_of)|^(include)|(k)(?= is | must ))\b(?:\[(\d+)](?:\[\d+])?)?/g;
 
 /** Rewrites a refusal to use the form's labels, by field, in place of the request's field names. */
-export function withLabels(detail, labels) {
+export function withLabels(detail, labels, lists) {
   return detail.replace(REQUEST_FIELD, (match, selection, target, include, k, index) => {
-    const label = labels[selection === "candidates" ? "pool" : (selection ?? target ?? include ?? k)];
+    const field = selection === "candidates" ? "pool" : (selection ?? target ?? include ?? k);
+    const label = labels[field === "all_of" && meansAlternatives(index, lists) ? "also_any_of" : field];
     if (!label) return match;
     return `${index ? "An entry of " : ""}“${label}”`;
   });
+}
+
+/** Two boxes fill `target.all_of`. A refusal gives an index into it, or is of a segment that is also included. */
+function meansAlternatives(index, lists) {
+  if (index) return Number(index) >= lists.all_of.length;
+  const included = new Set(lists.include.map(({ text }) => text));
+  const clashes = (field) => lists[field].some(({ text }) => included.has(text));
+  return lists.all_of.length === 0 || (clashes("also_any_of") && !clashes("all_of"));
 }
 
 /** The question goes in the fragment, which a browser sends to no server. */

@@ -1,7 +1,7 @@
-// Decides what to offer for some typed text, and what the text means if no offer is taken.
+// Decides what to offer for some typed text.
 // A choice is an entry {text, isPrefix} with a `note`. One with `isFolder` is browsed, not added.
 
-import { isSegment, search } from "./api.js";
+import { search } from "./api.js";
 import { count, number } from "./text.js";
 
 /** The most that a search returns. Folders are found among these. */
@@ -61,15 +61,4 @@ async function similarTo(text, takesPrefixes) {
     if (found.matches > 0) return offer(spelling, found, takesPrefixes).choices;
   }
   return containing.slice(0, SEGMENTS_OFFERED).map(segmentChoice);
-}
-
-/**
- * The entry for text in a box that takes IDs and prefixes: an ID if a segment has it, and else a prefix.
- * Blanks around it are dropped, unless they are part of a prefix that matches.
- */
-export async function interpret(typed) {
-  const text = typed.trim();
-  if (await isSegment(text)) return { text, isPrefix: false };
-  const keepsBlanks = text !== typed && (await search(typed, 1)).matches > 0;
-  return { text: keepsBlanks ? typed : text, isPrefix: true };
 }

@@ -84,6 +84,13 @@ final class Browser implements AutoCloseable {
     driver.executeScript(source, arguments);
   }
 
+  /// Whether the page would have the browser ask before it is left.
+  boolean asksBeforeLeaving() {
+    return Boolean.FALSE.equals(
+        driver.executeScript(
+            "return dispatchEvent(new Event('beforeunload', {cancelable: true}))"));
+  }
+
   void reload() {
     driver.navigate().refresh();
   }

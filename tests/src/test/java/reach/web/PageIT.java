@@ -369,6 +369,108 @@ class PageIT {
   }
 
   @Test
+  void aCancelledRunIsSaidToBeUntilTheNextBegins() {
+    run(1);
+    browser.awaitText("#reach", "100");
+    browser.intercept("v1/plans", NO_ANSWER);
+    run(1);
+    browser.find("#cancel").click();
+    browser.awaitText("#answer", "was cancelled");
+    browser.intercept("v1/plans", "realFetch");
+    run(2);
+    browser.awaitText("#reach", "150");
+    assertThat(browser.find("#answer").getText()).doesNotContain("was cancelled");
+  }
+
+  @Test
+  void textThatIsOnlyTypedMakesAnAnswerStale() {
+    run(1);
+    browser.awaitText("#reach", "100");
+    browser.find("#exclude").sendKeys("cars/", Keys.TAB);
+    browser.awaitText("#stale", "changed the question");
+  }
+
+  @Test
+  void aMessageGoesStaleAsAPlanDoes() {
+    browser.find("#any_of").sendKeys("geo/mars");
+    run(1);
+    browser.awaitText("#problem", "geo/mars");
+    assertThat(browser.find("#stale").isDisplayed()).isFalse();
+    browser.find("[aria-label='Remove geo/mars']").click();
+    browser.awaitText("#stale", "changed the question");
+
+    browser.find("#pool").sendKeys("boats/");
+    run(1);
+    browser.awaitText("#blank", "Nothing to pick");
+    assertThat(browser.find("#stale").isDisplayed()).isFalse();
+    browser.find("[aria-label='Remove boats/…']").click();
+    browser.awaitText("#stale", "changed the question");
+  }
+
+  @Test
+  void aPasteKeepsWhatWasTyped() {
+    browser.find("#exclude").sendKeys("geo/");
+    browser.paste("#exclude", "cars/new\ncars/copy\n");
+    run(1);
+    browser.awaitText("#picks .id", "cars/used");
+    assertThat(browser.texts(".chips bdi")).containsExactly("geo/…", "cars/new", "cars/copy");
+  }
+
+  @Test
+  void aPastedPrefixIsAPrefix() {
+    browser.paste("#exclude", "car\r\n");
+    browser.paste("#exclude", "geo/\r\ncars/ne\r\n");
+    run(1);
+    browser.awaitText("#picks .id", HOSTILE);
+    assertThat(browser.texts(".chips bdi")).containsExactly("car…", "geo/…", "cars/ne");
+  }
+
+  @Test
+  void aColumnOfADownloadedPlanCanBePasted() {
+    browser.paste("#none_of", "'" + HOSTILE + "\r\n\"cars/copy\"\r\n");
+    browser.find("#exclude").sendKeys("'" + HOSTILE);
+    run(1);
+    browser.awaitText("#plan-title", "1 segment");
+    assertThat(browser.texts(".chips bdi")).containsExactly(HOSTILE, HOSTILE, "cars/copy");
+  }
+
+  @Test
+  void leavingAsksFirstIfTheAddressLacksTheQuestion() {
+    assertThat(browser.asksBeforeLeaving()).isFalse();
+    browser.paste("#exclude", "cars/new\ncars/copy\n");
+    assertThat(browser.asksBeforeLeaving()).isTrue();
+    run(1);
+    browser.awaitText("#plan-title", "1 segment");
+    assertThat(browser.asksBeforeLeaving()).isFalse();
+
+    browser.paste(
+        "#exclude",
+        IntStream.range(0, 1_000).mapToObj("%0200d\n"::formatted).collect(Collectors.joining()));
+    run(2);
+    browser.awaitText("#plan-title", "2 segments");
+    assertThat(browser.asksBeforeLeaving()).isTrue();
+  }
+
+  @Test
+  void aRefusalNamesTheSecondListOfAlternatives() {
+    browser.find("#all_of").sendKeys("cars/used", Keys.ENTER);
+    browser.find("#also_any_of").sendKeys("cars/new", Keys.ENTER);
+    browser.find("#include").sendKeys("cars/new");
+    run(1);
+    browser.awaitText("#problem", "and so does “And in at least one of”");
+    browser.find("#also_any_of").sendKeys("x".repeat(257));
+    run(1);
+    browser.awaitText("#problem", "An entry of “And in at least one of” must be");
+  }
+
+  @Test
+  void aProxysPageIsNotTakenForAnAnswer() {
+    browser.intercept("v1/plans", "async () => new Response('<html>')");
+    run(1);
+    browser.awaitText("#problem", "did not come from a gateway");
+  }
+
+  @Test
   void titleSaysWhyAPlanIsShort() {
     browser.paste("#pool", "cars/new\ncars/used\n");
     run(5);
