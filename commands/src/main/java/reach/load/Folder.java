@@ -20,11 +20,12 @@ final class Folder {
   static final String FORMAT = "\\.(?:csv|tsv|tab|psv|txt|parquet|parq|pq|jsonl|ndjson|json)";
   static final String PACKING = "\\.(?:gz|gzip|zst|zstd)";
 
-  /// A known extension, or none as in `part-00000`. Text that is packed in an unknown way counts,
-  /// so that it is refused and not left out. Plain `.json` is more often a description than data.
+  /// A known extension, or none as in `part-00000` and Spark's `part-00000-….c000`. Text that is
+  /// packed in an unknown way counts, so that it is refused and not left out. Plain `.json` is more
+  /// often a description than data.
   private static final Pattern DATA_FILE =
       Pattern.compile(
-          "(?is)(?!.*\\.json$).*%s(\\.(bz2|xz|lz4|zip))?|part-.*\\.json|[^.]*\\d[^.]*|.*%s"
+          "(?is)(?!.*\\.json$).*%s(\\.(bz2|xz|lz4|zip))?|part-.*\\.json|[^.]*\\d[^.]*(\\.c\\d{3,})?|.*%s"
               .formatted(FORMAT, PACKING));
 
   /// What a table keeps beside its files when only some of them, or of their rows, are current.
@@ -37,7 +38,8 @@ final class Folder {
 
   private Folder() {}
 
-  static List<Input> inputs(Path folder, Consumer<String> notes) throws IOException {
+  static List<Input> inputs(Path folder, ReadOptions options, Consumer<String> notes)
+      throws IOException {
     List<Path> entries;
     try (Stream<Path> tree = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
       entries = tree.sorted().toList();
@@ -54,8 +56,13 @@ final class Folder {
       if (manifests.lists(file) || DATA_FILE.matcher(name(file)).matches()) {
         manifests.checkListed(file);
         parts.add(file);
+      } else if (StrayFile.mayHoldPairs(file, options)) {
+        throw Inputs.refusal(
+            file
+                + " may hold pairs, but its name is not a data file's; rename it, move it away, or"
+                + " name the files to load");
       } else {
-        notes.accept(file + ": skipped, as its name is not a data file's; name it to load it");
+        notes.accept(file + ": skipped, as it does not seem to be data; name it to load it");
       }
     }
     checkCounts(parts);

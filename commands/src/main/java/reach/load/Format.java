@@ -5,7 +5,6 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
 import reach.io.Gzip;
@@ -44,7 +43,7 @@ enum Format {
     try (var in =
         new PushbackInputStream(new Metered(input.open(sink::flush), sink), MAGIC_BYTES)) {
       switch (of(in, input)) {
-        case PARQUET -> ParquetRows.read(input.seekable(), schema, sink);
+        case PARQUET -> ParquetRows.read(input, schema, sink);
         case GZIP -> readUnpacked(input, Gzip.inflating(in), schema, sink);
         case ZSTD ->
             readUnpacked(
@@ -81,7 +80,7 @@ enum Format {
 
   /// False once the first bytes rule it out. UTF-16 counts as not plain.
   static boolean mayBePlainText(byte[] start) {
-    Format format = of(Arrays.copyOf(start, Math.min(start.length, MAGIC_BYTES)));
+    Format format = of(start);
     boolean utf16 = Byte.toUnsignedInt(start[0]) >= 0xFE;
     return !utf16 && (format == TEXT || format == JSON_LINES || format == EMPTY);
   }
@@ -92,10 +91,10 @@ enum Format {
     return of(start);
   }
 
-  private static Format of(byte[] start) {
-    String hex = HexFormat.of().formatHex(start);
+  static Format of(byte[] start) {
+    String hex = HexFormat.of().formatHex(start, 0, Math.min(start.length, MAGIC_BYTES));
     for (Format format : values()) {
-      boolean mayGoOn = format == EMPTY && start.length == MAGIC_BYTES;
+      boolean mayGoOn = format == EMPTY && start.length >= MAGIC_BYTES;
       if (!mayGoOn && format.magicInHex.matcher(hex).lookingAt()) {
         return format;
       }

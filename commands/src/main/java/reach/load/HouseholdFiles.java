@@ -46,6 +46,9 @@ public final class HouseholdFiles {
   @Option(names = "--verbatim-ids", description = "Take IDs as written, even ones such as 1234.0.")
   private boolean verbatimIds;
 
+  @Option(names = "--ignore-statistics", description = ReadOptions.IGNORE_STATISTICS)
+  private boolean ignoreStatistics;
+
   /// @param save takes the households of one batch at a time, and returns a snapshot
   public LoadReport read(List<Path> paths, InputStream stdin, ToLongFunction<List<String>> save) {
     var options = new ReadOptions();
@@ -60,6 +63,7 @@ public final class HouseholdFiles {
     options.trim = trim;
     options.foldCase = foldCase;
     options.verbatimIds = verbatimIds;
+    options.ignoreStatistics = ignoreStatistics;
     return new Loader(paths, stdin, options)
         .load(csv -> save.applyAsLong(householdsIn(csv)), 1, Progress.NONE);
   }

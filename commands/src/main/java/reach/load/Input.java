@@ -1,6 +1,5 @@
 package reach.load;
 
-import dev.hardwood.InputFile;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,7 +20,7 @@ sealed interface Input {
   InputStream open() throws IOException;
 
   /// The same bytes with random access.
-  InputFile seekable();
+  Ranges ranges() throws IOException;
 
   /// As [#open], for a reader that holds rows back.
   ///
@@ -43,8 +42,8 @@ sealed interface Input {
     }
 
     @Override
-    public InputFile seekable() {
-      return InputFile.of(path);
+    public Ranges ranges() throws IOException {
+      return Ranges.of(path);
     }
   }
 
@@ -65,8 +64,8 @@ sealed interface Input {
     }
 
     @Override
-    public InputFile seekable() {
-      return InputFile.of(bytes.duplicate());
+    public Ranges ranges() {
+      return Ranges.of(bytes);
     }
   }
 
@@ -78,8 +77,8 @@ sealed interface Input {
     }
 
     @Override
-    public InputFile seekable() {
-      return InputFile.of(copy);
+    public Ranges ranges() throws IOException {
+      return Ranges.of(copy);
     }
   }
 
@@ -104,7 +103,7 @@ sealed interface Input {
     }
 
     @Override
-    public InputFile seekable() {
+    public Ranges ranges() {
       throw new BadInput("Parquet is read from its end, so a large file cannot be piped; name it");
     }
   }

@@ -20,14 +20,15 @@ final class Inputs {
   private Inputs() {}
 
   /// Refuses a path that is missing, or a folder with no data, before anything is loaded.
-  static List<Input> of(List<Path> paths, InputStream stdin, Consumer<String> notes) {
+  static List<Input> of(
+      List<Path> paths, InputStream stdin, ReadOptions options, Consumer<String> notes) {
     List<Input> inputs = new ArrayList<>();
     for (Path path : paths) {
       try {
         if (path.equals(STANDARD_INPUT)) {
           inputs.add(new Pipe(stdin).toInput("standard input", Loader.CHECKED_BYTES));
         } else if (Files.isDirectory(path)) {
-          inputs.addAll(Folder.inputs(path, notes));
+          inputs.addAll(Folder.inputs(path, options, notes));
         } else if (Files.isRegularFile(path)) {
           inputs.add(new Input.Stored(path.toString(), path, Files.size(path), false));
         } else {

@@ -11,6 +11,10 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.MissingNode;
 
 /// Reads JSON Lines: one object a row, whose fields are its columns. An integer is taken as it is
 /// written, so it keeps every digit.
@@ -25,7 +29,7 @@ final class JsonRows {
 
   private record Items(List<String> items) implements Value {}
 
-  private record NotIds(String kind) implements Value {}
+  private record NotIds(String kind, JsonNode tree) implements Value {}
 
   private final JsonParser parser;
   private final Schema schema;
@@ -72,24 +76,45 @@ final class JsonRows {
     }
     IdColumns columns = columns();
     for (int column = 0; column < values.size(); column++) {
-      if (columns.others().isWatched(column) && values.get(column) instanceof Text(String text)) {
-        columns.others().check(column, text);
+      if (columns.others().isWatched(column)) {
+        check(columns.others(), names.get(column), values.get(column));
       }
     }
     String household =
         switch (cell(columns, columns.household())) {
           case Text(String text) -> text;
           case Items _ -> throw BadInput.householdLists();
-          case NotIds(String kind) -> throw BadInput.notIds(names.get(columns.household()), kind);
+          case NotIds(String kind, _) ->
+              throw BadInput.notIds(names.get(columns.household()), kind);
         };
     sink.row(
         household,
         switch (cell(columns, columns.segment())) {
           case Text(String text) -> columns.listed() ? lists.split(text) : List.of(text);
           case Items(List<String> items) -> lists.checked(items);
-          case NotIds(String kind) -> throw BadInput.notIds(names.get(columns.segment()), kind);
+          case NotIds(String kind, _) -> throw BadInput.notIds(names.get(columns.segment()), kind);
         },
         columns.hasOp() && removes(cell(columns, columns.op())));
+  }
+
+  private static void check(OtherColumns others, String name, Value value) {
+    switch (value) {
+      case Text(String text) -> others.checkValue(name, text);
+      case Items(List<String> items) -> items.forEach(item -> others.checkValue(name, item));
+      case NotIds(_, JsonNode tree) -> check(others, name, tree);
+    }
+  }
+
+  private static void check(OtherColumns others, String path, JsonNode node) {
+    if (node.isString()) {
+      others.checkValue(path, node.stringValue());
+    } else if (node.isArray()) {
+      node.forEach(item -> check(others, path, item));
+    } else {
+      node.forEachEntry(
+          (name, inner) ->
+              others.checkField(path, name).ifPresent(field -> check(others, field, inner)));
+    }
   }
 
   private static boolean removes(Value op) {
@@ -123,26 +148,29 @@ final class JsonRows {
     return switch (token) {
       case VALUE_STRING, VALUE_NUMBER_INT -> new Text(parser.getString());
       case VALUE_NULL -> new Text("");
-      case VALUE_NUMBER_FLOAT -> new NotIds("a floating-point number");
-      case VALUE_TRUE, VALUE_FALSE -> new NotIds("true or false");
-      default -> {
-        parser.skipChildren();
-        yield new NotIds("nested values");
-      }
+      case VALUE_NUMBER_FLOAT -> new NotIds("a floating-point number", MissingNode.getInstance());
+      case VALUE_TRUE, VALUE_FALSE -> new NotIds("true or false", MissingNode.getInstance());
+      default -> new NotIds("nested values", parser.readValueAsTree());
     };
   }
 
   private Value items() {
     List<String> items = new ArrayList<>();
-    Value list = new Items(items);
+    ArrayNode rest = JsonNodeFactory.instance.arrayNode();
+    String otherKind = null;
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       Value item = single(parser.currentToken());
       if (item instanceof Text(String text)) {
         items.add(text);
-      } else {
-        list = item;
+      } else if (item instanceof NotIds(String kind, JsonNode tree)) {
+        otherKind = kind;
+        rest.add(tree);
       }
     }
-    return list;
+    if (otherKind == null) {
+      return new Items(items);
+    }
+    items.forEach(rest::add);
+    return new NotIds(otherKind, rest);
   }
 }

@@ -34,7 +34,7 @@ public final class Loader {
     options.check();
     this.options = options;
     this.ids = new Ids(options);
-    this.inputs = Inputs.of(lastOfEach(paths), stdin, notes::add);
+    this.inputs = Inputs.of(lastOfEach(paths), stdin, options, notes::add);
   }
 
   /// A path that is named twice is read in its last place, which gives the same result.

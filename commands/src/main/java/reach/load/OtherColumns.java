@@ -1,12 +1,17 @@
 package reach.load;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /// The columns that hold neither an ID nor the op. They are ignored, unless one says that some rows
 /// remove their pair or hold only for a time: loading those rows would treat them like all others.
+/// A field that is nested in such a column is held to the same rules. One thread uses it.
 final class OtherColumns {
   /// Matches a name without its case and separators.
   private static final Pattern CHANGING_NAME =
@@ -42,20 +47,33 @@ final class OtherColumns {
           "revoked");
 
   private static final int LONGEST_REMOVAL = "unsubscribed".length();
+  private static final String MAY_CHANGE = "may say that some pairs are removed or expire";
+
+  /// A quoted word in JSON or in Python's notation. A colon after it makes it a name.
+  private static final Pattern QUOTED = Pattern.compile("[\"']([^\"',:{}]{1,64})[\"'](\\s*:)?");
+
+  /// The keys of a map can be without number.
+  private static final int MOST_REMEMBERED_NAMES = 1024;
 
   private final List<String> names;
+  private final List<String> ignored;
   private final boolean[] watched;
+
+  /// What [#checkField] has answered, by path.
+  private final Map<String, Optional<String>> checkedFields = new HashMap<>();
 
   /// @param used the columns that are not among these
   OtherColumns(List<String> names, List<Integer> used, ReadOptions options) {
     this.names = names;
     watched = new boolean[names.size()];
-    List<String> ignored = options.ignoredColumns.stream().map(Schema::plain).toList();
+    ignored = options.ignoredColumns.stream().map(Schema::plain).toList();
     for (int column = 0; column < watched.length; column++) {
-      String name = Schema.plain(names.get(column));
-      watched[column] = !used.contains(column) && !ignored.contains(name);
-      if (watched[column] && CHANGING_NAME.matcher(name).matches()) {
-        throw refusal(column, "may say that some pairs are removed or expire");
+      String name = names.get(column);
+      watched[column] = !used.contains(column) && !ignored.contains(Schema.plain(name));
+      // A nested field that was flattened keeps its own name after the last dot.
+      if (watched[column]
+          && (isChanging(name) || isChanging(name.substring(name.lastIndexOf('.') + 1)))) {
+        throw refusal(name, MAY_CHANGE);
       }
     }
   }
@@ -66,21 +84,74 @@ final class OtherColumns {
   }
 
   void check(int column, String value) {
-    String word = value.strip();
-    if (isWatched(column)
-        && !word.isEmpty()
-        && word.length() <= LONGEST_REMOVAL
-        && Character.isLetter(word.charAt(0))
-        && REMOVALS.contains(word.toLowerCase(Locale.ROOT))) {
-      throw refusal(column, "says " + BadInput.quote(value));
+    if (isWatched(column)) {
+      checkValue(names.get(column), value);
     }
   }
 
-  private BadInput refusal(int column, String finding) {
-    String name = BadInput.quote(names.get(column).strip());
+  /// Checks the name of a field inside a watched column.
+  ///
+  /// @param parent the column's name, or the path of a field in it, such as `meta.source`
+  /// @return the field's path, unless the user has said to ignore it
+  Optional<String> checkField(String parent, String name) {
+    if (checkedFields.size() == MOST_REMEMBERED_NAMES) {
+      checkedFields.clear();
+    }
+    return checkedFields.computeIfAbsent(
+        parent.strip() + "." + name,
+        path -> {
+          if (ignored.contains(Schema.plain(path))) {
+            return Optional.empty();
+          }
+          if (isChanging(name)) {
+            throw refusal(path, MAY_CHANGE);
+          }
+          return Optional.of(path);
+        });
+  }
+
+  /// Checks a value of a watched column or field.
+  void checkValue(String path, String value) {
+    String word = value.strip();
+    if (isStructured(word)) {
+      checkQuoted(path, word);
+    } else if (!word.isEmpty()
+        && word.length() <= LONGEST_REMOVAL
+        && Character.isLetter(word.charAt(0))
+        && REMOVALS.contains(word.toLowerCase(Locale.ROOT))) {
+      throw refusal(path, "says " + BadInput.quote(value));
+    }
+  }
+
+  /// Whether text may be an object or a list, as exports write a nested value into one cell.
+  static boolean isStructured(String text) {
+    return text.startsWith("{") || text.startsWith("[");
+  }
+
+  private void checkQuoted(String path, String text) {
+    Optional<String> field = Optional.of(path);
+    for (Matcher quoted = QUOTED.matcher(text); quoted.find(); ) {
+      if (quoted.group(2) != null) {
+        field = checkField(path, quoted.group(1));
+      } else if (field.isPresent()) {
+        checkValue(field.get(), quoted.group(1));
+      }
+    }
+  }
+
+  private static boolean isChanging(String name) {
+    return CHANGING_NAME.matcher(Schema.plain(name)).matches();
+  }
+
+  private BadInput refusal(String path, String finding) {
+    String name = BadInput.quote(path.strip());
+    String asOp =
+        names.contains(path)
+            ? "pass --op-column " + name
+            : "give it a column of its own for --op-column";
     return new BadInput(
-        ("the column %s %s; pass --op-column %s if it says add or remove, or keep only the rows that"
-                + " are meant, and then pass --ignore-column %s")
-            .formatted(name, finding, name, name));
+        ("the column %s %s; %s if it says add or remove, or keep only the rows that are meant, and"
+                + " then pass --ignore-column %s")
+            .formatted(name, finding, asOp, name));
   }
 }

@@ -1,191 +1,145 @@
 package reach.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.hardwood.InputFile;
-import dev.hardwood.metadata.ColumnMetaData;
-import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.metadata.PhysicalType;
-import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.reader.ColumnReader;
-import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.schema.SchemaNode;
-import dev.hardwood.schema.SchemaNode.GroupNode;
-import dev.hardwood.schema.SchemaNode.PrimitiveNode;
-import java.io.EOFException;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.HexFormat;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.UUID;
-import java.util.function.Function;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.ColumnReader;
+import org.apache.parquet.column.impl.ColumnReaderImpl;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.io.api.PrimitiveConverter;
+import org.apache.parquet.schema.PrimitiveType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type.Repetition;
+import org.jspecify.annotations.Nullable;
 
-/// A Parquet column of IDs, or of lists of IDs, read a row at a time as text.
-///
-/// An integer becomes its decimal digits, so 123 is the same ID as the text "123".
-final class ParquetColumn implements AutoCloseable {
-  private static final int VALUES_PER_BATCH = 32 * 1024;
+/// One leaf of a Parquet file, read a row at a time as text.
+final class ParquetColumn {
+  private final ParquetFile file;
+  private final String name;
+  private final ParquetField leaf;
+  private final ParquetType.Spelling spelling;
+  private final boolean checksBounds;
+  private final Iterator<RowGroup> groups;
+  private @Nullable Chunk chunk;
 
-  private interface Spelling {
-    String of(ColumnReader batch, int index);
+  private ParquetColumn(
+      ParquetFile file,
+      String name,
+      ParquetField leaf,
+      ParquetType.Spelling spelling,
+      boolean checksBounds) {
+    this.file = file;
+    this.name = name;
+    this.leaf = leaf;
+    this.spelling = spelling;
+    this.checksBounds = checksBounds;
+    groups = file.groups().iterator();
   }
 
-  private final Spelling spelling;
-  private final boolean isList;
-  private final boolean isText;
-  private final ColumnReader reader;
-  private int[] listStarts = {};
-  private int rows;
-  private int row;
+  /// Refuses a field that holds neither IDs nor lists of them.
+  static ParquetColumn ofIds(ParquetFile file, ParquetField field, ReadOptions options) {
+    String name = field.name();
+    ParquetField leaf = field.values().orElseThrow(() -> BadInput.notIds(name, "nested values"));
+    var spelling = ParquetType.spelling(name, leaf.element(), options.verbatimIds);
+    return new ParquetColumn(file, name, leaf, spelling, !options.ignoreStatistics);
+  }
 
-  /// @param verbatim whether a binary value with control characters is text
-  ParquetColumn(InputFile input, ParquetFileReader file, SchemaNode field, boolean verbatim)
-      throws IOException {
-    SchemaNode element =
-        field instanceof GroupNode group && group.isList() ? group.getListElement() : field;
-    if (!(element instanceof PrimitiveNode leaf)) {
-      throw BadInput.notIds(field.name(), "nested values");
-    }
-    this.spelling = spelling(field, leaf, verbatim);
-    this.isList = leaf.maxRepetitionLevel() > 0;
-    this.isText = leaf.type() == PhysicalType.BYTE_ARRAY;
-    int column = leaf.columnIndex();
-    for (RowGroup group : file.getFileMetaData().rowGroups()) {
-      ParquetPages.check(input, group.columns().get(column).metaData());
-    }
-    this.reader = file.buildColumnReader(column).batchSize(rowsPerBatch(file, column)).build();
+  /// For a leaf of byte arrays at any depth, whose values are looked at and not saved.
+  static ParquetColumn ofText(ParquetFile file, ParquetField leaf) {
+    ParquetType.Spelling text = reader -> ParquetType.text(reader.getBinary().getBytesUnsafe());
+    return new ParquetColumn(file, leaf.name(), leaf, text, false);
   }
 
   boolean isList() {
-    return isList;
+    return leaf.repetition() > 0;
   }
 
   boolean isText() {
-    return isText;
+    return leaf.element().type == Type.BYTE_ARRAY;
   }
 
-  /// The next row's IDs. A null list has none, and a null ID is empty.
-  List<String> next() throws EOFException {
-    while (row == rows) {
-      readBatch();
+  /// The next row's values. A null list has none, and a null value is empty.
+  List<String> next() throws IOException {
+    if (chunk == null || chunk.rowsLeft == 0) {
+      chunk = new Chunk(groups.next());
     }
-    int at = row++;
-    if (!isList) {
-      return List.of(value(at));
-    }
-    String[] values = new String[listStarts[at + 1] - listStarts[at]];
-    Arrays.setAll(values, index -> value(listStarts[at] + index));
-    return Arrays.asList(values);
+    return chunk.nextRow();
   }
 
-  @Override
-  public void close() {
-    reader.close();
+  private ColumnDescriptor descriptor() {
+    SchemaElement element = leaf.element();
+    var physical =
+        isText() ? PrimitiveTypeName.BINARY : PrimitiveTypeName.valueOf(element.type.name());
+    var type = new PrimitiveType(Repetition.OPTIONAL, physical, element.type_length, name);
+    return new ColumnDescriptor(new String[] {name}, type, leaf.repetition(), leaf.definition());
   }
 
-  private String value(int index) {
-    return reader.getLeafValidity().isNull(index) ? "" : spelling.of(reader, index);
-  }
+  /// The leaf's values in one row group.
+  private final class Chunk {
+    private final ColumnReader reader;
+    private final ParquetBounds bounds;
+    private long rowsLeft;
+    private long valuesLeft;
 
-  private void readBatch() throws EOFException {
-    if (!reader.nextBatch()) {
-      throw new EOFException();
-    }
-    if (isList) {
-      listStarts = reader.getLayerOffsets(0);
-    }
-    rows = reader.getRecordCount();
-    row = 0;
-  }
-
-  /// The library counts a batch in rows, and one row may list thousands of segments.
-  private static int rowsPerBatch(ParquetFileReader file, int column) {
-    long valuesPerRow = 1;
-    for (RowGroup group : file.getFileMetaData().rowGroups()) {
-      ColumnMetaData chunk = group.columns().get(column).metaData();
-      valuesPerRow = Math.max(valuesPerRow, chunk.numValues() / Math.max(1, group.numRows()));
-    }
-    return (int) Math.max(1, VALUES_PER_BATCH / valuesPerRow);
-  }
-
-  private static Spelling spelling(SchemaNode field, PrimitiveNode leaf, boolean verbatim) {
-    return switch (leaf.logicalType()) {
-      case null ->
-          spelling(
-              field,
-              leaf.type(),
-              true,
-              verbatim ? ParquetColumn::text : bytes -> binary(field, bytes));
-      case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.NullType _ ->
-          spelling(field, leaf.type(), true, ParquetColumn::text);
-      case LogicalType.IntType integer ->
-          spelling(field, leaf.type(), integer.isSigned(), ParquetColumn::text);
-      case LogicalType.DecimalType decimal -> {
-        Spelling unscaled =
-            spelling(field, leaf.type(), true, bytes -> new BigInteger(bytes).toString());
-        yield decimal.scale() == 0
-            ? unscaled
-            : (batch, index) -> whole(field, unscaled.of(batch, index), decimal.scale());
+    Chunk(RowGroup group) throws IOException {
+      ColumnChunk stored = group.columns.get(leaf.column());
+      if (stored.isSetCrypto_metadata()) {
+        throw new BadInput("the column %s is encrypted".formatted(BadInput.quote(name)));
       }
-      case LogicalType.UuidType _ -> spelling(field, leaf.type(), true, ParquetColumn::uuid);
-      default -> throw BadInput.notIds(field.name(), leaf.logicalType().toString());
-    };
-  }
+      if (stored.isSetFile_path() && !stored.file_path.isEmpty()) {
+        throw new BadInput("it only lists other files, which hold the rows; load those");
+      }
+      if (stored.meta_data.type != leaf.element().type) {
+        throw ParquetFile.damaged("a column has another type than the schema says");
+      }
+      rowsLeft = group.num_rows;
+      valuesLeft = stored.meta_data.num_values;
+      bounds =
+          checksBounds
+              ? ParquetBounds.of(leaf.element(), stored.meta_data.statistics)
+              : ParquetBounds.NONE;
+      var pages = new ParquetPages(file, stored.meta_data);
+      reader = new ColumnReaderImpl(descriptor(), pages, new PrimitiveConverter() {}, null);
+    }
 
-  private static Spelling spelling(
-      SchemaNode field, PhysicalType type, boolean signed, Function<byte[], String> ofBytes) {
-    return switch (type) {
-      case INT32 ->
-          signed
-              ? (batch, index) -> Integer.toString(batch.getInts()[index])
-              : (batch, index) -> Integer.toUnsignedString(batch.getInts()[index]);
-      case INT64 ->
-          signed
-              ? (batch, index) -> Long.toString(batch.getLongs()[index])
-              : (batch, index) -> Long.toUnsignedString(batch.getLongs()[index]);
-      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
-          (batch, index) -> {
-            int[] starts = batch.getBinaryOffsets();
-            return ofBytes.apply(
-                Arrays.copyOfRange(batch.getBinaryValues(), starts[index], starts[index + 1]));
-          };
-      case BOOLEAN, INT96, FLOAT, DOUBLE -> throw BadInput.notIds(field.name(), type.toString());
-    };
-  }
+    List<String> nextRow() throws IOException {
+      if (valuesLeft == 0 || reader.getCurrentRepetitionLevel() != 0) {
+        throw uneven();
+      }
+      List<String> values = new ArrayList<>(1);
+      do {
+        int defined = reader.getCurrentDefinitionLevel();
+        if (defined >= leaf.itemDefinition()) {
+          values.add(defined == leaf.definition() ? value() : "");
+        }
+        reader.consume();
+        valuesLeft--;
+      } while (valuesLeft > 0 && reader.getCurrentRepetitionLevel() > 0);
+      rowsLeft--;
+      if (rowsLeft == 0 && valuesLeft > 0) {
+        throw uneven();
+      }
+      return values;
+    }
 
-  private static String text(byte[] bytes) {
-    return new String(bytes, UTF_8);
-  }
-
-  /// Older writers do not mark text as such, so bytes that read as text are taken for it.
-  private static String binary(SchemaNode field, byte[] bytes) {
-    String text = text(bytes);
-    for (int at = 0; at < text.length(); at++) {
-      if (Character.isISOControl(text.charAt(at)) || text.charAt(at) == '\uFFFD') {
+    private String value() {
+      String value = spelling.of(reader);
+      if (!bounds.hold(reader)) {
         throw new BadInput(
-            ("the column %s is binary, and its value %s is not text, or is padded with zeros; write"
-                    + " it as text or integers")
-                .formatted(
-                    BadInput.quote(field.name()),
-                    BadInput.quote("0x" + HexFormat.of().formatHex(bytes))));
+            ("%s lies outside what the footer states for the column %s, so the file seems damaged;"
+                    + " fetch it again, or pass --ignore-statistics if its writer states them wrongly")
+                .formatted(BadInput.quote(value), BadInput.quote(name)));
       }
+      return value;
     }
-    return text;
-  }
 
-  private static String whole(SchemaNode field, String unscaled, int scale) {
-    BigDecimal number = new BigDecimal(new BigInteger(unscaled), scale).stripTrailingZeros();
-    if (number.scale() > 0) {
-      throw BadInput.notIds(field.name(), "the fraction " + number);
+    private IOException uneven() {
+      return ParquetFile.damaged("a column has another number of rows than its row group");
     }
-    return number.toPlainString();
-  }
-
-  private static String uuid(byte[] bytes) {
-    ByteBuffer halves = ByteBuffer.wrap(bytes);
-    return new UUID(halves.getLong(), halves.getLong()).toString();
   }
 }

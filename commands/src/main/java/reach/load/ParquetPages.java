@@ -1,74 +1,156 @@
 package reach.load;
 
-import dev.hardwood.InputFile;
-import dev.hardwood.internal.metadata.DataPageHeaderV2;
-import dev.hardwood.internal.metadata.PageHeader;
-import dev.hardwood.internal.thrift.PageHeaderReader;
-import dev.hardwood.internal.thrift.ThriftCompactReader;
-import dev.hardwood.metadata.ColumnMetaData;
-import java.io.ByteArrayInputStream;
+import static java.util.Objects.requireNonNull;
+
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import reach.io.Gzip;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.zip.CRC32;
+import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.column.Encoding;
+import org.apache.parquet.column.page.DataPage;
+import org.apache.parquet.column.page.DataPageV1;
+import org.apache.parquet.column.page.DataPageV2;
+import org.apache.parquet.column.page.DictionaryPage;
+import org.apache.parquet.column.page.PageReader;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
-/// Checks compressed Parquet pages for the damage that Hardwood 1.0.1 misses.
+/// Gives the library's decoders one chunk's pages, one at a time, checked and unpacked.
 ///
-/// It sizes a native buffer by a page's header, and Snappy fills it by the length that its own data
-/// starts with. In a damaged file the two differ, and the overrun corrupts the process. And without
-/// libdeflate it skips gzip's checksum, so that a flipped bit changes IDs.
-final class ParquetPages {
-  private interface UnpackedSize {
-    long of(ByteBuffer packed) throws IOException;
-  }
+/// The library's own reader of pages needs Hadoop, and holds a whole row group in memory.
+final class ParquetPages implements PageReader {
+  private final InputStream in;
+  private final CompressionCodec codec;
+  private final long values;
+  private final @Nullable DictionaryPage dictionary;
+  private @Nullable PageHeader peeked;
+  private long valuesLeft;
 
-  private ParquetPages() {}
-
-  static void check(InputFile input, ColumnMetaData chunk) throws IOException {
-    switch (chunk.codec()) {
-      case SNAPPY -> check(input, chunk, packed -> new ThriftCompactReader(packed, 0).readVarint());
-      case GZIP -> check(input, chunk, ParquetPages::inflatedSize);
-      case BROTLI, LZO ->
-          throw new BadInput(
-              "it is compressed with %s; use Snappy, zstd, gzip or LZ4".formatted(chunk.codec()));
-      default -> {}
+  ParquetPages(ParquetFile file, ColumnMetaData chunk) throws IOException {
+    this.in = file.pagesOf(chunk);
+    codec = requireNonNull(chunk.codec);
+    values = chunk.num_values;
+    valuesLeft = values;
+    PageHeader first = nextHeader();
+    if (first.type == PageType.DICTIONARY_PAGE) {
+      int entries = first.dictionary_page_header.num_values;
+      dictionary = new DictionaryPage(unpacked(first), entries, Encoding.PLAIN);
+    } else {
+      dictionary = null;
+      peeked = first;
     }
   }
 
-  private static void check(InputFile input, ColumnMetaData chunk, UnpackedSize size)
-      throws IOException {
-    Long dictionary = chunk.dictionaryPageOffset();
-    long start = dictionary != null && dictionary > 0 ? dictionary : chunk.dataPageOffset();
-    ByteBuffer pages = input.readRange(start, Math.toIntExact(chunk.totalCompressedSize()));
-    for (int at = 0; at < pages.limit(); ) {
-      var thrift = new ThriftCompactReader(pages, at);
-      PageHeader header = PageHeaderReader.read(thrift);
-      at += thrift.getBytesRead();
-      if (!isSized(header, pages.slice(at, header.compressedPageSize()), size)) {
-        throw new IOException("bad Parquet: a page does not unpack to its stated size");
+  @Override
+  public @Nullable DictionaryPage readDictionaryPage() {
+    return dictionary;
+  }
+
+  @Override
+  public long getTotalValueCount() {
+    return values;
+  }
+
+  @Override
+  public DataPage readPage() {
+    try {
+      while (true) {
+        PageHeader header = nextHeader();
+        DataPage page =
+            switch (header.type) {
+              case DATA_PAGE -> firstVersion(header);
+              case DATA_PAGE_V2 -> secondVersion(header);
+              case DICTIONARY_PAGE, INDEX_PAGE ->
+                  throw ParquetFile.damaged("a column has fewer values than it states");
+            };
+        valuesLeft -= page.getValueCount();
+        if (valuesLeft < 0 || page.getValueCount() < 0) {
+          throw ParquetFile.damaged("a column has more values than it states");
+        }
+        // The decoders would read a value from a page that has none.
+        if (page.getValueCount() > 0) {
+          return page;
+        }
       }
-      at += header.compressedPageSize();
-    }
-  }
-
-  private static boolean isSized(PageHeader header, ByteBuffer page, UnpackedSize size)
-      throws IOException {
-    DataPageHeaderV2 v2 = header.dataPageHeaderV2();
-    int levels = v2 == null ? 0 : v2.definitionLevelsByteLength() + v2.repetitionLevelsByteLength();
-    boolean compressed = page.limit() > levels && (v2 == null || v2.isCompressed());
-    return !compressed
-        || size.of(page.slice(levels, page.limit() - levels))
-            == header.uncompressedPageSize() - levels;
-  }
-
-  private static long inflatedSize(ByteBuffer packed) throws IOException {
-    byte[] bytes = new byte[packed.remaining()];
-    packed.get(bytes);
-    try (InputStream in = Gzip.inflating(new ByteArrayInputStream(bytes))) {
-      return in.transferTo(OutputStream.nullOutputStream());
     } catch (IOException e) {
-      throw new IOException("bad Parquet: a page's gzip is damaged", e);
+      throw new UncheckedIOException(e);
     }
+  }
+
+  private PageHeader nextHeader() throws IOException {
+    PageHeader header = peeked;
+    peeked = null;
+    try {
+      return header == null ? Util.readPageHeader(in) : header;
+    } catch (IOException e) {
+      throw new IOException("bad Parquet: a page's header cannot be read", e);
+    }
+  }
+
+  private DataPage firstVersion(PageHeader header) throws IOException {
+    DataPageHeader page = requireNonNull(header.data_page_header);
+    return new DataPageV1(
+        unpacked(header),
+        page.num_values,
+        header.uncompressed_page_size,
+        null,
+        encoding(page.repetition_level_encoding),
+        encoding(page.definition_level_encoding),
+        encoding(page.encoding));
+  }
+
+  /// Its levels come first, and are never compressed.
+  private DataPage secondVersion(PageHeader header) throws IOException {
+    DataPageHeaderV2 page = requireNonNull(header.data_page_header_v2);
+    byte[] stored = stored(header);
+    int repetitions = page.repetition_levels_byte_length;
+    int levels = repetitions + page.definition_levels_byte_length;
+    byte[] encoded =
+        ParquetCodecs.unpack(
+            page.is_compressed ? codec : CompressionCodec.UNCOMPRESSED,
+            Arrays.copyOfRange(stored, levels, stored.length),
+            header.uncompressed_page_size - levels);
+    return DataPageV2.uncompressed(
+        page.num_rows,
+        page.num_nulls,
+        page.num_values,
+        BytesInput.from(stored, 0, repetitions),
+        BytesInput.from(stored, repetitions, levels - repetitions),
+        encoding(page.encoding),
+        BytesInput.from(encoded),
+        null);
+  }
+
+  private BytesInput unpacked(PageHeader header) throws IOException {
+    return BytesInput.from(
+        ParquetCodecs.unpack(codec, stored(header), header.uncompressed_page_size));
+  }
+
+  private byte[] stored(PageHeader header) throws IOException {
+    byte[] bytes = in.readNBytes(header.compressed_page_size);
+    if (bytes.length < header.compressed_page_size) {
+      throw new EOFException();
+    }
+    if (header.isSetCrc()) {
+      var checksum = new CRC32();
+      checksum.update(bytes);
+      if ((int) checksum.getValue() != header.crc) {
+        throw ParquetFile.damaged("a page does not match its checksum");
+      }
+    }
+    return bytes;
+  }
+
+  private static Encoding encoding(org.apache.parquet.format.Encoding stated) {
+    return Encoding.valueOf(stated.name());
   }
 }

@@ -10,6 +10,9 @@ import picocli.CommandLine.Option;
 
 /// What the user has said about the inputs. Whatever is null is read from each input.
 public final class ReadOptions {
+  static final String IGNORE_STATISTICS =
+      "Take Parquet values that lie outside the least and greatest that the file states.";
+
   @Option(names = "--remove", description = "Remove the files' pairs instead of adding them.")
   boolean remove;
 
@@ -94,6 +97,9 @@ public final class ReadOptions {
       names = "--verbatim-ids",
       description = "Take IDs as written, even ones such as 1234.0, NULL or [a].")
   boolean verbatimIds;
+
+  @Option(names = "--ignore-statistics", description = IGNORE_STATISTICS)
+  boolean ignoreStatistics;
 
   /// Refuses options that make no sense.
   void check() {

@@ -97,6 +97,11 @@ final class Schema {
                         .formatted(BadInput.quote(names), wanted())));
   }
 
+  /// Whether the ID columns that an input needs are among these names.
+  boolean namesIds(List<String> names) {
+    return !households(names).isEmpty() && (suppliesSegment() || !segments(names).isEmpty());
+  }
+
   /// Whether a file of households alone is enough.
   boolean suppliesSegment() {
     return !segments(List.copyOf(constants.keySet())).isEmpty();

@@ -20,6 +20,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -48,6 +49,73 @@ class LoaderTest {
 
     assertThat(loaded.saved()).containsExactlyInAnyOrder("a>1", "a>2", "b>1", "c>1");
     assertThat(loaded.report().notes()).hasSize(2).allMatch(note -> note.contains("skipped"));
+  }
+
+  @Test
+  void partsOfAHiveTableAreLoaded() throws IOException {
+    Files.writeString(folder.resolve("part-00000"), HEADER + "a,1\n");
+    Files.writeString(folder.resolve("part-00008-14dfc2ed-661c.c000"), HEADER + "a,2\n");
+    assertThat(Loaded.files(folder).saved()).containsExactlyInAnyOrder("a>1", "a>2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          pairs.csv.1         | a,2
+          pairs.csv.part      | a,2
+          part-1.snappy.orc   | ORC
+          pairs.dat           | Household ID;Segment
+          xaa                 | segment,household
+          events.log          | {"household": 2, "segment": "a"}
+          pairs.json          | [{"household": 2, "segment": "a"}]
+          export.bin          | PAR1
+          """)
+  void fileThatMayHoldPairsIsNeverSkippedForItsName(String name, String text) throws IOException {
+    Files.writeString(folder.resolve("pairs.csv"), HEADER + "a,1\n");
+    Files.writeString(folder.resolve(name), text);
+    assertThatThrownBy(() -> Loaded.files(folder)).hasMessageContaining(name + " may hold pairs");
+  }
+
+  @Test
+  void descriptionsAndOldCopiesAreSkipped() throws IOException {
+    Files.writeString(folder.resolve("pairs.csv"), HEADER + "a,1\n");
+    Files.writeString(folder.resolve("pairs.csv.bak"), HEADER + "a,2\n");
+    Files.writeString(folder.resolve("pairs.csv.md5"), "d41d8cd98f00b204e9800998ecf8427e");
+    Files.writeString(folder.resolve("schema.json"), "[{\"name\": \"household\"}]");
+    Files.writeString(folder.resolve("export.log"), "wrote 1 household");
+    Loaded loaded = Loaded.files(folder);
+    assertThat(loaded.saved()).containsExactly("a>1");
+    assertThat(loaded.report().notes()).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {"op": "remove"}                | meta.op
+          {"a": {"kind": "Delete"}}       | meta.a.kind
+          [1.5, {"is_deleted": true}, 2]  | meta.is_deleted
+          ["new", "removed"]              | meta
+          ["removed", 1.5]                | meta
+          "{'op': 'D'}"                   | meta.op
+          """)
+  void removalInANestedFieldIsRefused(String value, String path) {
+    String row = "{\"segment\": \"a\", \"meta\": %s, \"household\": 1}\n";
+    String rows = row.formatted("{\"source\": [\"web\"]}") + row.formatted(value);
+    assertThat(Loaded.text(rows).refusal()).contains("line 2", "--ignore-column \"" + path + '"');
+    assertThat(Loaded.text(rows, "--ignore-column", path).saved()).containsExactly("a>1", "a>1");
+    assertThat(Loaded.text(rows, "--ignore-column", "meta").saved()).hasSize(2);
+  }
+
+  @Test
+  void nestedRemovalIsRefusedInCsvToo() {
+    assertThat(Loaded.text("segment,household,meta.op\na,1,D\n").refusal()).contains("meta.op");
+    assertThat(Loaded.text("segment,household,x\na,1,\"{\"\"is\"\":\"\"remove\"\"}\"\n").refusal())
+        .contains("\"x.is\" says \"remove\"");
   }
 
   @Test

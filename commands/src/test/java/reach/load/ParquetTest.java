@@ -3,6 +3,7 @@ package reach.load;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -161,6 +162,112 @@ class ParquetTest {
       errors.add(Loaded.bytes(damaged).refusal());
     }
     assertThat(errors).allMatch(error -> error.contains("a page's gzip is damaged"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 16, 24, 32})
+  void dictionaryIndicesMayHaveAnyWidth(int bits) throws Exception {
+    assertThat(Loaded.bytes(ParquetBytes.eightHouseholds(bits), "--segment=a").saved())
+        .isEqualTo(IntStream.range(0, 8).mapToObj(i -> "a>h" + i).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'household': 'x', 'segment': 'y'} AS referrer, 'a' AS segment, 'h' AS household",
+        "[{'household': 'x'}, {'household': 'z'}] AS kin, 'h' AS household, ['a'] AS segment",
+        "MAP {'k': 'v'} AS tags, {'a': {'segment': 'y'}} AS b, 'a' AS segment, 'h' AS household",
+        "{'id': 'x'} AS home, 'a' AS \"segment.id\", 'h' AS \"household.id\""
+      })
+  void onlyTheTopLevelColumnIsReadWhateverSharesItsName(String columns) throws Exception {
+    assertThat(Loaded.files(write("SELECT " + columns, "")).saved()).containsExactly("a>h");
+  }
+
+  @Test
+  void emptyRowGroupIsPassedOver() throws Exception {
+    byte[] file = Files.readAllBytes(write("SELECT ['a', 'b'] AS segments, 1 AS household", ""));
+    assertThat(Loaded.bytes(ParquetBytes.withFooter(file, ParquetBytes::addEmptyGroup)).saved())
+        .containsExactly("a>1", "b>1");
+  }
+
+  @Test
+  void filesThatWereJoinedAreAllRead() throws Exception {
+    var joined = new ByteArrayOutputStream();
+    for (String columns :
+        List.of(
+            "'a' AS segment, 'PAR1PAR1' AS household",
+            "'b' AS segment, 'PAR1PAR2' AS household",
+            "3 AS household, ['c'] AS segments")) {
+      byte[] file = Files.readAllBytes(write("SELECT " + columns, ", COMPRESSION uncompressed"));
+      // Some writers leave bytes before the footer that it does not list.
+      joined.writeBytes(ParquetBytes.withGap(file, columns.startsWith("3") ? 0 : 100_000));
+    }
+    assertThat(Loaded.bytes(joined.toByteArray()).saved())
+        .containsExactly("a>PAR1PAR1", "b>PAR1PAR2", "c>3");
+  }
+
+  @Test
+  void fileThatWasCutAndThenJoinedToAnotherSavesNothing() throws Exception {
+    byte[] file = ParquetBytes.eightHouseholds(8);
+    var joined = new ByteArrayOutputStream();
+    joined.write(file, 0, file.length - 10);
+    joined.writeBytes(file);
+    assertThat(Loaded.bytes(joined.toByteArray(), "--segment=a").refusal()).contains("cut short");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'op': 'D'}                     | meta.op
+          {'source': {'kind': 'remove'}}  | meta.source.kind
+          [{'is_deleted': true}]          | meta.is_deleted
+          ['new', 'removed']              | meta
+          MAP {'ttl': 5}                  | meta.ttl
+          MAP {'kind': 'delete'}          | meta
+          '{"op": "D"}'                   | meta.op
+          """)
+  void removalInANestedFieldIsRefused(String value, String path) throws Exception {
+    Path file = write("SELECT 'a' AS segment, 1 AS household, %s AS meta".formatted(value), "");
+    assertThat(Loaded.files(file).refusal()).contains("--ignore-column \"%s\"".formatted(path));
+    assertThat(Loaded.file(file, "--ignore-column", path).saved()).containsExactly("a>1");
+    assertThat(Loaded.file(file, "--ignore-column", "meta").saved()).containsExactly("a>1");
+  }
+
+  @Test
+  void pageThatDoesNotMatchItsChecksumSavesNothing() throws Exception {
+    byte[] file = ParquetBytes.eightHouseholds(8);
+    file[new String(file, ISO_8859_1).indexOf("h4")] ^= 1;
+    assertThat(Loaded.bytes(file, "--segment=a").refusal()).contains("checksum");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '`',
+      value = {"'auto/1', auto/1, a>auto/3", "808464432, 0000, a>842018864"})
+  void valueOutsideTheStatedBoundsSavesNothing(String id, String stored, String damaged)
+      throws Exception {
+    String query = "SELECT 'a' AS segment, %s AS household".formatted(id);
+    byte[] file = Files.readAllBytes(write(query, ", COMPRESSION uncompressed"));
+    file[new String(file, ISO_8859_1).indexOf(stored) + stored.length() - 1] ^= 2;
+    assertThat(Loaded.bytes(file).refusal()).contains("seems damaged");
+    assertThat(Loaded.bytes(file, "--ignore-statistics").saved()).containsExactly(damaged);
+  }
+
+  @Test
+  void damagedCountOfRowsDropsNone() throws Exception {
+    byte[] whole = ParquetBytes.eightHouseholds(8);
+    for (int stated : List.of(0, 7, 9)) {
+      for (int total : List.of(8, stated)) {
+        byte[] file =
+            ParquetBytes.withFooter(
+                whole,
+                footer -> footer.setNum_rows(total).row_groups.getFirst().setNum_rows(stated));
+        assertThat(Loaded.bytes(file, "--segment=a").refusal()).contains("bad Parquet");
+      }
+    }
   }
 
   @Test
