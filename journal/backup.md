@@ -67,7 +67,7 @@ Backups share chunks, and a running one's chunks have no list yet. A prune must 
 | Chunk names that change with each prune | Safe even from a prune that stalls, but a new format. |
 | **The prune marks the place, and a backup that overlaps it fails** | A backup only reads two more names. A killed prune blocks backups until an operator unlocks the place. |
 
-One gap is left. If a prune reads the lists between a backup's last look and the writing of its list, that backup fails but leaves a list without its chunks.
+[Generations](bugs/late-deletion-breaks-a-later-backup.md) have since replaced the mark. With the mark, one gap was left. If a prune reads the lists between a backup's last look and the writing of its list, that backup fails but leaves a list without its chunks.
 A restore and the next prune both refuse it by name. At first that list also replaced any earlier one of the same snapshot, so with `--keep 1` a stalled backup could destroy the only finished one. A list's name now has its digest.
 
 ## Under faults

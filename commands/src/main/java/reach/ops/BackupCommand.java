@@ -26,10 +26,24 @@ public final class BackupCommand implements Runnable {
   @Option(names = "--to", required = true, paramLabel = "PLACE", description = BackupOrder.PLACE)
   private String place;
 
+  @Option(
+      names = "--take-over",
+      description = "Become the place's newest backup even if that hides another cluster's.")
+  private boolean takeOver;
+
+  @Option(names = BackupOrder.PLAIN_OPTION, description = BackupOrder.PLAIN)
+  private boolean unencrypted;
+
   @Override
   public void run() {
     CommandLine command = spec.commandLine();
     var order = BackupOrder.of(place, System.getenv());
+    if (!unencrypted) {
+      BackupOrder.requirePrivate(place, connection.urls());
+    }
+    if (takeOver) {
+      order.put("take_over", true);
+    }
     try (ReachClient client = connection.open()) {
       JsonNode backup = BackupOrder.await(client, "/v1/backups", order, command.getErr());
       command

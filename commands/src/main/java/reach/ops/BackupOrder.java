@@ -3,9 +3,11 @@ package reach.ops;
 import static reach.base.Checks.require;
 
 import java.io.PrintWriter;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -20,6 +22,9 @@ final class BackupOrder {
       "A folder that the nodes share, or s3://bucket/prefix. S3 is reached with this command's"
           + " AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, AWS_REGION and"
           + " AWS_ENDPOINT_URL.";
+
+  static final String PLAIN_OPTION = "--send-keys-unencrypted";
+  static final String PLAIN = "Send S3 keys even to another machine's gateway over plain HTTP.";
 
   private static final String S3 = "s3://";
   private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(15);
@@ -37,6 +42,18 @@ final class BackupOrder {
       body.put("s3", s3(environment));
     }
     return body;
+  }
+
+  /// Refuses to send S3 keys where others on the network could read them.
+  static void requirePrivate(String place, List<URI> gateways) {
+    for (URI gateway : gateways) {
+      require(
+          !place.startsWith(S3)
+              || "https".equalsIgnoreCase(gateway.getScheme())
+              || Blueprint.isLoopback(String.valueOf(gateway.getHost()).replaceAll("[\\[\\]]", "")),
+          "the S3 keys would travel unencrypted to %s. Use HTTPS, or add %s."
+              .formatted(gateway, PLAIN_OPTION));
+    }
   }
 
   /// The same place, for this machine to use.

@@ -77,7 +77,10 @@ record Blueprint(
 
   /// Judged by the name alone, so that a thousand hosts need no look-ups.
   static boolean isLoopback(Member member) {
-    String host = member.host();
+    return isLoopback(member.host());
+  }
+
+  static boolean isLoopback(String host) {
     return host.equals("localhost")
         || (IPAddress.isValid(host) && InetAddress.ofLiteral(host).isLoopbackAddress());
   }

@@ -32,13 +32,15 @@ public final class PruneCommand implements Runnable {
 
   @Option(
       names = "--unlock",
-      description = "Also clear the mark of a prune that was stopped. No other may be running.")
+      hidden = true,
+      description = "Has no effect, since a prune leaves no lock.")
+  @SuppressWarnings("UnusedVariable") // Scripts written for 0.5.0 pass it.
   private boolean unlock;
 
   @Override
   public void run() {
     try (Archive archive = BackupOrder.locationOf(place, System.getenv()).open()) {
-      Pruning.Result result = new Pruning(archive).run(keep, unlock);
+      Pruning.Result result = new Pruning(archive).run(keep);
       spec.commandLine()
           .getOut()
           .printf(

@@ -33,11 +33,25 @@ public final class RestoreCommand implements Runnable {
       description = "The snapshot of the backup to use. Default: the newest backup's.")
   private @Nullable Long snapshot;
 
+  @Option(
+      names = "--skip-unreadable-erasures",
+      description = "Go on even if a later backup's erasures cannot be read, and so are undone.")
+  private boolean skipErasures;
+
+  @Option(names = BackupOrder.PLAIN_OPTION, description = BackupOrder.PLAIN)
+  private boolean unencrypted;
+
   @Override
   public void run() {
     var order = BackupOrder.of(place, System.getenv());
+    if (!unencrypted) {
+      BackupOrder.requirePrivate(place, connection.urls());
+    }
     if (snapshot != null) {
       order.put("snapshot", snapshot);
+    }
+    if (skipErasures) {
+      order.put("skip_unreadable_erasures", true);
     }
     PrintWriter out = spec.commandLine().getOut();
     try (ReachClient client = connection.open()) {

@@ -7,16 +7,21 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.archive.Archive;
 import reach.archive.Backup;
 import reach.archive.Chunk;
+import reach.archive.ChunkWriter;
+import reach.archive.Generation;
+import reach.archive.ListName;
 import reach.archive.Location;
-import reach.archive.Pruning;
 import reach.archive.SavedNames;
+import reach.archive.Succession;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
@@ -25,6 +30,7 @@ import reach.manifest.Restore;
 import reach.runtime.Timing;
 
 /// Saves one snapshot: every group's files from one of its replicas, then the names, then the list.
+/// Each part is [read back][ReadBack] before the next names it.
 final class ClusterBackup {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterBackup.class);
 
@@ -40,31 +46,31 @@ final class ClusterBackup {
 
   private final Coordinator.Context node;
   private final Location location;
+  private final boolean takeOver;
   private final Archive archive;
   private final Job job;
   private final int groups;
-  private final Runnable unpruned;
-  private final Optional<Backup> previous;
+  private final Generation generation;
   private final RoaringBitmap used = new RoaringBitmap();
   private final AtomicInteger savedGroups = new AtomicInteger();
   private final AtomicLong sentBytes = new AtomicLong();
   private volatile boolean failed;
 
-  private ClusterBackup(Coordinator.Context node, Location location, Archive archive, Job job) {
+  private ClusterBackup(Coordinator.Context node, Order order, Archive archive, Job job) {
     this.node = node;
-    this.location = location;
     this.archive = archive;
     this.job = job;
+    location = order.location();
+    takeOver = order.insist();
     groups = node.host().config().sharding().groups();
-    unpruned = new Pruning(archive).watch();
-    previous = archive.previous();
+    generation = Generation.join(archive);
   }
 
-  static Result run(Coordinator.Context node, Location location, Job job) {
-    try (Archive archive = location.open()) {
+  static Result run(Coordinator.Context node, Order order, Job job) {
+    try (Archive archive = order.location().open()) {
       for (int restarts = 0; ; restarts++) {
         try {
-          return new ClusterBackup(node, location, archive, job).saveNewest();
+          return new ClusterBackup(node, order, archive, job).saveNewest();
         } catch (Refusal refusal) {
           if (refusal.reason() != Reason.SNAPSHOT_EXPIRED || restarts == RESTARTS) {
             throw refusal;
@@ -76,37 +82,104 @@ final class ClusterBackup {
 
   private Result saveNewest() {
     ManifestReader.Head head = job.insist(node.manifest()::head);
-    Restore.requireWhole(node.manifest().layout().view().restore());
+    Restore restore = node.manifest().layout().view().restore();
+    Restore.requireWhole(restore);
     String cluster = clusterName();
     // Names are committed before the blocks that use them, so this brings all that are needed.
     node.syncNames(job);
-    if (node.dictionary().names().size() == 0
-        && previous.filter(backup -> backup.pairs() > 0).isPresent()) {
-      throw new Refusal(
-          Reason.CONFLICT,
-          "this cluster is empty, so its backup would only hide the one in %s. To fill the cluster, use `reach restore`."
-              .formatted(location.place()));
+    var start = new Succession(archive, cluster);
+    if (!takeOver) {
+      start.requireNotSuperseded();
     }
     long snapshot = head.snapshot();
-    reportGroups(0);
-    List<Backup.Group> saved =
-        Parallel.map(
-            IntStream.range(0, groups).boxed().toList(),
-            group -> save(group, snapshot),
-            () -> failed = true);
+    Optional<Backup> previous = start.previous();
+    List<Backup.Group> saved = blamingPrunes(() -> saveGroups(snapshot, previous));
     job.report("saving the segments' names");
-    List<Chunk> names = SavedNames.save(used, node.dictionary().names()::name, archive, job::check);
-    ManifestReader.ActiveSpec active = head.specAt(snapshot);
-    var backup =
-        new Backup(Backup.FORMAT, cluster, snapshot, active.number(), active.spec(), names, saved);
+    var writer =
+        new ChunkWriter(archive, generation, previous.map(Backup::segmentNames).orElse(List.of()));
+    List<Chunk> names = blamingPrunes(() -> saveNames(writer));
+
     var _ = job.insist(node.manifest()::head);
     if (!clusterName().equals(cluster)) {
       throw new Refusal(Reason.SNAPSHOT_EXPIRED, "the catalog lost commits during the backup");
     }
-    archive.finish(backup, unpruned);
+    // Another cluster may have been backed up meanwhile.
+    var end = new Succession(archive, cluster);
+    ManifestReader.ActiveSpec active = head.specAt(snapshot);
+    var backup =
+        new Backup(
+            Backup.FORMAT,
+            cluster,
+            snapshot,
+            active.number(),
+            active.spec(),
+            names,
+            saved,
+            end.formerClusters());
+    if (!takeOver) {
+      end.requireNotSuperseded();
+      end.requireFilled(backup.pairs(), restore == null ? "" : restore.backup());
+    }
+    readBackOwn(List.of(), archive.finish(backup, generation));
     LOG.info("Backed up {} to {}", backup.id(), location.place());
     return new Result(
-        snapshot, cluster, backup.pairs(), backup.bytes(), sentBytes.get() + archive.sentBytes());
+        snapshot, cluster, backup.pairs(), backup.bytes(), sentBytes.get() + writer.sentBytes());
+  }
+
+  /// To another node, a prune looks like damage, or like a folder that is not shared.
+  private <T> T blamingPrunes(Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (Refusal refusal) {
+      if (refusal.reason() == Reason.CONFLICT) {
+        generation.requireOpen(archive);
+      }
+      throw refusal;
+    }
+  }
+
+  private List<Backup.Group> saveGroups(long snapshot, Optional<Backup> previous) {
+    Optional<List<Backup.Group>> earlier =
+        previous.map(Backup::groups).filter(list -> list.size() == groups);
+    reportGroups(0);
+    return Parallel.map(
+        IntStream.range(0, groups).boxed().toList(),
+        group ->
+            save(
+                new ReplicaBackup.Request(
+                    location,
+                    generation,
+                    group,
+                    snapshot,
+                    earlier.map(list -> list.get(group)).orElse(null))),
+        () -> failed = true);
+  }
+
+  private List<Chunk> saveNames(ChunkWriter writer) {
+    List<Chunk> names = SavedNames.save(used, node.dictionary().names()::name, writer, job::check);
+    readBackOwn(names, null);
+    return names;
+  }
+
+  private void readBackOwn(List<Chunk> pages, @Nullable ListName list) {
+    readBack(node.host().name(), 0, new ReadBack.Request(location, generation, null, pages, list));
+  }
+
+  /// It waits for a reader, since sending the part again would not bring one.
+  private void readBack(String writer, int turn, ReadBack.Request request) {
+    for (int round = 1; ; round++) {
+      try {
+        ReadBack.ask(node, writer, turn, request, this::check);
+        return;
+      } catch (Refusal cause) {
+        check();
+        if (!cause.reason().retryable() || round == ROUNDS) {
+          throw cause;
+        }
+        job.report("trying again, after: " + cause.detail());
+        node.host().scheduler().pause(Timing.CHECK_PERIOD);
+      }
+    }
   }
 
   /// It changes whenever snapshots' numbers may be used again.
@@ -114,21 +187,31 @@ final class ClusterBackup {
     return node.manifest().layout().view().clusterName(node.history().get().orElseThrow());
   }
 
-  private Backup.Group save(int group, long snapshot) {
-    var request = new ReplicaBackup.Request(location, group, snapshot);
+  private Backup.Group save(ReplicaBackup.Request request) {
+    ReplicaBackup.Result result = send(request);
+    Backup.Group saved = result.group();
+    readBack(
+        saved.node(),
+        request.group(),
+        new ReadBack.Request(location, generation, saved, List.of(), null));
+    RoaringBitmap segments = result.contents().readSegments();
+    synchronized (used) {
+      used.or(segments);
+    }
+    sentBytes.addAndGet(result.sentBytes());
+    reportGroups(savedGroups.incrementAndGet());
+    return saved;
+  }
+
+  private ReplicaBackup.Result send(ReplicaBackup.Request request) {
     var refusal = new Refusal(Reason.UNAVAILABLE, "no node holds them");
     for (int round = 0; round < ROUNDS && !failed; round++) {
-      for (Member replica : replicas(group)) {
+      for (Member replica : replicas(request)) {
         job.check();
         try {
-          return accept(
-              node.jobs()
-                  .call(
-                      replica,
-                      ReplicaBackup.METHOD,
-                      request,
-                      ReplicaBackup.Result.class,
-                      this::check));
+          return node.jobs()
+              .call(
+                  replica, ReplicaBackup.METHOD, request, ReplicaBackup.Result.class, this::check);
         } catch (Refusal cause) {
           if (!cause.reason().retryable() || failed) {
             throw cause;
@@ -139,7 +222,7 @@ final class ClusterBackup {
       }
       node.host().scheduler().pause(Timing.CHECK_PERIOD);
     }
-    String shards = node.host().config().sharding().describe(group);
+    String shards = node.host().config().sharding().describe(request.group());
     throw new Refusal(
         refusal.reason(),
         "no replica of %s could be saved: %s".formatted(shards, refusal.detail()));
@@ -153,35 +236,14 @@ final class ClusterBackup {
   }
 
   /// Replicas write different files for the same pairs, so the one that was saved last comes first.
-  private List<Member> replicas(int group) {
-    String last =
-        previous
-            .filter(backup -> backup.groups().size() == groups)
-            .map(backup -> backup.groups().get(group).node())
-            .orElse("");
+  private List<Member> replicas(ReplicaBackup.Request request) {
+    int group = request.group();
+    String last = request.previous() == null ? "" : request.previous().node();
     var replicas = new ArrayList<>(node.manifest().replicas(group));
     replicas.sort(Comparator.comparing(Member::name));
     Collections.rotate(replicas, group);
     replicas.sort(Comparator.comparing(replica -> !replica.name().equals(last)));
     return replicas;
-  }
-
-  private Backup.Group accept(ReplicaBackup.Result result) {
-    Backup.Group saved = result.group();
-    if (!archive.shows(saved.store())) {
-      unpruned.run();
-      throw new Refusal(
-          Reason.CONFLICT,
-          "%s is not shared: %s cannot see what %s wrote there"
-              .formatted(location.place(), node.host().name(), saved.node()));
-    }
-    RoaringBitmap segments = result.contents().readSegments();
-    synchronized (used) {
-      used.or(segments);
-    }
-    sentBytes.addAndGet(result.sentBytes());
-    reportGroups(savedGroups.incrementAndGet());
-    return saved;
   }
 
   private void reportGroups(int saved) {

@@ -2,11 +2,8 @@ package reach.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,72 +13,66 @@ import org.slf4j.LoggerFactory;
 import reach.archive.Archive;
 import reach.archive.Backup;
 import reach.archive.Chunk;
+import reach.archive.LaterErasures;
+import reach.archive.ListName;
 import reach.archive.Location;
 import reach.archive.SavedNames;
 import reach.archive.SavedStore;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Words;
-import reach.cluster.Member;
 import reach.manifest.Command;
 import reach.manifest.ManifestClient;
 import reach.manifest.Outcome;
 import reach.manifest.Restore;
-import reach.runtime.Retry;
-import reach.runtime.Scheduler;
-import reach.runtime.Timing;
 
-/// Fills an empty cluster from a backup: the spec, then the names, then each saved group. The
-/// manifest notes the groups that are done, so a repeat goes on from there.
+/// Fills an empty cluster from a backup: the spec, then the names, then each saved group, and last
+/// the erasures of later backups. The manifest notes the groups that are done, so a repeat goes on
+/// from there.
 final class ClusterRestore {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterRestore.class);
 
-  /// The restore fails once every shard node has failed this often in a row.
-  private static final int MAX_FAILURES = 12;
-
-  /// A quarter of the saved groups are loaded at once, but at least this many.
-  private static final int MIN_AT_ONCE = 4;
-
   /// @param snapshot the first that this cluster answers from
+  /// @param pairs the backup's, less those of households that later backups list as erased
   record Result(long snapshot, long backupSnapshot, long pairs) {}
 
   private final Coordinator.Context node;
   private final ManifestClient manifest;
-  private final Scheduler scheduler;
   private final Location location;
+  private final Archive archive;
   private final Backup backup;
+  private final LaterErasures later;
   private final Job job;
-  private final Queue<Integer> waiting = new ArrayDeque<>();
-  private int loading;
-  private final CompletableFuture<Void> loaded = new CompletableFuture<>();
 
-  /// The shard nodes that have not yet failed [#MAX_FAILURES] times in a row.
-  private final AtomicInteger hopeful = new AtomicInteger();
-
-  private ClusterRestore(Coordinator.Context node, Location location, Backup backup, Job job) {
+  private ClusterRestore(Coordinator.Context node, Order order, Archive archive, Job job) {
     this.node = node;
-    this.location = location;
-    this.backup = backup;
+    this.archive = archive;
     this.job = job;
     manifest = node.manifest();
-    scheduler = node.host().scheduler();
+    location = order.location();
+    ListName list = archive.locate(order.snapshot());
+    backup = archive.read(list);
+    later = new LaterErasures(archive, list, order.insist());
   }
 
   static Result run(Coordinator.Context node, Order order, Job job) {
     try (Archive archive = order.location().open()) {
-      Backup backup = archive.find(order.snapshot());
-      return new ClusterRestore(node, order.location(), backup, job).run(archive);
+      return new ClusterRestore(node, order, archive, job).run();
     }
   }
 
-  private Result run(Archive archive) {
+  private Result run() {
     // Damage that is cheap to find should leave the cluster untouched.
     backup.groups().forEach(group -> SavedStore.load(archive, group.store()));
+    later.forEach(this::checkErasures);
     Restore restore = begin();
     try {
       if (!restore.whole()) {
-        addGroups(restore, addNames(archive));
-        checkPairs();
+        if (!restore.counted()) {
+          addGroups(restore, addNames());
+          checkPairs(restore.origin());
+        }
+        later.forEach(newer -> addErasures(newer, restore.origin()));
         submit(() -> new Command.FinishRestore(restore.origin()));
         LOG.info("Restored {} from {}", backup.id(), location.place());
       }
@@ -91,7 +82,8 @@ final class ClusterRestore {
         throw refusal;
       }
     }
-    return new Result(state().wholeAt(), backup.snapshot(), backup.pairs());
+    long pairs = later.mayExist() ? countPairs() : backup.pairs();
+    return new Result(state().wholeAt(), backup.snapshot(), pairs);
   }
 
   private Restore begin() {
@@ -124,7 +116,7 @@ final class ClusterRestore {
             });
   }
 
-  private byte[] addNames(Archive archive) {
+  private byte[] addNames() {
     job.report("adding the segments' names");
     // Without this, a gateway that has just started would append every known name again.
     node.syncNames(job);
@@ -138,87 +130,61 @@ final class ClusterRestore {
   }
 
   private void addGroups(Restore restore, byte[] segments) {
-    IntStream.range(0, backup.groups().size())
-        .filter(group -> !restore.loadedGroups().contains(group))
-        .forEach(waiting::add);
-    report();
-    List<Member> workers = manifest.shardNodes();
-    hopeful.set(workers.size());
-    var _ = Parallel.map(workers, worker -> work(worker, restore.origin(), segments), job::stop);
+    long origin = restore.origin();
+    new GroupLoading(node, job, backup.groups().size(), "saved shard groups are loaded")
+        .run(
+            groupsOf(backup, group -> !restore.loadedGroups().contains(group)),
+            group -> request(backup, group, origin, segments),
+            group -> submit(() -> new Command.AdvanceRestore(origin, group)));
   }
 
-  /// Gives one shard node a saved group whenever it is free, until all are loaded.
-  private boolean work(Member worker, long origin, byte[] segments) {
-    int failures = 0;
-    while (!loaded.isDone()) {
+  private void checkErasures(Backup newer) {
+    for (Backup.Group group : newer.groups()) {
       job.check();
-      Integer group = take();
-      if (group == null) {
-        scheduler.await(loaded, Retry.LATER);
-        continue;
-      }
-      try {
-        Chunk store = backup.groups().get(group).store();
-        var request =
-            new GroupRestore.Request(location, store, backup.snapshot(), origin, segments);
-        var _ = node.jobs().call(worker, GroupRestore.METHOD, request, Boolean.class, job::check);
-        submit(() -> new Command.AdvanceRestore(origin, group));
-        finish();
-        hopeful.addAndGet(failures >= MAX_FAILURES ? 1 : 0);
-        failures = 0;
-      } catch (Refusal refusal) {
-        if (!refusal.reason().retryable()
-            || (++failures == MAX_FAILURES && hopeful.decrementAndGet() == 0)) {
-          throw refusal;
-        }
-        job.check();
-        giveBack(group);
-        job.report("trying again, after: " + refusal.detail());
-        scheduler.await(loaded, Timing.IDLE_PERIOD);
-      }
-    }
-    return true;
-  }
-
-  /// A few nodes can keep the log busy. If all groups were loaded at once, they would finish
-  /// together at the end, and a crash before then would lose all the work.
-  private synchronized @Nullable Integer take() {
-    if (waiting.isEmpty() || loading >= Math.max(MIN_AT_ONCE, backup.groups().size() / 4)) {
-      return null;
-    }
-    loading++;
-    return waiting.remove();
-  }
-
-  private synchronized void giveBack(int group) {
-    loading--;
-    waiting.add(group);
-  }
-
-  private synchronized void finish() {
-    loading--;
-    report();
-  }
-
-  private synchronized void report() {
-    int groups = backup.groups().size();
-    int groupsLeft = waiting.size() + loading;
-    job.report("%d of %d saved shard groups are loaded".formatted(groups - groupsLeft, groups));
-    if (groupsLeft == 0) {
-      loaded.complete(null);
+      (newer.listsErasures() ? group.erased() : List.of(group.store())).forEach(archive::load);
     }
   }
 
-  /// The count comes from the new replicas, so it also waits until they can answer.
-  private void checkPairs() {
-    job.report("counting the pairs");
-    RoaringBitmap all = RoaringBitmap.bitmapOfRange(0, node.dictionary().names().size());
-    long pairs = job.insist(deadline -> node.queries().total(all, deadline)).pairs();
-    if (pairs != backup.pairs()) {
+  private void addErasures(Backup newer, long origin) {
+    String progress = "shard groups have the erasures up to snapshot " + newer.snapshot();
+    new GroupLoading(node, job, newer.groups().size(), progress)
+        .run(
+            groupsOf(
+                newer,
+                group -> !newer.listsErasures() || !newer.groups().get(group).erased().isEmpty()),
+            group -> request(newer, group, origin, null),
+            _ -> {});
+  }
+
+  private static List<Integer> groupsOf(Backup saved, IntPredicate wanted) {
+    return IntStream.range(0, saved.groups().size()).filter(wanted).boxed().toList();
+  }
+
+  private GroupRestore.Request request(
+      Backup saved, int group, long origin, byte @Nullable [] segments) {
+    return new GroupRestore.Request(
+        location, saved.groups().get(group), saved.snapshot(), origin, segments);
+  }
+
+  /// Later erasures lower the count, so the manifest notes that it was right before them.
+  private void checkPairs(long origin) {
+    long pairs = countPairs();
+    // A gateway that stood in for this one may have got that far.
+    var _ = job.insist(manifest::head);
+    if (pairs != backup.pairs() && !state().counted()) {
       throw new Refusal(
           Reason.CONFLICT,
           "the cluster has %s pairs, but the backup lists %s"
               .formatted(Words.grouped(pairs), Words.grouped(backup.pairs())));
     }
+    submit(() -> new Command.AdvanceRestore(origin, Restore.COUNTED));
+  }
+
+  /// The count comes from the new replicas, so it also waits until they can answer.
+  private long countPairs() {
+    job.report("counting the pairs");
+    node.syncNames(job);
+    RoaringBitmap all = RoaringBitmap.bitmapOfRange(0, node.dictionary().names().size());
+    return job.insist(deadline -> node.queries().total(all, deadline)).pairs();
   }
 }

@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import reach.base.Deadline;
 import reach.base.Json;
+import reach.cluster.Role;
 import reach.manifest.ManifestClient;
 import reach.names.Dictionary;
 import reach.runtime.Hedger;
@@ -52,9 +53,10 @@ public final class Coordinator {
             Order.class,
             (order, job) ->
                 switch (order.kind()) {
-                  case BACKUP -> ClusterBackup.run(node, order.location(), job);
+                  case BACKUP -> ClusterBackup.run(node, order, job);
                   case RESTORE -> ClusterRestore.run(node, order, job);
                 });
+    ReadBack.serve(node.jobs(), Role.GATEWAY);
     return new Coordinator(node);
   }
 

@@ -2,14 +2,19 @@ package reach.backup;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import reach.archive.Archive;
+import reach.archive.Backup;
 import reach.archive.Chunk;
 import reach.archive.Location;
+import reach.archive.SavedErasures;
 import reach.archive.SavedStore;
 import reach.archive.SnapshotExport;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Words;
+import reach.change.ErasureSlices;
 import reach.log.BlockParts;
 import reach.log.BlockWriter;
 import reach.manifest.ChangeRequest;
@@ -22,9 +27,14 @@ public final class GroupRestore {
   static final String METHOD = "backup.restore";
 
   /// @param origin names the restore, so that the catalog refuses blocks that come after its end
-  /// @param segments a [Renumbering]
+  /// @param segments a [Renumbering], or null to load the erasures alone
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-  record Request(Location location, Chunk store, long snapshot, long origin, byte[] segments) {}
+  record Request(
+      Location location,
+      Backup.Group group,
+      long snapshot,
+      long origin,
+      byte @Nullable [] segments) {}
 
   private final Host host;
   private final BlockWriter blocks;
@@ -45,7 +55,15 @@ public final class GroupRestore {
   /// A job that was given up may still be using the folder, so they take turns.
   private synchronized boolean load(Request request, Job job) throws IOException {
     try (Archive archive = request.location().open()) {
-      SavedStore saved = SavedStore.load(archive, request.store());
+      byte[] segments = request.segments();
+      if (segments == null && !request.group().erased().isEmpty()) {
+        for (Chunk page : request.group().erased()) {
+          var households = SavedErasures.load(archive, page);
+          append(ErasureSlices.ofFingerprints(households, host.config().sharding()), request, job);
+        }
+        return true;
+      }
+      SavedStore saved = SavedStore.load(archive, request.group().store());
       host.disk().createFolder(folder);
       if (host.disk().spareBytes(folder) < saved.bytes()) {
         throw new Refusal(
@@ -54,16 +72,19 @@ public final class GroupRestore {
                 .formatted(Words.grouped(saved.bytes())));
       }
       saved.fetch(archive, folder, job::check);
-      var change = new ChangeRequest(null, new ChangeRequest.Restored(request.origin()));
       new SnapshotExport(
-              Renumbering.read(request.segments()),
+              segments == null ? IntUnaryOperator.identity() : Renumbering.read(segments),
               host.config().sharding(),
-              slices ->
-                  job.insist(deadline -> blocks.append(BlockParts.of(slices), change, deadline)))
-          .run(folder, saved.identity(), request.snapshot());
+              slices -> append(slices, request, job))
+          .run(folder, saved.identity(), request.snapshot(), segments != null);
       return true;
     } finally {
       host.disk().delete(folder);
     }
+  }
+
+  private void append(byte[][] slices, Request request, Job job) {
+    var change = new ChangeRequest(null, new ChangeRequest.Restored(request.origin()));
+    var _ = job.insist(deadline -> blocks.append(BlockParts.of(slices), change, deadline));
   }
 }

@@ -7,7 +7,10 @@ import reach.archive.Location;
 ///
 /// @param id tells it from other orders, so that a repeat asks how it stands
 /// @param snapshot for a restore, the backup to use in place of the newest
-public record Order(Kind kind, String id, Location location, @Nullable Long snapshot) {
+/// @param insist for a backup, whether it may hide another cluster's; for a restore, whether to do
+///   without later erasures that cannot be read
+public record Order(
+    Kind kind, String id, Location location, @Nullable Long snapshot, boolean insist) {
   public enum Kind {
     BACKUP,
     RESTORE

@@ -3,14 +3,21 @@ package reach.backup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.archive.Archive;
 import reach.archive.Backup;
+import reach.archive.Chunk;
+import reach.archive.ChunkWriter;
+import reach.archive.Generation;
 import reach.archive.Location;
+import reach.archive.SavedErasures;
 import reach.archive.SavedStore;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.cluster.Role;
 import reach.manifest.LoadContents;
 import reach.question.Tally;
 import reach.runtime.Host;
@@ -26,7 +33,13 @@ import reach.store.Store;
 public final class ReplicaBackup {
   static final String METHOD = "backup.replica";
 
-  record Request(Location location, int group, long snapshot) {}
+  /// @param previous the group's part in the place's newest backup
+  record Request(
+      Location location,
+      Generation generation,
+      int group,
+      long snapshot,
+      Backup.@Nullable Group previous) {}
 
   /// @param contents has the segments with pairs in the group
   record Result(Backup.Group group, long sentBytes, LoadContents contents) {}
@@ -44,6 +57,7 @@ public final class ReplicaBackup {
 
   public static void serve(Host host, Jobs jobs, ShardNode shards) {
     jobs.serve(METHOD, Request.class, new ReplicaBackup(host, shards)::save);
+    ReadBack.serve(jobs, Role.SHARD);
   }
 
   /// The files are linked before waiting for a turn, since the snapshot will expire.
@@ -54,20 +68,36 @@ public final class ReplicaBackup {
     try (Store.Checkpoint checkpoint = pinned.checkpoint();
         Archive archive = request.location().open()) {
       String identity = ReplicaFolders.identity(host.config().clusterId(), request.group());
+      request.generation().requireSeen(archive);
+      var writer = new ChunkWriter(archive, request.generation(), reusable(request, archive));
       SavedStore saved;
       while (!sending.tryAcquire()) {
         check(job, checkpoint);
         host.scheduler().pause(Timing.RETRY_PERIOD);
       }
       try {
-        saved = SavedStore.send(checkpoint, identity, archive, () -> check(job, checkpoint));
+        saved = SavedStore.send(checkpoint, identity, writer, () -> check(job, checkpoint));
       } finally {
         sending.release();
       }
       Tally sizes = pinned.sizes();
-      var group = new Backup.Group(host.name(), saved.save(archive), sizes.total(), saved.bytes());
+      List<Chunk> erased = SavedErasures.save(pinned.erased(), writer);
+      var group =
+          new Backup.Group(host.name(), saved.save(writer), sizes.total(), saved.bytes(), erased);
       return new Result(
-          group, archive.sentBytes(), LoadContents.of(group.pairs(), segmentsOf(sizes)));
+          group, writer.sentBytes(), LoadContents.of(group.pairs(), segmentsOf(sizes)));
+    }
+  }
+
+  /// If the earlier backup's list of files cannot be read, the files are sent again.
+  private static List<Chunk> reusable(Request request, Archive archive) {
+    if (request.previous() == null) {
+      return List.of();
+    }
+    try {
+      return request.previous().chunks(archive);
+    } catch (Refusal _) {
+      return List.of(request.previous().store());
     }
   }
 

@@ -83,7 +83,7 @@ final class Statuses {
         .map(
             restore ->
                 "The cluster is being restored from %s, and refuses requests until that ends. Saved groups that are loaded: %d."
-                    .formatted(restore.backup(), restore.loadedGroups().size()));
+                    .formatted(restore.backup(), restore.loadedCount()));
   }
 
   private static List<String> idleShardNodes(Layout layout, List<ClusterStatus.Node> nodes) {

@@ -28,7 +28,11 @@ record BackupRoutes(Backend.Backups backups) {
               "secret_access_key", TEXT,
               "session_token", TEXT));
 
-  static final Fields BACKUP = new Fields(Map.of("id", TEXT, "place", TEXT, "s3", S3));
+  private static final String TAKE_OVER = "take_over";
+  private static final String SKIP_ERASURES = "skip_unreadable_erasures";
+
+  static final Fields BACKUP =
+      new Fields(Map.of("id", TEXT, "place", TEXT, "s3", S3, TAKE_OVER, new JsonBody.Flag()));
   static final Fields RESTORE =
       new Fields(
           Map.of(
@@ -38,6 +42,8 @@ record BackupRoutes(Backend.Backups backups) {
               TEXT,
               "s3",
               S3,
+              SKIP_ERASURES,
+              new JsonBody.Flag(),
               "snapshot",
               new JsonBody.Whole(0, Long.MAX_VALUE)));
 
@@ -55,7 +61,8 @@ record BackupRoutes(Backend.Backups backups) {
         !body.text("id").isEmpty(), "id is required: a new one each time, such as a random UUID");
     body.require("place");
     var location = new Location(body.text("place"), access(body));
-    var order = new Order(kind, body.text("id"), location, body.whole("snapshot"));
+    boolean insist = body.flag(kind == Order.Kind.BACKUP ? TAKE_OVER : SKIP_ERASURES);
+    var order = new Order(kind, body.text("id"), location, body.whole("snapshot"), insist);
     JobStatus status = backups.poll(order, exchange.deadline());
     if (status.refused() != null) {
       // The work has ended, so a 503 would have the client repeat this request in vain.

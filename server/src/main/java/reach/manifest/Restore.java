@@ -15,9 +15,12 @@ import reach.base.Refusal;
 /// empty at an origin, just as it is at snapshot 0, which is the first.
 ///
 /// @param backup describes the backup, and tells it from others
-/// @param loadedGroups the backup's groups whose pairs are all committed
+/// @param loadedGroups the backup's groups whose pairs are all committed, and then [#COUNTED]
 /// @param wholeAt the snapshot at which it finished, or 0
 public record Restore(String backup, long origin, List<Integer> loadedGroups, long wholeAt) {
+  /// Noted like a group, once the cluster's count of pairs has matched the backup's.
+  public static final int COUNTED = -1;
+
   private static final long ORIGIN_SPACING = 1L << 40;
 
   /// Origins stay below 2^53, past which JavaScript cannot hold a snapshot's number.
@@ -36,6 +39,14 @@ public record Restore(String backup, long origin, List<Integer> loadedGroups, lo
         afterSnapshot >= 0 && afterSnapshot < MAX_SNAPSHOT,
         "the backup's snapshot is out of range");
     return new Restore(backup, (afterSnapshot / ORIGIN_SPACING + 1) * ORIGIN_SPACING, List.of(), 0);
+  }
+
+  public boolean counted() {
+    return loadedGroups.contains(COUNTED);
+  }
+
+  public int loadedCount() {
+    return loadedGroups.size() - (counted() ? 1 : 0);
   }
 
   public boolean whole() {

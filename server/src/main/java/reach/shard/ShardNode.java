@@ -25,6 +25,7 @@ import reach.runtime.Host;
 import reach.runtime.Loop;
 import reach.runtime.SystemDisk;
 import reach.runtime.Timing;
+import reach.sketch.Households;
 import reach.store.SnapshotReader;
 import reach.store.Store;
 import reach.stream.StepServer;
@@ -142,8 +143,8 @@ public final class ShardNode implements AutoCloseable {
     return lanes.run(() -> replica.store().use(store -> store.answer(request, deadline)), deadline);
   }
 
-  /// Files that can read a snapshot, and the segments' sizes at it.
-  public record Pinned(Store.Checkpoint checkpoint, Tally sizes) {}
+  /// Files that can read a snapshot, and the segments' sizes and the erased households at it.
+  public record Pinned(Store.Checkpoint checkpoint, Tally sizes, Households erased) {}
 
   /// Flushes a replica past a snapshot, and links its files until the checkpoint is closed.
   public Pinned pin(int group, long snapshot, Deadline deadline) throws IOException {
@@ -157,8 +158,8 @@ public final class ShardNode implements AutoCloseable {
               Store.Checkpoint checkpoint = store.checkpoint();
               // If the store can still read the snapshot now, so can the files just linked.
               try (SnapshotReader reader = store.read(snapshot)) {
-                return new Pinned(checkpoint, reader.sums(0));
-              } catch (RuntimeException e) {
+                return new Pinned(checkpoint, reader.sums(0), store.erased(snapshot));
+              } catch (IOException | RuntimeException e) {
                 checkpoint.close();
                 throw e;
               }

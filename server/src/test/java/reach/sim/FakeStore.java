@@ -14,6 +14,7 @@ import reach.question.GroupCall;
 import reach.question.Step;
 import reach.question.Tally;
 import reach.runtime.Disk;
+import reach.sketch.Households;
 import reach.store.Scrub;
 import reach.store.SnapshotReader;
 import reach.store.Store;
@@ -253,6 +254,11 @@ class FakeStore implements Store {
       sums.add(batch + 1, 1 << group);
     }
     return List.of(new Step(after + 1, sums.build()));
+  }
+
+  @Override
+  public Households erased(long snapshot) {
+    throw new UnsupportedOperationException("only a real store is backed up");
   }
 
   @Override

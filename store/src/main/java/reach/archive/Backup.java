@@ -1,7 +1,9 @@
 package reach.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +16,7 @@ import reach.sketch.SketchSpec;
 ///
 /// @param cluster the name that the cluster's answers gave
 /// @param segmentNames the pages of [SavedNames], in order
+/// @param formerClusters the other clusters that used the place before this backup
 public record Backup(
     int format,
     String cluster,
@@ -21,11 +24,17 @@ public record Backup(
     int specNumber,
     SketchSpec spec,
     List<Chunk> segmentNames,
-    List<Group> groups) {
-  /// The version of this record and of all that it names, apart from the stores' own files.
-  public static final int FORMAT = 1;
+    List<Group> groups,
+    List<String> formerClusters) {
+  /// The version of this record and of all that it names, apart from the stores' own files. Version
+  /// 1 has no generations, no pages of erasures and no former clusters.
+  public static final int FORMAT = 2;
 
   private static final int CHECKSUM_LINE = 65;
+
+  public Backup {
+    formerClusters = requireNonNullElse(formerClusters, List.of());
+  }
 
   /// One shard group's part.
   ///
@@ -33,11 +42,38 @@ public record Backup(
   /// @param store holds the [SavedStore]
   /// @param pairs how many it has at the backup's snapshot
   /// @param bytes the size of its files
-  public record Group(String node, Chunk store, long pairs, long bytes) {}
+  /// @param erased the pages of [SavedErasures]
+  public record Group(String node, Chunk store, long pairs, long bytes, List<Chunk> erased) {
+    public Group {
+      erased = requireNonNullElse(erased, List.of());
+    }
+
+    /// Every chunk that it needs.
+    public List<Chunk> chunks(Archive archive) {
+      List<Chunk> chunks = new ArrayList<>(erased);
+      chunks.add(store);
+      SavedStore.load(archive, store).files().forEach(file -> chunks.addAll(file.chunks()));
+      return chunks;
+    }
+
+    private long allBytes() {
+      return bytes + store.bytes() + erased.stream().mapToLong(Chunk::bytes).sum();
+    }
+  }
+
+  /// Whether its groups have [pages of erasures][SavedErasures]. If not, only their stores tell.
+  public boolean listsErasures() {
+    return format > 1;
+  }
 
   /// Equal for backups that hold the same data.
   public String id() {
     return "snapshot %d of cluster %s".formatted(snapshot, cluster);
+  }
+
+  /// Whether an [#id] is that of a backup of a cluster.
+  static boolean isOf(String id, String cluster) {
+    return id.endsWith(" of cluster " + cluster);
   }
 
   public long pairs() {
@@ -45,7 +81,7 @@ public record Backup(
   }
 
   public long bytes() {
-    return groups.stream().mapToLong(group -> group.bytes() + group.store().bytes()).sum()
+    return groups.stream().mapToLong(Group::allBytes).sum()
         + segmentNames.stream().mapToLong(Chunk::bytes).sum();
   }
 
@@ -60,6 +96,6 @@ public record Backup(
   }
 
   static byte[] sealed(byte[] json) {
-    return (Chunk.of(json).sha256() + "\n" + new String(json, UTF_8)).getBytes(UTF_8);
+    return (Chunk.sha256Of(json) + "\n" + new String(json, UTF_8)).getBytes(UTF_8);
   }
 }

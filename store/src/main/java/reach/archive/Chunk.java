@@ -1,22 +1,25 @@
 package reach.archive;
 
+import static java.util.Objects.requireNonNullElse;
 import static reach.base.Checks.require;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
-/// Some bytes of a backup, known by their checksum. Equal bytes are stored once, whichever file,
-/// node or backup they are from.
-public record Chunk(String sha256, int bytes) {
+/// Some bytes of a backup, known by their checksum.
+///
+/// @param generation the ID of the [Generation] that saved it; empty if that was in format 1
+public record Chunk(String sha256, int bytes, String generation) {
   public Chunk {
+    generation = requireNonNullElse(generation, "");
     require(sha256.matches("[0-9a-f]{64}") && bytes >= 0, "a chunk has a bad checksum or length");
+    require(generation.isEmpty() || generation.matches(Generation.ID), "a chunk has a bad name");
   }
 
-  static Chunk of(byte[] content) {
+  static String sha256Of(byte[] content) {
     try {
-      byte[] digest = MessageDigest.getInstance("SHA-256").digest(content);
-      return new Chunk(HexFormat.of().formatHex(digest), content.length);
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JVM has SHA-256", e);
     }
@@ -24,6 +27,7 @@ public record Chunk(String sha256, int bytes) {
 
   /// Its name in a place. The subfolders keep each folder small.
   String path() {
-    return Archive.CHUNKS + "/" + sha256.substring(0, 2) + "/" + sha256;
+    String name = generation.isEmpty() ? sha256 : sha256 + "." + generation;
+    return Archive.CHUNKS + "/" + sha256.substring(0, 2) + "/" + name;
   }
 }

@@ -16,7 +16,6 @@ import reach.io.SafeFiles;
 
 /// A folder that every node reaches by the same path.
 record FolderPlace(Path root) implements Place {
-  /// Compares the bytes, since few file systems notice when they have changed.
   @Override
   public boolean holds(String name, byte[] content) throws IOException {
     if (get(name, content.length + 1).filter(found -> Arrays.equals(found, content)).isEmpty()) {

@@ -25,6 +25,10 @@ public record Location(String place, @Nullable S3Access s3) {
     }
   }
 
+  public boolean namesFolder() {
+    return !BUCKET.matcher(place).matches();
+  }
+
   public Archive open() {
     Matcher bucket = BUCKET.matcher(place);
     if (!bucket.matches()) {

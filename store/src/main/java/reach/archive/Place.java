@@ -7,11 +7,16 @@ import java.util.Optional;
 /// Storage for named objects of a few megabytes. A name's parts are separated by `/`. Safe to share
 /// between threads and machines.
 interface Place extends AutoCloseable {
-  /// Whether an object is durably there with this content, as far as the place can tell.
+  /// Whether an object is durably there with this content. It reads the object to tell.
   boolean holds(String name, byte[] content) throws IOException;
 
   /// Durably makes or replaces an object, whole or not at all.
   void put(String name, byte[] content) throws IOException;
+
+  /// The same without retries, so that no copy of the request is on its way if it succeeds.
+  default void putOnce(String name, byte[] content) throws IOException {
+    put(name, content);
+  }
 
   /// An object's content, or at least its first `limit` bytes. Empty if there is no such object.
   Optional<byte[]> get(String name, int limit) throws IOException;

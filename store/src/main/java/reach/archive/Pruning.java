@@ -1,124 +1,137 @@
 package reach.archive;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.base.Checks.require;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.UUID;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
-import reach.base.Reason;
+import reach.archive.ListName.Copy;
 import reach.base.Refusal;
 
-/// Deletes a place's older backups, and every chunk that the others do not need.
+/// Deletes a place's older backups, and every chunk that the others do not need. It writes nothing
+/// and holds no lock, so it works in a full place, and may be stopped or stall at any step.
 ///
-///     pruning/ID   exists while one prune runs
-///     pruned       the ID of the last that ended
+///     a prune                             a backup
+///     1. chooses the lists to drop        a. joins a generation
+///     2. lists the chunks                 b. saves chunks, new or those of the newest list
+///     3. ends every generation            c. writes its list as pending
+///     4. reads the lists that are new     d. fails if its generation has ended
+///     5. deletes lists, and then chunks   e. writes its list
 ///
-/// A running backup's chunks have no list yet, so a prune takes them too. The backup therefore
-/// [watches][#watch] these objects, and fails if any prune overlapped it. A prune marks the place
-/// before it reads the lists, and a backup looks last after it has written its list. So either the
-/// prune sees that list or the backup sees the prune, and no clock is involved.
+/// If step 3 ends a backup's generation, then either the backup fails at d, or step 4 finds its
+/// list, pending or not. Otherwise that generation began after step 2, which so saw none of its
+/// chunks, and after step 1, which so did not drop the list that the backup takes for the newest.
+/// No clock is involved.
 public record Pruning(Archive archive) {
-  private static final String RUNNING = "pruning";
-  private static final String ENDED = "pruned";
-  private static final int ID_BYTES = 36;
-
   /// A chunk, or what a crash left of one. Anything else in the place is not ours.
-  private static final Pattern OWN = Pattern.compile("[0-9a-f]{64}|[0-9a-f-]{36}\\.tmp");
+  private static final Pattern OWN =
+      Pattern.compile("[0-9a-f]{64}(\\." + Generation.ID + ")?|[0-9a-f-]{36}\\.tmp");
 
   private static final Pattern CHUNK_FOLDER = Pattern.compile("[0-9a-f]{2}");
 
   /// @param kept the snapshots of the backups that are left, oldest first
   public record Result(List<Long> kept, int deletedBackups, int deletedChunks) {}
 
-  /// Refuses if a prune is running, and returns a check that refuses if one has run since.
-  public Runnable watch() {
-    String last = lastEnded();
-    return () -> {
-      if (!lastEnded().equals(last)) {
-        throw new Refusal(
-            Reason.CONFLICT, archive.name() + " was pruned during the backup. Back up again.");
-      }
-    };
-  }
-
-  /// In this order, since a prune writes its ID before it takes its mark away.
-  private String lastEnded() {
-    if (!archive.list(RUNNING).isEmpty()) {
-      throw new Refusal(
-          Reason.CONFLICT,
-          "%s is being pruned. Back up when that has ended, or if it was stopped, after `reach prune --unlock`."
-              .formatted(archive.name()));
-    }
-    return archive.get(ENDED, ID_BYTES).map(id -> new String(id, UTF_8)).orElse("");
-  }
-
-  /// Keeps the newest backups. It deletes nothing unless those have all their chunks.
-  ///
-  /// @param unlock whether the caller knows that no other prune is running, so that the marks of
-  ///   stopped ones may go
-  public Result run(int keep, boolean unlock) {
+  /// Keeps the newest backups. It deletes nothing unless those have all their chunks, and deletes
+  /// no backup unless the newest can be read from end to end.
+  public Result run(int keep) {
     require(keep > 0, "at least one backup must be kept");
-    var _ = archive.find(null);
-    String id = UUID.randomUUID().toString();
-    List<String> marks = new ArrayList<>(unlock ? archive.list(RUNNING) : List.of());
-    marks.add(id);
-    try {
-      archive.put(RUNNING + "/" + id, new byte[0]);
-      return prune(keep);
-    } finally {
-      archive.put(ENDED, id.getBytes(UTF_8));
-      marks.forEach(mark -> archive.delete(RUNNING + "/" + mark));
+    var _ = archive.locate(null);
+    List<ListName> lists = archive.lists();
+    List<ListName> dropped = lists.subList(0, Math.max(0, lists.size() - keep));
+    List<ListName> kept = lists.subList(dropped.size(), lists.size());
+
+    Set<String> chunks = listChunks();
+    Set<ListName> spares = new HashSet<>(Copy.SPARE.allIn(archive));
+    Set<String> unneeded = new HashSet<>(chunks);
+    for (ListName list : kept) {
+      boolean inFull = !dropped.isEmpty() && list.equals(kept.getLast());
+      requireWhole(list, chunks, inFull).forEach(chunk -> unneeded.remove(chunk.path()));
     }
+
+    Generation.endAll(archive);
+    Set<ListName> pending = new HashSet<>();
+    Set<ListName> overtaken = new HashSet<>();
+    // In this order, since a backup takes its pending list away once it has written the other.
+    for (Copy copy : List.of(Copy.PENDING, Copy.FINAL)) {
+      for (ListName list : copy.allIn(archive)) {
+        if (lists.contains(list)) {
+          pending.addAll(copy == Copy.PENDING ? List.of(list) : List.of());
+        } else if (kept.size() < keep || list.compareTo(kept.getFirst()) > 0) {
+          chunksLeftOf(list, copy).forEach(chunk -> unneeded.remove(chunk.path()));
+          spares.remove(list);
+        } else {
+          overtaken.add(list);
+        }
+      }
+    }
+    // A mount that was away would have shown no generation and no list.
+    var _ = archive.read(kept.getLast());
+
+    // Lists go before chunks, so that a crash leaves no backup without its chunks. An overtaken
+    // backup may yet write its list, and then finds that its spare has gone.
+    kept.forEach(spares::remove);
+    spares.addAll(overtaken);
+    spares.forEach(list -> archive.delete(Copy.SPARE.path(list)));
+    pending.addAll(overtaken);
+    pending.forEach(list -> archive.delete(Copy.PENDING.path(list)));
+    overtaken.forEach(list -> archive.delete(list.path()));
+    dropped.forEach(list -> archive.delete(list.path()));
+    unneeded.forEach(archive::delete);
+    return new Result(
+        kept.stream().map(ListName::snapshot).toList(), dropped.size(), unneeded.size());
   }
 
-  private Result prune(int keep) {
-    List<Archive.ListName> lists = archive.lists();
-    List<Archive.ListName> dropped = lists.subList(0, Math.max(0, lists.size() - keep));
-    List<Archive.ListName> kept = lists.subList(dropped.size(), lists.size());
-    Map<String, Boolean> needed = new HashMap<>();
+  private Set<String> listChunks() {
+    Set<String> paths = new HashSet<>();
     for (String name : archive.list(Archive.CHUNKS)) {
       String folder = Archive.CHUNKS + "/" + name;
       if (CHUNK_FOLDER.matcher(name).matches()) {
         archive.list(folder).stream()
             .filter(OWN.asMatchPredicate())
-            .forEach(chunk -> needed.put(folder + "/" + chunk, false));
+            .forEach(chunk -> paths.add(folder + "/" + chunk));
       }
     }
-    for (Archive.ListName list : kept) {
-      markNeeded(list, needed);
-    }
-    // Lists go first, so that a crash leaves no backup without its chunks.
-    dropped.forEach(list -> archive.delete(list.path()));
-    needed.values().removeIf(isNeeded -> isNeeded);
-    needed.keySet().forEach(archive::delete);
-    return new Result(
-        kept.stream().map(Archive.ListName::snapshot).toList(), dropped.size(), needed.size());
+    return paths;
   }
 
-  private void markNeeded(Archive.ListName list, Map<String, Boolean> needed) {
+  /// Returns a kept backup's chunks.
+  private List<Chunk> requireWhole(ListName list, Set<String> present, boolean inFull) {
     try {
       Backup backup = archive.read(list);
       List<Chunk> chunks = new ArrayList<>(backup.segmentNames());
-      for (Backup.Group group : backup.groups()) {
-        chunks.add(group.store());
-        SavedStore.load(archive, group.store())
-            .files()
-            .forEach(file -> chunks.addAll(file.chunks()));
-      }
+      backup.groups().forEach(group -> chunks.addAll(group.chunks(archive)));
       for (Chunk chunk : chunks) {
-        if (needed.replace(chunk.path(), true) == null) {
-          throw archive.damaged(chunk.path() + " is missing");
+        if (!present.contains(chunk.path())) {
+          throw archive.missing(chunk.path());
         }
       }
+      if (inFull) {
+        chunks.parallelStream().forEach(archive::load);
+      }
+      return chunks;
     } catch (Refusal refusal) {
       throw new Refusal(
           refusal.reason(),
           "nothing was deleted, since %s cannot be kept: %s"
               .formatted(list.path(), refusal.detail()));
     }
+  }
+
+  /// The chunks that a list names. It may be of a failed backup, whose chunks an earlier prune
+  /// took.
+  private List<Chunk> chunksLeftOf(ListName list, Copy copy) {
+    List<Chunk> chunks = new ArrayList<>();
+    Optional<Backup> backup = archive.readIfThere(list, copy);
+    backup.ifPresent(found -> chunks.addAll(found.segmentNames()));
+    for (Backup.Group group : backup.map(Backup::groups).orElse(List.of())) {
+      if (archive.loadIfThere(group.store()).isPresent()) {
+        chunks.addAll(group.chunks(archive));
+      }
+    }
+    return chunks;
   }
 }

@@ -4,31 +4,44 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.SdkPlugin;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.endpoints.S3EndpointParams;
+import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.utils.Md5Utils;
 
-/// The keys under a prefix of an S3 bucket. It signs with the keys that it is given, and never
-/// looks for others on this machine or its network.
+/// The keys under a prefix of an S3 bucket. It uses the keys and the endpoint that it is given, and
+/// never looks for others on this machine or its network.
 final class S3Place implements Place {
   private static final int ATTEMPTS = 6;
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final SdkPlugin NO_RETRIES =
+      client ->
+          client.overrideConfiguration(
+              settings -> settings.retryStrategy(AwsRetryStrategy.doNotRetry()));
 
   private interface Request<T> {
     T send() throws IOException;
@@ -58,24 +71,44 @@ final class S3Place implements Place {
             .overrideConfiguration(
                 settings ->
                     settings
+                        .defaultProfileFile(ProfileFile.aggregator().build())
                         .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
                         .retryStrategy(retries -> retries.maxAttempts(ATTEMPTS)));
-    if (!access.endpoint().isEmpty()) {
+    // Always given, or the library would take one from this machine's variables or profile.
+    if (access.endpoint().isEmpty()) {
+      var region = S3EndpointParams.builder().region(Region.of(access.region())).build();
+      builder.endpointOverride(
+          S3EndpointProvider.defaultProvider().resolveEndpoint(region).join().url());
+    } else {
       builder.endpointOverride(URI.create(access.endpoint())).forcePathStyle(true);
     }
-    client = builder.build();
+    client = builder.dualstackEnabled(false).fipsEnabled(false).build();
   }
 
-  /// Goes by the length, since S3 checks each upload and then guards its bytes itself.
+  /// Where requests go.
+  URI endpoint() {
+    return client.serviceClientConfiguration().endpointOverride().orElseThrow();
+  }
+
+  /// A server may give an object's length and checksum although it has lost the bytes.
   @Override
   public boolean holds(String name, byte[] content) throws IOException {
-    return find(() -> client.headObject(head -> head.bucket(bucket).key(prefix + name)))
-        .filter(found -> found.contentLength() == content.length)
-        .isPresent();
+    return get(name, content.length + 1).filter(found -> Arrays.equals(found, content)).isPresent();
   }
 
   @Override
   public void put(String name, byte[] content) throws IOException {
+    put(name, content, _ -> {});
+  }
+
+  @Override
+  public void putOnce(String name, byte[] content) throws IOException {
+    put(name, content, request -> request.addPlugin(NO_RETRIES));
+  }
+
+  private void put(
+      String name, byte[] content, Consumer<AwsRequestOverrideConfiguration.Builder> settings)
+      throws IOException {
     String md5 = Base64.getEncoder().encodeToString(Md5Utils.computeMD5Hash(content));
     var body =
         RequestBody.fromContentProvider(
@@ -84,7 +117,12 @@ final class S3Place implements Place {
         send(
             () ->
                 client.putObject(
-                    put -> put.bucket(bucket).key(prefix + name).contentMD5(md5), body));
+                    put ->
+                        put.bucket(bucket)
+                            .key(prefix + name)
+                            .contentMD5(md5)
+                            .overrideConfiguration(settings),
+                    body));
   }
 
   @Override

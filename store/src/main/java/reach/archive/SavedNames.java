@@ -20,7 +20,7 @@ public final class SavedNames {
   /// @param used the segments that have pairs
   /// @param beforePage may throw, which stops the work
   public static List<Chunk> save(
-      RoaringBitmap used, IntFunction<String> names, Archive archive, Runnable beforePage) {
+      RoaringBitmap used, IntFunction<String> names, ChunkWriter writer, Runnable beforePage) {
     List<Chunk> pages = new ArrayList<>();
     int end = used.isEmpty() ? 0 : used.last() + 1;
     for (int first = 0; first < end; first += PAGE_NAMES) {
@@ -29,7 +29,7 @@ public final class SavedNames {
       for (int segment = first; segment < Math.min(end, first + PAGE_NAMES); segment++) {
         page.writeText(used.contains(segment) ? names.apply(segment) : "");
       }
-      pages.add(archive.save(Zstd.compress(page.toBytes(), ZSTD_LEVEL)));
+      pages.add(writer.save(Zstd.compress(page.toBytes(), ZSTD_LEVEL)));
     }
     return pages;
   }

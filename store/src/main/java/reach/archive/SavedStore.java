@@ -40,18 +40,19 @@ public record SavedStore(String identity, List<File> files) {
   /// Sends the chunks that the place lacks. Each file is checked after it was read, so damage is
   /// refused as `DAMAGED` and never saved as if it were data.
   public static SavedStore send(
-      Store.Checkpoint checkpoint, String identity, Archive archive, Watcher watcher)
+      Store.Checkpoint checkpoint, String identity, ChunkWriter writer, Watcher watcher)
       throws IOException {
     List<File> files = new ArrayList<>();
     CheckpointFiles.readAndCheck(
         checkpoint,
         identity,
         (file, bytes, grows) ->
-            files.add(send(file, bytes, grows ? LOG_CHUNK_BYTES : CHUNK_BYTES, archive, watcher)));
+            files.add(send(file, bytes, grows ? LOG_CHUNK_BYTES : CHUNK_BYTES, writer, watcher)));
     return new SavedStore(identity, files);
   }
 
-  private static File send(Path file, long bytes, int chunkBytes, Archive archive, Watcher watcher)
+  private static File send(
+      Path file, long bytes, int chunkBytes, ChunkWriter writer, Watcher watcher)
       throws IOException {
     List<Chunk> chunks = new ArrayList<>();
     try (InputStream in = Files.newInputStream(file)) {
@@ -61,14 +62,14 @@ public record SavedStore(String identity, List<File> files) {
         if (in.readNBytes(content, 0, content.length) < content.length) {
           throw new EOFException(file + " ends early");
         }
-        chunks.add(archive.save(content));
+        chunks.add(writer.save(content));
       }
     }
     return new File(String.valueOf(file.getFileName()), chunks);
   }
 
-  public Chunk save(Archive archive) {
-    return archive.save(Json.write(this));
+  public Chunk save(ChunkWriter writer) {
+    return writer.save(Json.write(this));
   }
 
   public static SavedStore load(Archive archive, Chunk chunk) {

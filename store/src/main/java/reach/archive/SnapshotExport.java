@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.Gatherers;
 import reach.change.ErasureSlices;
 import reach.change.PairBatch;
 import reach.sketch.Household;
@@ -25,17 +24,16 @@ import reach.store.engine.LsmStore;
 public record SnapshotExport(
     IntUnaryOperator segments, Sharding sharding, Consumer<byte[][]> changes) {
   private static final int BATCH_PAIRS = 500_000;
-  private static final int BATCH_ERASURES = 100_000;
 
-  public void run(Path folder, String identity, long snapshot) throws IOException {
+  /// @param withPairs false for the erasures alone
+  public void run(Path folder, String identity, long snapshot, boolean withPairs)
+      throws IOException {
     try (LsmStore store = LsmStore.open(folder, identity);
         SnapshotReader reader = store.read(snapshot)) {
-      store
-          .erasedAt(snapshot)
-          .mapToObj(number -> household(reader, number))
-          .gather(Gatherers.windowFixed(BATCH_ERASURES))
-          .forEachOrdered(this::erase);
-      addAll(reader);
+      SavedErasures.pages(store.erased(snapshot)).forEachOrdered(this::erase);
+      if (withPairs) {
+        addAll(reader);
+      }
     }
   }
 

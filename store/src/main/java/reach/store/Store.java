@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import reach.base.Deadline;
 import reach.question.Step;
+import reach.sketch.Households;
 
 /// All the pairs of one replica of a shard group. Safe to share between threads, provided that only
 /// one at a time calls [#apply].
@@ -77,6 +78,9 @@ public interface Store extends AutoCloseable {
   /// @param maxBytes the list ends with the step that takes its [bytes][Step#bytes] past this, if
   ///   not before
   List<Step> steps(long after, int maxBytes);
+
+  /// The households that were erased at or before a snapshot that can be read.
+  Households erased(long snapshot) throws IOException;
 
   /// No file holds a pair of a household that was erased at or before this snapshot.
   long cleanThrough();

@@ -18,7 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 import reach.base.Refusal;
-import reach.sketch.SketchSpec;
 
 class ArchiveTest {
   @TempDir Path place;
@@ -30,8 +29,11 @@ class ArchiveTest {
   }
 
   private static Backup backup(String cluster, long snapshot) {
-    return new Backup(
-        Backup.FORMAT, cluster, snapshot, 1, SketchSpec.DEFAULT, List.of(), List.of());
+    return TestBackups.list(cluster, snapshot, List.of(), List.of());
+  }
+
+  private ChunkWriter writer() {
+    return new ChunkWriter(archive, Generation.join(archive), List.of());
   }
 
   private Path newestList() throws IOException {
@@ -42,8 +44,8 @@ class ArchiveTest {
 
   @Test
   void aSlowBackupDoesNotHideANewerOneThatOvertookIt() {
-    archive.finish(backup("a", 100));
-    archive.finish(backup("a", 99));
+    archive.finish(backup("a", 100), Generation.join(archive));
+    archive.finish(backup("a", 99), Generation.join(archive));
     assertThat(archive.find(null)).isEqualTo(backup("a", 100));
     assertThat(archive.find(99L)).isEqualTo(backup("a", 99));
     assertThatThrownBy(() -> archive.find(98L)).hasMessageContaining("[100, 99]");
@@ -51,22 +53,22 @@ class ArchiveTest {
 
   @Test
   void aRebuiltClusterHasTheNewestBackupThoughItsSnapshotsAreLower() {
-    archive.finish(backup("b", 100));
-    archive.finish(backup("a", 3));
+    archive.finish(backup("b", 100), Generation.join(archive));
+    archive.finish(backup("a", 3), Generation.join(archive));
     assertThat(archive.find(null)).isEqualTo(backup("a", 3));
   }
 
   @Test
   void chunksWithoutAListAreAnUnfinishedBackup() {
     assertThatThrownBy(() -> archive.find(null)).hasMessage("there is no backup in " + place);
-    archive.save(new byte[5]);
+    writer().save(new byte[5]);
     assertThatThrownBy(() -> archive.find(null)).hasMessageContainingAll(place + " is unfinished");
   }
 
   @Test
   void damageToAnyByteOfTheNewestListIsRefusedByName() throws IOException {
-    archive.finish(backup("a", 1));
-    archive.finish(backup("a", 2));
+    archive.finish(backup("a", 1), Generation.join(archive));
+    archive.finish(backup("a", 2), Generation.join(archive));
     Path list = newestList();
     byte[] sound = Files.readAllBytes(list);
     for (int at = 0; at < sound.length; at++) {
@@ -78,46 +80,77 @@ class ArchiveTest {
             .hasMessageContaining(list.getFileName() + " fails its checksum");
       }
     }
-    assertThat(archive.previous()).isEmpty();
     assertThat(archive.find(1L)).isEqualTo(backup("a", 1));
   }
 
   @Test
   void aListUnderAnotherOnesNameOrOfALaterFormatIsRefused() throws IOException {
-    archive.finish(backup("a", 2));
+    archive.finish(backup("a", 2), Generation.join(archive));
     Files.write(newestList(), backup("a", 1).toBytes());
     assertThatThrownBy(() -> archive.find(null)).hasMessageContaining("the list of snapshot 1");
-    Files.write(newestList(), Backup.sealed("{\"format\":2,\"more\":0}".getBytes(UTF_8)));
-    assertThatThrownBy(() -> archive.find(null)).hasMessageContaining("format version 2");
+    Files.write(newestList(), Backup.sealed("{\"format\":3,\"more\":0}".getBytes(UTF_8)));
+    assertThatThrownBy(() -> archive.find(null)).hasMessageContaining("format version 3");
   }
 
   @Test
   void theNextBackupRepairsADamagedChunkThatItNeeds() throws IOException {
     byte[] content = "pairs".getBytes(UTF_8);
-    Chunk chunk = archive.save(content);
+    Chunk chunk = writer().save(content);
     for (String damaged : List.of("pairz", "pair", "pairs!")) {
       Files.writeString(place.resolve(chunk.path()), damaged);
       assertThatThrownBy(() -> archive.load(chunk)).hasMessageContaining(chunk.path());
-      assertThat(archive.load(archive.save(content))).isEqualTo(content);
+      assertThat(archive.load(writer().save(content))).isEqualTo(content);
     }
+  }
+
+  @Test
+  void aChunkThatCannotBeReadIsSentAgainAndIsNamedInARefusal() {
+    byte[] content = "pairs".getBytes(UTF_8);
+    Chunk chunk = writer().save(content);
+    Archive rotten =
+        TestBackups.open(
+            place,
+            (operation, name) -> {
+              if (name.equals(chunk.path()) && !operation.equals("put")) {
+                throw new IOException("unreadable");
+              }
+            });
+    assertThatThrownBy(() -> rotten.load(chunk))
+        .hasMessageContainingAll(chunk.path(), "unreadable");
+    var writer = new ChunkWriter(rotten, Generation.join(rotten), List.of());
+    writer.save(content);
+    assertThat(writer.sentBytes()).isEqualTo(content.length);
+  }
+
+  @Test
+  void aNodeWhoseMountIsAwayWritesNothingToItsOwnDisk(@TempDir Path own) {
+    Archive local = new Location(own.toString(), null).open();
+    Generation generation = Generation.join(archive);
+    assertThatThrownBy(() -> new ChunkWriter(local, generation, List.of()).save(new byte[1]))
+        .hasMessageContaining("is not shared");
+    assertThatThrownBy(() -> local.finish(backup("a", 1), generation))
+        .hasMessageContaining("unmounted");
+    assertThat(own).isEmptyDirectory();
   }
 
   @Test
   void manyWritersMaySaveOneChunkAtOnce() {
     byte[] content = new byte[100_000];
-    assertThat(IntStream.range(0, 16).parallel().mapToObj(_ -> archive.load(archive.save(content))))
+    var _ = Generation.join(archive);
+    assertThat(
+            IntStream.range(0, 16).parallel().mapToObj(_ -> archive.load(writer().save(content))))
         .allSatisfy(loaded -> assertThat(loaded).isEqualTo(content));
   }
 
   @Test
   void unusedNamesAreLeftOutAndOnlyChangedPagesAreSentAgain() {
     RoaringBitmap used = RoaringBitmap.bitmapOf(1, 3, 70_000);
-    List<Chunk> pages = SavedNames.save(used, n -> "é\n" + n, archive, () -> {});
+    List<Chunk> pages = SavedNames.save(used, n -> "é\n" + n, writer(), () -> {});
     assertThat(SavedNames.load(archive, pages.getFirst()))
         .hasSize(65_536)
         .startsWith("", "é\n1", "", "é\n3", "");
     used.add(70_001);
-    List<Chunk> later = SavedNames.save(used, n -> "é\n" + n, archive, () -> {});
+    List<Chunk> later = SavedNames.save(used, n -> "é\n" + n, writer(), () -> {});
     assertThat(later.getFirst()).isEqualTo(pages.getFirst());
     assertThat(SavedNames.load(archive, later.getLast())).endsWith("", "é\n70000", "é\n70001");
   }
@@ -125,7 +158,7 @@ class ArchiveTest {
   @Test
   void aPlaceThatCannotBeWrittenIsNamed() throws IOException {
     Path file = Files.createFile(place.resolve("file"));
-    assertThatThrownBy(() -> new Location(file.toString(), null).open().save(new byte[1]))
+    assertThatThrownBy(() -> Generation.join(new Location(file.toString(), null).open()))
         .hasMessageContaining("cannot use " + file);
   }
 

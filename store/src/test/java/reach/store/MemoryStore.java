@@ -266,6 +266,11 @@ public final class MemoryStore implements Store {
 
   /// It never purges.
   @Override
+  public Households erased(long snapshot) {
+    throw new UnsupportedOperationException("only a real store is backed up");
+  }
+
+  @Override
   public synchronized long cleanThrough() {
     return Math.min(flushed, cleanLimit);
   }

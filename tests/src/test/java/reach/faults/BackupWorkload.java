@@ -17,9 +17,12 @@ import reach.faults.Event.Call;
 import reach.faults.Event.Kind;
 
 /// An operator who backs the cluster up again and again while faults are injected, and now and then
-/// kills the command. Afterwards, some of those backups are restored.
+/// kills the command. A prune follows each, and is sometimes killed too. Afterwards, some of those
+/// backups are restored.
 final class BackupWorkload implements AutoCloseable {
   private static final Pattern SAVED = Pattern.compile("Saved snapshot (\\d+)");
+  private static final Pattern LIST = Pattern.compile("\\d+-(\\d+)-.*\\.[0-9a-f]{16}");
+  private static final int KEPT = 6;
   private static final Duration PAUSE = Duration.ofSeconds(3);
   private static final Duration LIMIT = Duration.ofMinutes(5);
 
@@ -30,6 +33,7 @@ final class BackupWorkload implements AutoCloseable {
   private final History history;
   private final Path home;
   private final SplittableRandom random;
+  private final SplittableRandom pruneRandom;
   private final List<Long> snapshots = new CopyOnWriteArrayList<>();
   private final FutureTask<Boolean> task = new FutureTask<>(this::backUpUntilStopped);
   private volatile boolean stopping;
@@ -40,6 +44,7 @@ final class BackupWorkload implements AutoCloseable {
     this.history = history;
     this.home = Files.createDirectories(home).toAbsolutePath();
     random = new SplittableRandom(seed);
+    pruneRandom = new SplittableRandom(~seed);
   }
 
   /// Plays a script with backups going on, and then checks that many of them.
@@ -61,7 +66,9 @@ final class BackupWorkload implements AutoCloseable {
   private boolean backUpUntilStopped() throws IOException, InterruptedException {
     while (!stopping) {
       backUp(random.nextInt(4) == 0 ? Duration.ofMillis(random.nextInt(500, 4_000)) : LIMIT);
-      Thread.sleep(PAUSE);
+      long pauseEnd = System.nanoTime() + PAUSE.toNanos();
+      prune();
+      Thread.sleep(Duration.ofNanos(pauseEnd - System.nanoTime()));
     }
     return true;
   }
@@ -86,12 +93,69 @@ final class BackupWorkload implements AutoCloseable {
     history.add(new Event.Backup(new Call(Kind.WATCH, "", start, history.now(), -1, null, reply)));
   }
 
+  /// It drops the oldest backup once there are many, and ends within the pause.
+  private void prune() throws IOException, InterruptedException {
+    long keep = Math.max(KEPT, listedSnapshots().size() - (pruneRandom.nextInt(4) == 0 ? 1 : 0));
+    Path log = home.resolve("prune.log");
+    Process command =
+        new ProcessBuilder(LocalCluster.LAUNCHER, "prune", place(), "--keep", String.valueOf(keep))
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    boolean due = !snapshots.isEmpty();
+    boolean ended =
+        command.waitFor(
+            pruneRandom.nextInt(3) == 0 ? Duration.ofMillis(pruneRandom.nextInt(1_500)) : PAUSE);
+    command.destroyForcibly().waitFor();
+    if (due && ended && command.exitValue() != 0) {
+      history.add(new Event.Stuck("a prune failed: " + Files.readString(log)));
+    }
+  }
+
+  private List<Long> listedSnapshots() {
+    return children(Path.of(place(), "backups"))
+        .map(BackupWorkload::snapshotOf)
+        .filter(snapshot -> snapshot >= 0)
+        .toList();
+  }
+
+  /// That of a backup's list, or -1 for any other file.
+  private static long snapshotOf(Path file) {
+    Matcher name = LIST.matcher(file.getFileName().toString());
+    return name.matches() ? Long.parseLong(name.group(1)) : -1;
+  }
+
+  /// A copy of the place, made of links, without the backups after a snapshot.
+  private String placeUpTo(long snapshot, String name) throws IOException {
+    Path place = Path.of(place());
+    Path copy = home.resolve(name);
+    for (Path folder : List.of(place.resolve("backups"), place.resolve("chunks"))) {
+      List<Path> files =
+          children(folder)
+              .flatMap(path -> Files.isDirectory(path) ? children(path) : Stream.of(path))
+              .filter(file -> !file.getFileName().toString().matches("\\..*|.*\\.tmp"))
+              .filter(file -> snapshotOf(file) <= snapshot)
+              .toList();
+      for (Path file : files) {
+        Path link = copy.resolve(place.relativize(file));
+        Files.createDirectories(link.getParent());
+        Files.createLink(link, file);
+      }
+    }
+    return copy.toString();
+  }
+
   private String place() {
     return home.resolve("place").toString();
   }
 
   private void restoreSome(int count, List<Questions> questions) throws Exception {
+    List<Long> listed = listedSnapshots();
+    long oldest = listed.stream().min(Long::compare).orElse(0L);
+    long newest = listed.stream().max(Long::compare).orElse(0L);
     List<Long> left = new ArrayList<>(snapshots);
+    // Only the oldest are pruned, and never the last.
+    left.removeIf(snapshot -> snapshot < oldest);
     if (left.isEmpty()) {
       history.add(new Event.Stuck("no backup finished"));
     }
@@ -99,7 +163,12 @@ final class BackupWorkload implements AutoCloseable {
       // Later ones have met more faults, and share chunks with those that were killed.
       long snapshot = left.remove(random.nextInt(left.size() / 2, left.size()));
       var trial = new RestoreTrial(cluster, home.resolve("restore-" + i), random.split());
-      history.add(trial.run(place(), snapshot, questions));
+      history.add(trial.run(placeUpTo(snapshot, "place-" + i), snapshot, questions));
+    }
+    if (questions.size() > 1 && !listed.isEmpty()) {
+      var trial = new RestoreTrial(cluster, home.resolve("restore-older"), random.split());
+      Dataset changing = questions.getFirst().data().changing();
+      history.add(trial.runOlder(placeUpTo(newest, "place-all"), oldest, newest, changing));
     }
   }
 

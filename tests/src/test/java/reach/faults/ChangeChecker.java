@@ -23,12 +23,17 @@ import reach.faults.Event.Purpose;
 /// replayed in the order of their snapshots.
 final class ChangeChecker {
   /// @param sent when its first attempt began
-  private record Commit(Change change, long sent, long snapshot) {}
+  private record Commit(Change change, long sent, long snapshot) {
+    boolean erasesBy(long last) {
+      return change.type() == Change.Operation.ERASE && snapshot <= last;
+    }
+  }
 
   private final Map<Integer, Change> changes;
   private final List<ChangeCall> attempts;
   private final List<Call> reads;
   private final List<Event.Restored> restores;
+  private final List<Event.RestoredOlder> olderRestores;
 
   ChangeChecker(List<Event> events) {
     changes =
@@ -36,6 +41,7 @@ final class ChangeChecker {
             .collect(toMap(intent -> intent.change().number(), Event.Intent::change));
     attempts = Checker.only(ChangeCall.class, events);
     restores = Checker.only(Event.Restored.class, events);
+    olderRestores = Checker.only(Event.RestoredOlder.class, events);
     reads =
         Checker.only(Event.ChangeRead.class, events).stream().map(Event.ChangeRead::call).toList();
   }
@@ -76,25 +82,52 @@ final class ChangeChecker {
     commits.sort(Comparator.comparingLong(Commit::snapshot).thenComparingLong(Commit::sent));
     noteChanges(commits, verdict);
     checkReads(data, commits, settledThrough, order, verdict);
-    restores.forEach(restored -> checkErasures(restored, data, commits, verdict));
+    for (Event.Restored restored : restores) {
+      if (restored.unerased() != null) {
+        checkErasures(restored.snapshot(), restored.unerased(), data, commits, verdict);
+      }
+    }
+    for (Event.RestoredOlder restored : olderRestores) {
+      checkErasures(restored.newest(), restored.unerased(), data, commits, verdict);
+      checkAudit(restored, data, commits, verdict);
+    }
   }
 
-  /// A restored cluster drops the households that were erased by its backup's snapshot, and no
-  /// others.
+  /// A restored cluster drops the households that were erased by the snapshot of its place's newest
+  /// backup, and no others.
   private static void checkErasures(
-      Event.Restored restored, Dataset data, List<Commit> commits, Verdict verdict) {
+      long newest, long unerased, Dataset data, List<Commit> commits, Verdict verdict) {
     long erased =
         commits.stream()
-            .filter(
-                c -> c.change.type() == Change.Operation.ERASE && c.snapshot <= restored.snapshot())
+            .filter(commit -> commit.erasesBy(newest))
             .flatMapToInt(commit -> commit.change.erased(data))
             .distinct()
             .count();
-    if (restored.unerased() != null && restored.unerased() != data.households() - erased) {
+    if (unerased != data.households() - erased) {
       verdict.broke(
           Promise.DURABILITY,
-          "restored from %d: it dropped %d households, but %d were erased"
-              .formatted(restored.snapshot(), data.households() - restored.unerased(), erased));
+          "restored from backups up to %d: it dropped %d households, but %d were erased"
+              .formatted(newest, data.households() - unerased, erased));
+    }
+  }
+
+  /// Of what came after its backup, a restored cluster has the erasures and nothing else.
+  private static void checkAudit(
+      Event.RestoredOlder restored, Dataset data, List<Commit> commits, Verdict verdict) {
+    Model model = new Model(data);
+    commits.stream()
+        .filter(c -> c.snapshot <= restored.snapshot() || c.erasesBy(restored.newest()))
+        .forEach(commit -> commit.change.applyTo(model, data));
+    List<Long> truth =
+        new Questions(data, false)
+            .audit().stream()
+                .map(q -> q.named().allMatch(model::holds) ? model.reach(q.segments(), null) : -1)
+                .toList();
+    if (!truth.equals(restored.audit())) {
+      verdict.broke(
+          Promise.DURABILITY,
+          "restored from %d with erasures up to %d: it counts %s, not %s"
+              .formatted(restored.snapshot(), restored.newest(), restored.audit(), truth));
     }
   }
 

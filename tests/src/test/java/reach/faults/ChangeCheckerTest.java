@@ -229,6 +229,30 @@ class ChangeCheckerTest {
   }
 
   @Test
+  void noticesOlderRestoreThatUndidALaterErasure() {
+    Model model = new Model(DATA);
+    base.applyTo(model, DATA);
+    List<Long> before = audit(model);
+    Change erasure = commit(4, Operation.ERASE, 0, NONE);
+    erasure.applyTo(model, DATA);
+    long unerased = DATA.households() - erasure.erased(DATA).count();
+    events.add(new Event.RestoredOlder(1, 3, before, DATA.households()));
+    events.add(new Event.RestoredOlder(1, 4, audit(model), unerased));
+    assertThat(broken()).isEmpty();
+    events.add(new Event.RestoredOlder(1, 4, audit(model), DATA.households()));
+    assertThat(broken()).containsOnly(Promise.DURABILITY);
+    events.set(events.size() - 1, new Event.RestoredOlder(1, 4, before, unerased));
+    assertThat(broken()).containsOnly(Promise.DURABILITY);
+  }
+
+  private static List<Long> audit(Model model) {
+    return new Questions(DATA, false)
+        .audit().stream()
+            .map(q -> q.named().allMatch(model::holds) ? model.reach(q.segments(), null) : -1)
+            .toList();
+  }
+
+  @Test
   void noticesBackupThatOneDeadNodeFailed() {
     Call failed = new Call(Kind.WATCH, "", 100, 200, -1, null, Reply.problem(503, "no replica"));
     events.add(new Event.Backup(failed));

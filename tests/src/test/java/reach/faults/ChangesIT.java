@@ -49,6 +49,7 @@ class ChangesIT {
     System.out.println(verdict);
     assertThat(verdict.broken()).as("%s", verdict).isSubsetOf(Promise.SHORT_WAIT);
     assertThat(Checker.only(Event.Restored.class, history)).hasSize(1);
+    assertThat(Checker.only(Event.RestoredOlder.class, history)).hasSize(1);
     assertThat(Checker.only(Event.ChangeCall.class, history)).anyMatch(Event.ChangeCall::replayed);
   }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.ChangeRead.class),
   @JsonSubTypes.Type(Event.Backup.class),
   @JsonSubTypes.Type(Event.Restored.class),
+  @JsonSubTypes.Type(Event.RestoredOlder.class),
   @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.Upgrade.class),
   @JsonSubTypes.Type(Event.Stuck.class),
@@ -68,12 +69,20 @@ sealed interface Event {
   /// was killed.
   record Backup(Call call) implements Event {}
 
-  /// A backup was restored into a new cluster.
+  /// A backup was restored into a new cluster, from a place where it was the newest.
   ///
   /// @param faults how that differed from the old cluster at the backup's snapshot
   /// @param unerased how many of the changing data's households it kept when all were sent again,
   ///   or null if it did not get so far
   record Restored(long snapshot, List<String> faults, @Nullable Long unerased) implements Event {}
+
+  /// A backup was restored from a place that has later ones, up to the snapshot `newest`.
+  ///
+  /// @param audit the reach of each of the changing data's [Questions#audit], or -1 where it was
+  ///   refused for a segment without pairs
+  /// @param unerased as in [Restored]
+  record RestoredOlder(long snapshot, long newest, List<Long> audit, long unerased)
+      implements Event {}
 
   /// Lasts from the injection until the cluster is whole again.
   ///

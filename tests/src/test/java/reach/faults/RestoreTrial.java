@@ -19,6 +19,7 @@ record RestoreTrial(LocalCluster source, Path home, SplittableRandom random) {
   private static final Duration LIMIT = Duration.ofMinutes(5);
   private static final Duration POLL = Duration.ofMillis(20);
 
+  /// @param place where that backup is the newest
   /// @param questions about the growing data first
   Event.Restored run(String place, long snapshot, List<Questions> questions) throws Exception {
     List<String> faults = new ArrayList<>();
@@ -56,6 +57,27 @@ record RestoreTrial(LocalCluster source, Path home, SplittableRandom random) {
       long unerased = sendEveryone(target, questions.getFirst().data().changing());
       target.takeCrashes().forEach(node -> faults.add(node + " stopped by itself"));
       return new Event.Restored(snapshot, faults, unerased);
+    }
+  }
+
+  /// Restores a backup from a place that has later ones, whose erasures make its answers differ
+  /// from any of the old cluster's. So they are recorded for the model to judge.
+  Event runOlder(String place, long snapshot, long newest, Dataset changing) throws Exception {
+    try (var target = new LocalCluster(home, 1, 97, 2, source.nextPort(), LocalCluster.LAUNCHER)) {
+      Path log = home.resolve("restore.log");
+      Process command =
+          target.launch(log, "restore", "--from", place, "--snapshot", String.valueOf(snapshot));
+      boolean succeeded = command.waitFor(LIMIT) && command.exitValue() == 0;
+      command.destroyForcibly().waitFor();
+      if (!succeeded) {
+        return new Event.Stuck("the restore of an older backup failed: " + Files.readString(log));
+      }
+      List<Long> audit = new ArrayList<>();
+      for (Question question : new Questions(changing, false).audit()) {
+        Reply reply = insist(() -> target.http().ask(anyUrl(target), question));
+        audit.add(reply.unknownSegments() ? -1 : reply.body().reach());
+      }
+      return new Event.RestoredOlder(snapshot, newest, audit, sendEveryone(target, changing));
     }
   }
 

@@ -11,6 +11,7 @@ import reach.base.Refusal;
 import reach.change.Change;
 import reach.question.Request;
 import reach.question.Step;
+import reach.sketch.Households;
 import reach.store.Scrub;
 import reach.store.SnapshotReader;
 import reach.store.Store;
@@ -209,6 +210,16 @@ public final class LsmStore implements Store {
   public IntStream erasedAt(long snapshot) throws IOException {
     try (View view = views.open()) {
       return ErasedHouseholds.at(snapshot, view, tables.households());
+    }
+  }
+
+  @Override
+  public Households erased(long snapshot) throws IOException {
+    try (SnapshotReader reader = read(snapshot)) {
+      int[] numbers = erasedAt(snapshot).toArray();
+      return new Households(
+          IntStream.of(numbers).mapToLong(reader::position).toArray(),
+          IntStream.of(numbers).map(reader::placement).toArray());
     }
   }
 

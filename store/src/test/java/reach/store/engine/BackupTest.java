@@ -20,7 +20,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.archive.Archive;
+import reach.archive.ChunkWriter;
+import reach.archive.Generation;
 import reach.archive.Location;
+import reach.archive.SavedErasures;
 import reach.archive.SavedStore;
 import reach.archive.SnapshotExport;
 import reach.base.Reason;
@@ -54,10 +57,12 @@ class BackupTest {
   private final List<Contents> model = new ArrayList<>(List.of(new Contents()));
 
   private Archive archive;
+  private ChunkWriter writer;
 
   @BeforeEach
   void openArchive() {
     archive = new Location(temp.resolve("place").toString(), null).open();
+    writer = new ChunkWriter(archive, Generation.join(archive), List.of());
   }
 
   private LsmStore open(String name) throws IOException {
@@ -99,8 +104,8 @@ class BackupTest {
   private SavedStore send(Store store, SavedStore.Watcher watcher) throws IOException {
     store.flush();
     try (Store.Checkpoint checkpoint = store.checkpoint()) {
-      var saved = SavedStore.send(checkpoint, IDENTITY, archive, watcher);
-      return SavedStore.load(archive, saved.save(archive));
+      var saved = SavedStore.send(checkpoint, IDENTITY, writer, watcher);
+      return SavedStore.load(archive, saved.save(writer));
     }
   }
 
@@ -117,7 +122,7 @@ class BackupTest {
                 Stream.of(slices)
                     .flatMap(slice -> SliceFormat.read(slice).stream())
                     .forEach(change -> note(change, contents)))
-        .run(folder, saved.identity(), snapshot);
+        .run(folder, saved.identity(), snapshot, true);
     return contents;
   }
 
@@ -188,7 +193,7 @@ class BackupTest {
           assertThat(stopped).hasMessage("stopped");
         }
       }
-      assertThat(archive.sentBytes()).isEqualTo(saved.bytes() + saved.save(archive).bytes());
+      assertThat(writer.sentBytes()).isEqualTo(saved.bytes() + saved.save(writer).bytes());
       assertThat(export(saved, 12)).isEqualTo(model.get(12));
     }
   }
@@ -211,6 +216,17 @@ class BackupTest {
     }
   }
 
+  @Test
+  void theErasuresOfASnapshotAreSavedOnTheirOwn() throws IOException {
+    try (LsmStore store = open("store")) {
+      change(store, 12);
+      store.flush();
+      assertThat(SavedErasures.save(store.erased(9), writer))
+          .flatMap(page -> SavedErasures.load(archive, page))
+          .containsExactlyInAnyOrderElementsOf(model.get(9).erased());
+    }
+  }
+
   /// The log takes no batch over 32 MB, which one household's row can exceed.
   @Test
   void aGiantRowIsCutIntoBatches() throws IOException {
@@ -224,7 +240,7 @@ class BackupTest {
     }
     var batches = new ArrayList<byte[]>();
     new SnapshotExport(segment -> segment, ONE_GROUP, slices -> batches.add(slices[0]))
-        .run(folder, IDENTITY, 1);
+        .run(folder, IDENTITY, 1, true);
     assertThat(batches.stream().map(batch -> batch.length)).allMatch(bytes -> bytes < 3 << 20);
     int[] exported =
         batches.stream()
@@ -242,7 +258,7 @@ class BackupTest {
       try (Store.Checkpoint checkpoint = store.checkpoint()) {
         for (Path file : checkpoint.files()) {
           flipMiddleByte(file);
-          assertThatThrownBy(() -> SavedStore.send(checkpoint, IDENTITY, archive, () -> {}))
+          assertThatThrownBy(() -> SavedStore.send(checkpoint, IDENTITY, writer, () -> {}))
               .isInstanceOfSatisfying(
                   Refusal.class, refusal -> assertThat(refusal.reason()).isEqualTo(Reason.DAMAGED));
           flipMiddleByte(file);

@@ -1,0 +1,17 @@
+# A backup succeeded with chunks on a node's own disk
+
+**Found by** an independent test of backups.
+
+**How it showed.** A shard node's mount came back during a backup, or a node without the mount both coordinated and saved every group. The backup exited with 0, and the restore said `is missing` or `there is no backup`.
+
+**Cause.** A node makes any folder that it lacks. Only the coordinating gateway looked for what others wrote, and only for each group's last chunk.
+
+**Fix.** Before each write a node looks for the backup's generation, an object that only the real place has. Then `ReadBack` has a node other than the writer read and check every chunk, the names and the list. In a folder the writer never stands in for that reader, unless the cluster has no other shard node or gateway. Having the gateway look for every chunk would have left the second case.
+
+**The same mistake elsewhere.** A prune deleted older backups once the newest one's chunks merely existed. It reads them first.
+
+**What is left.** If every node lacks the mount throughout, as on one machine, they all see one folder, and nothing tells it from a place that is meant to be local.
+
+**Cost.** Each backup reads its whole size from the place once more. A backup to a folder needs a second shard node or gateway to be up, and waits a minute for one. A prune that drops a backup reads the newest.
+
+**Tests.** `BackupPlaceIT.aBackupThatOnlyItsWriterCanReadFails`, `ArchiveTest.aNodeWhoseMountIsAwayWritesNothingToItsOwnDisk` and `PruningTest.aSoundBackupIsNotGivenUpForOneWithWrongBytes`.

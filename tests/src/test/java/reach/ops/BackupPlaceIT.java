@@ -1,0 +1,91 @@
+package reach.ops;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import reach.archive.Archive;
+import reach.archive.Backup;
+import reach.archive.Location;
+import reach.client.ReachClient;
+import reach.faults.TestPorts;
+import reach.io.SafeFiles;
+
+/// What a place must never do: take a backup that is not in it, or undo what its backups hold.
+class BackupPlaceIT extends WithCluster {
+  /// Each node runs in its own folder, so a link there stands for a mount.
+  private static final String MOUNT = "/proc/self/cwd/mount";
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aBackupThatOnlyItsWriterCanReadFails() throws Exception {
+    up("--port", TestPorts.reserve(), "--nodes", 3, "--groups", 1).succeeded();
+    ingest("a");
+    Path share = Files.createDirectory(temp.resolve("share"));
+    Files.createSymbolicLink(node(1).resolve("mount"), share);
+    // n0 then both coordinates and saves the group.
+    kill(2);
+    assertThat(run("backup", "--to", MOUNT).err()).contains("is not shared");
+
+    SafeFiles.deleteTree(node(0).resolve("mount"));
+    Files.createSymbolicLink(node(0).resolve("mount"), share);
+    assertThat(run("backup", "--to", MOUNT).succeeded()).contains("2 pairs");
+  }
+
+  @Test
+  void aNewClusterHidesNoBackupAndGetsLaterErasuresWithAnOlderOne() throws Exception {
+    Path place = temp.resolve("place");
+    up("--port", TestPorts.reserve(), "--nodes", 1).succeeded();
+    ingest("a");
+    String older = run("backup", "--to", place).succeeded().split("[ :]", -1)[2];
+    run("erase", Files.writeString(temp.resolve("opt-outs.txt"), "a-1\n")).succeeded();
+    run("backup", "--to", place).succeeded();
+
+    startAfresh();
+    try (ReachClient client = client()) {
+      client.ingest("segment,household,op\na,a-2,remove\n".getBytes(UTF_8));
+    }
+    assertThat(run("backup", "--to", place).err()).contains("this cluster is empty");
+
+    startAfresh();
+    // The reason to restore the older backup is that the newer is damaged.
+    Backup.Group newer;
+    try (Archive archive = new Location(place.toString(), null).open()) {
+      newer =
+          archive.find(null).groups().stream()
+              .filter(group -> !group.erased().isEmpty())
+              .findFirst()
+              .orElseThrow();
+    }
+    Files.delete(chunk(place, newer.store().sha256()));
+    Path erased = chunk(place, newer.erased().getFirst().sha256());
+    Path aside = Files.move(erased, temp.resolve("aside"));
+    assertThat(run("restore", "--from", place, "--snapshot", older).err())
+        .contains("the erasures of the later backup");
+    Files.move(aside, erased);
+    assertThat(run("restore", "--from", place, "--snapshot", older).succeeded())
+        .contains("the 1 pairs");
+    ingest("a");
+    assertThat(count("a")).isOne();
+  }
+
+  private void startAfresh() throws Exception {
+    kill(0);
+    SafeFiles.deleteTree(dir());
+    up("--port", TestPorts.reserve(), "--nodes", 1).succeeded();
+  }
+
+  private static Path chunk(Path place, String sha256) throws Exception {
+    try (Stream<Path> files = Files.walk(place)) {
+      return files
+          .filter(file -> file.getFileName().toString().startsWith(sha256))
+          .findFirst()
+          .orElseThrow();
+    }
+  }
+}
