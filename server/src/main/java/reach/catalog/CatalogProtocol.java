@@ -29,6 +29,9 @@ public final class CatalogProtocol {
   /// A term to move to (or 0) in, a [reach.catalog.recovery.VoterReport] out.
   public static final String POLL = "catalog.poll";
 
+  /// Nothing in; out, the voter's term, or 0 until it has caught up since its start.
+  public static final String TERM = "catalog.term";
+
   /// Nothing in, the newest checkpoint out, or nothing if there is none.
   public static final String CHECKPOINT = "catalog.checkpoint";
 

@@ -22,7 +22,7 @@ public record Member(String name, List<Role> roles, String domain, String host, 
   }
 
   public Address rpc() {
-    return new Address(host, port + 1);
+    return new Address(host, port + 1, name);
   }
 
   public Address raft() {

@@ -123,7 +123,7 @@ public final class Node implements AutoCloseable {
       startGateway(host, catalog, manifest, routes, blocks, voterReady, tracker);
     } else {
       StorageRoles storage = startStorage(host, manifest, blocks, voterReady);
-      var unready = unready(manifest, storage, voterReady);
+      var unready = unready(manifest, storage, voterReady, tracker);
       own(ProbeServer.start(config, manifest, unready, tracker::obstacle, meters));
     }
     Gauge.builder("reach.catalog.silence.seconds", () -> manifest.leaderSilence().toMillis() / 1e3)
@@ -187,7 +187,7 @@ public final class Node implements AutoCloseable {
         .description("How long this gateway has known of a snapshot that its sizes lack")
         .register(meters);
     StorageRoles storage = startStorage(host, manifest, blocks, healthy);
-    var unready = unready(manifest, storage, othersReady);
+    var unready = unready(manifest, storage, othersReady, tracker);
     var backups =
         Coordinator.start(
             new Coordinator.Context(
@@ -221,8 +221,15 @@ public final class Node implements AutoCloseable {
 
   /// Why `/readyz` answers 503, if it does.
   private static Supplier<Optional<String>> unready(
-      ManifestClient manifest, StorageRoles storage, BooleanSupplier othersReady) {
+      ManifestClient manifest,
+      StorageRoles storage,
+      BooleanSupplier othersReady,
+      IncarnationTracker tracker) {
     return () -> {
+      Optional<String> waits = tracker.voterWaits();
+      if (waits.isPresent()) {
+        return Optional.of("this node's voter waits: " + waits.get());
+      }
       if (!manifest.hearsLeader()) {
         return Optional.of(
             "this node has not heard from the catalog's leader for %d s. `reach status` names the voters that are down."

@@ -122,6 +122,16 @@ final class CallingLink extends Link {
     return !calls.isEmpty();
   }
 
+  @Override
+  String ownName() {
+    return "";
+  }
+
+  @Override
+  boolean accepts(String node) {
+    return peer.node().isEmpty() || peer.node().equals(node);
+  }
+
   private Refusal unreachable(String cause) {
     return new Refusal(Reason.UNAVAILABLE, "cannot reach " + peer + ": " + cause);
   }

@@ -23,7 +23,8 @@ import reach.cluster.Incarnation;
 ///         m  label: a REQUEST's method, or the cluster's id in a HELLO
 ///         1  only in a REQUEST: length h of the caller's history, or 0 if it names no incarnation
 ///       h+8  only if h is not 0: that history, and the caller's era
-///      rest  the next piece of the message, at most CHUNK_BYTES
+///      rest  the next piece of the message, at most CHUNK_BYTES; in the serving end's HELLO,
+///            its node's name
 ///
 /// Each side sends a HELLO first, whose layout never changes. A long message continues in MORE
 /// frames, between which the frames of other calls pass.

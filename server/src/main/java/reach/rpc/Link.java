@@ -1,5 +1,6 @@
 package reach.rpc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.base.Checks.require;
 
 import io.netty.buffer.ByteBuf;
@@ -60,6 +61,12 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
   abstract void onClosed(String cause);
 
   abstract boolean hasCalls();
+
+  /// What this end calls itself in its greeting.
+  abstract String ownName();
+
+  /// Whether this end will talk to a node that greets it under this name.
+  abstract boolean accepts(String node);
 
   /// Runs a task on the link's event loop, and says whether the loop was still there to take it.
   final boolean execute(Runnable task) {
@@ -124,7 +131,10 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
     channel = context.channel();
     long tick = shared.tickMillis();
     ticker = loop.scheduleWithFixedDelay(this::tick, tick, tick, TimeUnit.MILLISECONDS);
-    signal(new Frame(Kind.HELLO, Transport.PROTOCOL_VERSION, 0, 0, shared.clusterId()));
+    byte[] name = ownName().getBytes(UTF_8);
+    var hello = new Frame(Kind.HELLO, Transport.PROTOCOL_VERSION, 0, 0, shared.clusterId());
+    context.write(hello.write(context.alloc(), name, 0, name.length), context.voidPromise());
+    flushSoon();
   }
 
   @Override
@@ -137,7 +147,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
     Frame frame = Frame.read(in);
     require(greeted != (frame.kind() == Kind.HELLO), "a link must start with one greeting");
     switch (frame.kind()) {
-      case HELLO -> greet(frame);
+      case HELLO -> greet(frame, in.toString(UTF_8));
       case REQUEST, REPLY, REFUSAL -> begin(frame, in);
       case MORE -> extend(frame.call(), in);
       case CANCEL -> onCancel(frame.call());
@@ -170,7 +180,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  private void greet(Frame hello) {
+  private void greet(Frame hello, String node) {
     if (hello.call() != Transport.PROTOCOL_VERSION) {
       reject(
           "it speaks protocol version "
@@ -179,6 +189,8 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
               + Transport.PROTOCOL_VERSION);
     } else if (!hello.label().equals(shared.clusterId())) {
       reject("it belongs to cluster " + hello.label() + ", not " + shared.clusterId());
+    } else if (!accepts(node)) {
+      reject("another node, " + node + ", listens there");
     } else {
       greeted = true;
       flushSoon();

@@ -116,7 +116,9 @@ public final class NettyTransport implements IncarnationTransport, AutoCloseable
             .option(ChannelOption.SO_BACKLOG, 4096)
             .childHandler(
                 pipeline(
-                    servingTls, channel -> new ServingLink(channel.eventLoop(), shared, handlers)))
+                    servingTls,
+                    channel ->
+                        new ServingLink(channel.eventLoop(), shared, handlers, address.node())))
             .bind(bind, address.port())
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {

@@ -15,11 +15,23 @@ import reach.rpc.Frame.Kind;
 /// The end of a connection that answers requests.
 final class ServingLink extends Link {
   private final Handlers handlers;
+  private final String ownName;
   private final Map<Long, CompletableFuture<byte[]>> calls = new HashMap<>();
 
-  ServingLink(EventLoop loop, Shared shared, Handlers handlers) {
+  ServingLink(EventLoop loop, Shared shared, Handlers handlers, String ownName) {
     super(loop, shared);
     this.handlers = handlers;
+    this.ownName = ownName;
+  }
+
+  @Override
+  String ownName() {
+    return ownName;
+  }
+
+  @Override
+  boolean accepts(String node) {
+    return true;
   }
 
   @Override

@@ -147,7 +147,8 @@ public final class Broadcast {
     String method = in.readText();
     var calls = new ArrayList<Call>();
     while (in.hasMore()) {
-      calls.add(new Call(in.readText(), new Address(in.readText(), in.readInt()), in.readBytes()));
+      String node = in.readText();
+      calls.add(new Call(node, new Address(in.readText(), in.readInt(), node), in.readBytes()));
     }
     WireWriter out = writer();
     gather(host, method, calls, timeout(calls.size()))

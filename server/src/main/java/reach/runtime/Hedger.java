@@ -199,7 +199,7 @@ public final class Hedger {
   }
 
   /// Whether the latest ping of a node failed.
-  boolean isUnreachable(Member node) {
+  public boolean isUnreachable(Member node) {
     return health.liveness(node.rpc()).isUnreachable();
   }
 

@@ -48,7 +48,7 @@ class LinkTest {
 
     assertThat(ByteBufUtil.getBytes(written)).isEqualTo(REQUEST);
     assertThat(HexFormat.of().formatHex(HELLO))
-        .isEqualTo("13000000 00 0500000000000000 00000000 00000000 01 63".replace(" ", ""));
+        .isEqualTo("13000000 00 0600000000000000 00000000 00000000 01 63".replace(" ", ""));
     assertThat(answersTo(HELLO, REQUEST)).containsExactly(Kind.HELLO, Kind.REFUSAL);
   }
 
@@ -86,7 +86,8 @@ class LinkTest {
     EmbeddedChannel channel = new EmbeddedChannel();
     channel
         .pipeline()
-        .addLast(Frame.splitter(), new ServingLink(channel.eventLoop(), shared, new Handlers()))
+        .addLast(
+            Frame.splitter(), new ServingLink(channel.eventLoop(), shared, new Handlers(), "n0"))
         .fireChannelActive();
     channel.runPendingTasks();
     channel.writeInbound(Unpooled.wrappedBuffer(input));

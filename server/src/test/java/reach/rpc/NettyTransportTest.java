@@ -28,6 +28,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Address;
 import reach.cluster.Authority;
+import reach.cluster.Member;
 
 class NettyTransportTest {
   private static final int BUDGET_BYTES = 32 << 20;
@@ -48,7 +49,7 @@ class NettyTransportTest {
     secrets = folder.resolve("secrets");
     Authority.create("one").issue("n0", "127.0.0.1", secrets);
     try (ServerSocket free = listener()) {
-      address = new Address("127.0.0.1", free.getLocalPort());
+      address = new Address("127.0.0.1", free.getLocalPort(), "n0");
     }
     server = startServer();
     caller = transport("one", secrets, 1_000);
@@ -75,6 +76,19 @@ class NettyTransportTest {
       assertThat(replies.get(i).join()).isEqualTo(requests.get(i));
     }
     awaitNothingHeld();
+  }
+
+  @Test
+  void aNodeNeverAnswersForAnotherThatHadItsAddress() {
+    var gone = new Member("gone", List.of(), "d", address.host(), address.port() - 1);
+
+    for (NettyTransport from : List.of(caller, server)) {
+      assertThat(call(from, "echo", HELLO).join()).isEqualTo(HELLO);
+      Deadline deadline = Deadline.after(Duration.ofSeconds(60));
+      assertThat(refusalOf(from.call(gone.rpc(), "echo", HELLO, deadline)).detail())
+          .contains("another node, n0, listens there");
+    }
+    assertThat(echoed).hasValue(2);
   }
 
   @Test

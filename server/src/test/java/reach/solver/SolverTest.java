@@ -125,7 +125,7 @@ class SolverTest {
   }
 
   private Solver solverOn(String host, Names names) {
-    Routes routes = routesOf(host, new Address(host, 1));
+    Routes routes = routesOf(host, new Address(host, 1, host));
     return new Solver(routes, names, _ -> {}, 8, new SimpleMeterRegistry());
   }
 
@@ -265,7 +265,7 @@ class SolverTest {
   void gatewayThatWasCutOffUntilItsSnapshotExpiredRecoversWithoutANewOne() throws IOException {
     commit();
     assertThat(solver.plan(plan(1).request()).reach()).isEqualTo(300);
-    network.pause(new Address("gateway", 1));
+    network.pause(new Address("gateway", 1, "gateway"));
     commitAndForget(8);
     refusal(plan(1).when(BRIEFLY), Reason.UNAVAILABLE);
     horizon = snapshot;
@@ -438,7 +438,7 @@ class SolverTest {
     commit();
     solver.search("", 1);
     commit();
-    Member peer = new Member("peer", List.of(Role.GATEWAY), "d", "gateway", 0);
+    Member peer = new Member("gateway", List.of(Role.GATEWAY), "d", "gateway", 0);
     gateways = List.of(peer);
     shardOne = this::withoutCountingAllAfresh;
     try (var starting = solverOn("starting", NAMES)) {

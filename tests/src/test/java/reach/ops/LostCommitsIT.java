@@ -18,7 +18,8 @@ import reach.client.ReachClient;
 
 /// A catalog that goes on without some commits ends every pin and ID that relied on them.
 class LostCommitsIT extends WithRollback {
-  /// Nothing that runs knows of the batch, so the catalog goes on until n3 returns.
+  /// Nothing that runs knows of the batch, and the voters' disks look like their own, so the
+  /// catalog goes on until n3 returns.
   @Test
   void aNodeThatReturnsWithLostCommitsHaltsTheCatalogAndKeepsItsFiles() throws Exception {
     foundAndStop(4);
@@ -28,7 +29,7 @@ class LostCommitsIT extends WithRollback {
     Promised lost = promised();
     awaitStored();
     down();
-    restore("old", 0, 1, 2);
+    restoreImages("old", 0, 1, 2);
     var replicas = replicas(3);
     start(0, 1, 2);
     awaitCount(2, "early");

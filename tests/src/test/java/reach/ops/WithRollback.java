@@ -1,8 +1,12 @@
 package reach.ops;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import reach.base.Refusal;
 import reach.faults.TestPorts;
@@ -16,6 +20,18 @@ abstract class WithRollback extends WithCluster {
     ingest("early");
     awaitStored();
     down();
+  }
+
+  /// As when whole volumes go back, which leaves no sign that the files are copies.
+  void restoreImages(String label, int... voters) throws IOException {
+    for (int voter : voters) {
+      Path joined = Path.of("catalog", "joined");
+      Files.move(
+          data(voter).resolve(joined),
+          temp.resolve(label + voter).resolve(joined),
+          REPLACE_EXISTING);
+    }
+    restore(label, voters);
   }
 
   void awaitCount(long households, String... segments) {

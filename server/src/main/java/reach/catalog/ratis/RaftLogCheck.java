@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
 import reach.io.SafeFiles;
 
@@ -31,17 +32,22 @@ final class RaftLogCheck {
   private final Path raftDir;
   private final Path groupDir;
   private final Path current;
+  private final Lineage saved;
   private final LogPosition checkpoint;
+  private Lineage logged;
   private final List<RaftSegment> segments;
   private final List<Kept> kept = new ArrayList<>();
   private List<RaftSegment> broken = List.of();
+  private volatile List<RaftSegment> synced = List.of();
   private @Nullable String damage;
   private LogPosition last = LogPosition.NONE;
 
   /// Changes nothing. Refuses as `DAMAGED` if the log and the checkpoint do not belong together.
-  RaftLogCheck(Path raftDir, String clusterId, LogPosition checkpoint) throws IOException {
+  RaftLogCheck(Path raftDir, String clusterId, Lineage saved) throws IOException {
     this.raftDir = raftDir;
-    this.checkpoint = checkpoint;
+    this.saved = saved;
+    checkpoint = saved.head();
+    logged = saved;
     groupDir = raftDir.resolve(RatisSettings.groupId(clusterId).getUuid().toString());
     current = groupDir.resolve("current");
     if (list(raftDir).stream()
@@ -65,6 +71,20 @@ final class RaftLogCheck {
         .flatMap(path -> RaftSegment.named(path).stream())
         .sorted(Comparator.comparingLong(RaftSegment::start))
         .toList();
+  }
+
+  /// Syncs the log's folder, unless it holds the same segments as when this last did.
+  void syncNames() throws IOException {
+    List<RaftSegment> present = listSegments();
+    if (!present.equals(synced)) {
+      SafeFiles.sync(current);
+      synced = present;
+    }
+  }
+
+  /// The segments whose names are sure to outlast a power cut.
+  List<RaftSegment> synced() {
+    return synced;
   }
 
   /// What is wrong, beyond what a crash explains.
@@ -121,6 +141,7 @@ final class RaftLogCheck {
       for (LogPosition entry : scan.entries()) {
         conflicts |= entry.index() == checkpoint.index() && entry.term() != checkpoint.term();
         last = entry;
+        logged = entry.index() > checkpoint.index() ? logged.extendedTo(entry) : logged;
       }
       if (!scan.entries().isEmpty()) {
         kept.add(new Kept(segment, scan.wholeBytes(), last.index()));
@@ -137,9 +158,9 @@ final class RaftLogCheck {
     damage = segments.get(segment).path() + cause;
   }
 
-  /// The end of the log that is kept, or the checkpoint if that is later.
-  LogPosition last() {
-    return kept.isEmpty() ? checkpoint : last;
+  /// The checkpoint's entries, and those of the log that is kept.
+  Lineage logged() {
+    return kept.isEmpty() ? saved : logged;
   }
 
   /// Durably moves to `atLeast` if it is later, and returns the term. Ratis must not be running.

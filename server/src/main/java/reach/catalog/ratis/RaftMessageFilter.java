@@ -102,6 +102,7 @@ final class RaftMessageFilter {
   RequestVoteReplyProto requestVote(RaftServer server, RequestVoteRequestProto request)
       throws IOException {
     checkVote(request);
+    checkAddressee(server, request.getServerRequest());
     if (request.getPreVote()) {
       return preVote(server, request);
     }
@@ -112,6 +113,7 @@ final class RaftMessageFilter {
   CompletableFuture<AppendEntriesReplyProto> appendEntries(
       RaftServer server, AppendEntriesRequestProto request) throws IOException {
     joined();
+    checkAddressee(server, request.getServerRequest());
     // Ratis takes a heartbeat that names no entry as proof that entry 0 matches the leader's.
     boolean bare = request.getEntriesCount() == 0 && !request.hasPreviousLog();
     RaftServer.Division division = server.getDivision(group);
@@ -173,6 +175,15 @@ final class RaftMessageFilter {
             ? LogPosition.NONE
             : new LogPosition(logged.getTerm(), logged.getIndex()))
         .max(saved == null ? LogPosition.NONE : new LogPosition(saved.getTerm(), saved.getIndex()));
+  }
+
+  /// Ratis would answer for another voter whose host name leads here, and so be counted twice.
+  private static void checkAddressee(RaftServer server, RaftRpcRequestProto call)
+      throws IOException {
+    if (!call.getReplyId().equals(server.getId().toByteString())) {
+      throw new IOException(
+          "this is %s, not %s".formatted(server.getId(), call.getReplyId().toStringUtf8()));
+    }
   }
 
   private static LogPosition candidateLast(RequestVoteRequestProto request) {

@@ -26,6 +26,7 @@ import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
@@ -43,6 +44,7 @@ import reach.catalog.LogPosition;
 import reach.catalog.StateMachine;
 import reach.catalog.recovery.RecoveryBounds;
 import reach.catalog.recovery.VoterReport;
+import reach.catalog.recovery.Witness;
 import reach.catalog.storage.Checkpoint;
 import reach.catalog.storage.NameLog;
 import reach.cluster.NodeConfig;
@@ -144,11 +146,49 @@ public final class RatisInstance implements Closeable {
   }
 
   /// Moves to `fenceTerm` if it is later, and then describes this voter.
-  public VoterReport report(long fenceTerm) throws IOException {
-    filter.raiseTerm(server, fenceTerm);
+  public VoterReport report(long fenceTerm, Witness witness) throws IOException {
+    raiseTerm(fenceTerm);
     VoterReport.DiskState diskState = caughtUp ? VoterReport.DiskState.CURRENT : disk.diskState();
-    return new VoterReport(
-        diskState, info().getCurrentTerm(), RaftMessageFilter.lastEntry(division));
+    LogPosition checkpoint = disk.checkpointed();
+    return new VoterReport(diskState, term(), logged(), checkpoint, witness);
+  }
+
+  public long term() {
+    return info().getCurrentTerm();
+  }
+
+  /// Durably moves to `term`, if it is later.
+  public void raiseTerm(long term) throws IOException {
+    filter.raiseTerm(server, term);
+  }
+
+  /// The applied entries, and the rest of the log.
+  private Lineage logged() {
+    Lineage lineage = state.lineage();
+    LogPosition last = RaftMessageFilter.lastEntry(division).max(lineage.head());
+    while (lineage.head().era() < last.era()) {
+      // Finds where the head's era ends, by halving.
+      LogPosition within = lineage.head();
+      LogPosition beyond = last;
+      while (beyond.index() - within.index() > 1) {
+        LogPosition middle = entryAt((within.index() + beyond.index()) / 2);
+        if (middle.era() == within.era()) {
+          within = middle;
+        } else {
+          beyond = middle;
+        }
+      }
+      lineage = lineage.extendedTo(within).extendedTo(beyond);
+    }
+    return lineage.extendedTo(last);
+  }
+
+  private LogPosition entryAt(long index) {
+    TermIndex entry = division.getRaftLog().getTermIndex(index);
+    if (entry == null) {
+      throw new Refusal(Reason.UNAVAILABLE, "the voter's log changed while it was being read");
+    }
+    return new LogPosition(entry.getTerm(), index);
   }
 
   public long appliedNames() {

@@ -170,6 +170,17 @@ final class RatisStateMachine extends BaseStateMachine {
     super.notifyTermIndexUpdated(term, index);
   }
 
+  /// Ratis calls this before it counts entries as synced. It never syncs the name of a new segment.
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    try {
+      disk.log().syncNames();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
   @Override
   public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
     onFailure.accept(cause);

@@ -1,19 +1,24 @@
 package reach.catalog.ratis;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
 import reach.catalog.recovery.VoterReport;
 import reach.catalog.recovery.VoterReport.DiskState;
+import reach.catalog.recovery.Witness;
 import reach.catalog.storage.Checkpoint;
 import reach.catalog.storage.NameLog;
 import reach.cluster.NodeConfig;
@@ -24,7 +29,7 @@ import reach.io.SafeFiles;
 ///     raft/         Ratis's log, term and vote
 ///     checkpoint    see [Checkpoint]
 ///     names         see [NameLog]
-///     joined        empty; the voter has caught up on this disk at least once
+///     joined        the voter has caught up on this disk at least once; see [#stamp]
 ///     damaged/      files that failed a check, kept until the voter has caught up
 ///     accept-loss   empty; the operator's override of the recovery rules
 public final class VoterDisk implements Closeable {
@@ -44,7 +49,7 @@ public final class VoterDisk implements Closeable {
   private final NameLog names;
   private final RaftLogCheck log;
   private long term;
-  private LogPosition saved;
+  private volatile LogPosition saved;
   private long scrubbed;
   private long logScrubbed = -1;
   private boolean closed;
@@ -54,7 +59,11 @@ public final class VoterDisk implements Closeable {
     this.clusterId = clusterId;
     Optional<Checkpoint> checkpoint = readCheckpoint(dir, clusterId);
     saved = checkpoint.map(Checkpoint::position).orElse(LogPosition.NONE);
-    log = new RaftLogCheck(dir.resolve(RAFT), clusterId, saved);
+    log =
+        new RaftLogCheck(
+            dir.resolve(RAFT),
+            clusterId,
+            checkpoint.map(Checkpoint::lineage).orElse(Lineage.START));
     Optional<String> damage = log.damage();
     if (damage.isPresent()) {
       log.copyBrokenTo(quarantine(dir, damage.get()));
@@ -95,8 +104,8 @@ public final class VoterDisk implements Closeable {
   /// Changes nothing, and refuses as `DAMAGED` whatever [#open] would set aside.
   public static void verify(Path dir, String clusterId) throws IOException {
     Optional<Checkpoint> checkpoint = readCheckpoint(dir, clusterId);
-    LogPosition position = checkpoint.map(Checkpoint::position).orElse(LogPosition.NONE);
-    Optional<String> damage = new RaftLogCheck(dir.resolve(RAFT), clusterId, position).damage();
+    Lineage saved = checkpoint.map(Checkpoint::lineage).orElse(Lineage.START);
+    Optional<String> damage = new RaftLogCheck(dir.resolve(RAFT), clusterId, saved).damage();
     if (damage.isPresent()) {
       throw new Refusal(Reason.DAMAGED, damage.get());
     }
@@ -111,19 +120,35 @@ public final class VoterDisk implements Closeable {
     return names;
   }
 
-  DiskState diskState() {
+  DiskState diskState() throws IOException {
     if (Files.exists(dir.resolve(DAMAGED))) {
       return DiskState.DAMAGED;
     }
-    return Files.exists(dir.resolve(JOINED)) ? DiskState.WHOLE : DiskState.BLANK;
+    if (!Files.exists(dir.resolve(JOINED))) {
+      return DiskState.BLANK;
+    }
+    // Releases before 0.6.0 left the file empty.
+    String written = Files.readString(dir.resolve(JOINED), ISO_8859_1);
+    return written.isEmpty() || written.equals(stamp()) ? DiskState.WHOLE : DiskState.COPIED;
+  }
+
+  /// What `joined` holds: its own inode and the time of its making, which a copy of the file does
+  /// not keep. An image of a whole volume keeps both, so a match proves nothing.
+  private String stamp() throws IOException {
+    var file = Files.readAttributes(dir.resolve(JOINED), "unix:ino,creationTime");
+    return file.get("ino") + " " + file.get("creationTime");
+  }
+
+  LogPosition checkpointed() {
+    return saved;
   }
 
   /// As [RatisInstance#report], but only before Ratis has started on this disk.
-  public VoterReport report(long fenceTerm) throws IOException {
+  public VoterReport report(long fenceTerm, Witness witness) throws IOException {
     if (fenceTerm > term) {
       term = log.raiseTerm(fenceTerm);
     }
-    return new VoterReport(diskState(), term, log.last());
+    return new VoterReport(diskState(), term, log.logged(), saved, witness);
   }
 
   public boolean acceptsLoss() {
@@ -131,7 +156,11 @@ public final class VoterDisk implements Closeable {
   }
 
   void markCaughtUp() throws IOException {
-    Files.write(dir.resolve(JOINED), new byte[0]);
+    Path joined = Files.write(dir.resolve(JOINED), new byte[0]);
+    FileTime emptied = Files.getLastModifiedTime(joined);
+    Files.writeString(joined, stamp(), ISO_8859_1);
+    // A file system that keeps no time of making gives this one in its place.
+    Files.setLastModifiedTime(joined, emptied);
     if (acceptsLoss() && Files.exists(dir.resolve(DAMAGED))) {
       // These files may hold the only copy of what was lost.
       Files.move(dir.resolve(DAMAGED), Files.createTempDirectory(dir, "lost-").resolve(DAMAGED));
@@ -148,6 +177,10 @@ public final class VoterDisk implements Closeable {
       throw new Refusal(Reason.DAMAGED, dir.resolve(CHECKPOINT) + " is missing or old");
     }
     return stored;
+  }
+
+  RaftLogCheck log() {
+    return log;
   }
 
   /// Checks the next few megabytes of names, and the checkpoint after the last of them.

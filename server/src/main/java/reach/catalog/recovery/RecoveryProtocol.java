@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import reach.base.Refusal;
 import reach.catalog.Era;
 import reach.catalog.LogPosition;
@@ -13,7 +14,9 @@ import reach.catalog.LogPosition;
 public final class RecoveryProtocol {
   private static final String SEE = " See docs/catalog.md, \"When a voter cannot rejoin\".";
 
-  /// Asks the voters, this one included, to describe themselves.
+  private static final int MOST_NAMED = 10;
+
+  /// Asks the voters, with this one last, to describe themselves.
   @FunctionalInterface
   public interface Poll {
     /// @param fenceTerm each voter first moves to this term, if it is later than its own
@@ -30,6 +33,8 @@ public final class RecoveryProtocol {
 
   private String trouble = "";
   private volatile Optional<String> loss = Optional.empty();
+  private volatile Optional<String> astray = Optional.empty();
+  private volatile Optional<String> waiting = Optional.empty();
 
   /// @param beforeLoss runs before the voter joins although commits may be lost, and may refuse
   public RecoveryProtocol(
@@ -45,6 +50,16 @@ public final class RecoveryProtocol {
     return loss;
   }
 
+  /// Why the last attempt showed that this voter must stay out, whatever the others do.
+  public Optional<String> astray() {
+    return astray;
+  }
+
+  /// For whom the last attempt showed this voter to wait.
+  public Optional<String> waiting() {
+    return waiting;
+  }
+
   /// The bounds within which the voter may join, or empty if it must try again.
   ///
   /// @param waitForAll whether to hold out for every voter, and to warn of nothing
@@ -52,13 +67,13 @@ public final class RecoveryProtocol {
   public Optional<RecoveryBounds> attempt(Poll poll, boolean waitForAll, boolean acceptLoss)
       throws IOException {
     RecoveryRules.Verdict verdict = ask(new RecoveryRules(voters, false), poll, waitForAll);
-    loss =
-        verdict instanceof RecoveryRules.Behind && !acceptLoss
-            ? Optional.of(trouble)
-            : Optional.empty();
-    boolean stuck =
-        !waitForAll
-            && (verdict instanceof RecoveryRules.Wait || verdict instanceof RecoveryRules.Behind);
+    boolean halts = verdict instanceof RecoveryRules.Halt;
+    boolean strays = verdict instanceof RecoveryRules.Astray;
+    boolean waits = verdict instanceof RecoveryRules.Wait || verdict instanceof RecoveryRules.Await;
+    loss = Optional.of(trouble).filter(_ -> halts && !acceptLoss);
+    astray = Optional.of(trouble).filter(_ -> strays);
+    boolean stuck = !waitForAll && (halts || strays || waits);
+    waiting = Optional.of(trouble).filter(_ -> stuck && waits);
     if (stuck && acceptLoss) {
       verdict = ask(new RecoveryRules(voters, true), poll, false);
       if (verdict instanceof RecoveryRules.Join && !announceLoss()) {
@@ -77,15 +92,23 @@ public final class RecoveryProtocol {
   private RecoveryRules.Verdict ask(RecoveryRules rules, Poll poll, boolean waitForAll)
       throws IOException {
     List<VoterReport> reports = poll.take(0);
-    trouble =
-        "it cannot rule out lost writes. %d of %d voters answer: %s. Start the others."
-            .formatted(
-                reports.size(), voters, reports.stream().map(VoterReport::diskState).toList());
-    return switch (rules.decide(reports, waitForAll)) {
-      case RecoveryRules.Fence fence -> rules.afterFence(fence, poll.take(fence.term()));
-      case RecoveryRules.NewEra(long afterTerm) -> beginEra(rules, poll, afterTerm);
-      case RecoveryRules.Verdict verdict -> verdict;
-    };
+    RecoveryRules.Verdict verdict =
+        switch (rules.decide(reports, waitForAll)) {
+          case RecoveryRules.Fence fence -> rules.afterFence(fence, poll.take(fence.term()));
+          case RecoveryRules.NewEra(long afterTerm) -> beginEra(rules, poll, afterTerm);
+          // A new cluster begins in a random era too, so that it shares no entry with an earlier.
+          case RecoveryRules.Join(RecoveryBounds bounds)
+              when bounds.last().equals(LogPosition.NONE) && Era.of(bounds.term()) == 0 ->
+              rules.decide(poll.take(Era.drawAfter(0)), waitForAll);
+          case RecoveryRules.Verdict decided -> decided;
+        };
+    if (verdict instanceof RecoveryRules.Split(Witness origin, List<Witness> rivals)) {
+      Stream.concat(reports.stream().map(VoterReport::witness), rivals.stream())
+          .filter(node -> node.binds(origin))
+          .forEach(node -> marks.keep(node.seen()));
+    }
+    trouble = describe(verdict, reports);
+    return verdict;
   }
 
   private RecoveryRules.Verdict beginEra(RecoveryRules rules, Poll poll, long afterTerm)
@@ -101,19 +124,52 @@ public final class RecoveryProtocol {
     }
     CommitMarks.Summary summary = marks.read(eraTerm);
     // The voters are polled again, since others may have joined and committed what the marks show.
-    RecoveryRules.Verdict verdict = rules.afterMarks(fence, summary, poll.take(eraTerm));
+    List<VoterReport> reports = poll.take(eraTerm);
+    RecoveryRules.Verdict verdict = rules.afterMarks(fence, summary, reports);
     if (verdict instanceof RecoveryRules.NewEra(long promised)) {
       eraTerm = Era.drawAfter(promised);
-    } else if (verdict instanceof RecoveryRules.Behind(LogPosition newest)) {
-      trouble =
-          "the catalog has lost commits: %s has seen entry %d of its log, and the voters that answer have nothing after entry %d of term %d, so most of their disks are old. Bring back a voter's latest disk, or accept the loss."
-              .formatted(summary.seenBy(), summary.newest().index(), newest.index(), newest.term());
-    } else if (!summary.awaited().isEmpty()) {
-      trouble =
-          "it cannot rule out lost writes. Most voters have restarted, and %d nodes that could vouch for their disks are silent, such as %s. Start them."
-              .formatted(summary.awaited().size(), summary.awaited().getFirst());
     }
+    Line line = Line.of(reports, false);
+    line.missed(summary.witnesses()).ifPresent(node -> marks.keep(node.seen()));
     return verdict;
+  }
+
+  private String describe(RecoveryRules.Verdict verdict, List<VoterReport> reports) {
+    return switch (verdict) {
+      case RecoveryRules.Behind(Witness witness, LogPosition newest) ->
+          "the catalog has lost commits: %s has seen entry %d of its log, which the voters that answer lack. Their log ends at entry %d of term %d, so most of their disks are old. Bring back a voter's latest disk, or accept the loss."
+              .formatted(witness.node(), witness.seen().index(), newest.index(), newest.term());
+      case RecoveryRules.Split(Witness origin, List<Witness> rivals) ->
+          "the disks do not go together: %s went on in another way than the other nodes, as before a rebuild or a roll-back. Stop the nodes whose disks are the wrong ones, move their data folders away or put their latest back, and start them."
+              .formatted(
+                  names(rivals.stream().map(node -> describe(node, origin)).sorted().toList()));
+      case RecoveryRules.Astray(Witness origin) ->
+          "the log of %s went on in another way than the other voters', as before a rebuild or a roll-back, so it does not vote. If its disk is the right one, stop the voters and restore theirs. If not, stop it, move its data folder away and start it."
+              .formatted(describe(reports.getLast().witness(), origin));
+      case RecoveryRules.Await(List<String> nodes) ->
+          "it cannot rule out lost writes. Most voters have restarted, and %d nodes that could vouch for their disks are silent, such as %s. Start them, with an empty data folder where a disk is gone."
+              .formatted(nodes.size(), names(nodes));
+      default ->
+          "it cannot rule out lost writes. %d of %d voters answer: %s. Start the others."
+              .formatted(
+                  reports.size(),
+                  voters,
+                  names(
+                      Line.of(reports, false).reports().stream()
+                          .map(report -> "%s (%s)".formatted(report.node(), report.diskState()))
+                          .toList()));
+    };
+  }
+
+  private static String describe(Witness node, Witness origin) {
+    return node.isForeignTo(origin)
+        ? "%s (which belongs to history %s, not %s)"
+            .formatted(node.node(), node.history(), origin.history())
+        : node.node();
+  }
+
+  private static String names(List<String> nodes) {
+    return String.join(", ", nodes.subList(0, Math.min(nodes.size(), MOST_NAMED)));
   }
 
   private boolean announceLoss() {

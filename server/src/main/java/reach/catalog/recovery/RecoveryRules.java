@@ -1,13 +1,15 @@
 package reach.catalog.recovery;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import reach.catalog.LogPosition;
 import reach.catalog.recovery.CommitMarks.Summary;
 import reach.catalog.recovery.VoterReport.DiskState;
 
 /// Decides from one poll of the voters whether one that has just started may take part. Reads no
 /// clock, disk or network. Every report must have been made after that voter started, and its own
-/// is among them.
+/// is the last.
 ///
 /// 1. The poll must be sure to include, for each commit, a voter that remembers it; see [#enough].
 /// 2. If every voter answered, the voter joins within the [RecoveryBounds] that the reports give.
@@ -16,7 +18,9 @@ import reach.catalog.recovery.VoterReport.DiskState;
 ///    later term, in which nothing from before counts.
 /// 4. Those steps allow for one disk that is old without anyone knowing. Unless a majority has kept
 ///    running, any number may be. The voters then move to a new [reach.catalog.Era], and must hold
-///    every entry that the [CommitMarks] name.
+///    every entry that the [CommitMarks] name. If a disk is known to have forgotten, or to be a
+///    copy, every node must answer.
+/// 5. Throughout, a voter whose log is of another [Line] stays out, and counts as a lost disk.
 ///
 /// @param voters how many voters the cluster has
 /// @param acceptLoss the operator's override: any majority is enough
@@ -33,14 +37,30 @@ record RecoveryRules(int voters, boolean acceptLoss) {
   /// call [#afterMarks].
   record NewEra(long afterTerm) implements Verdict {}
 
-  /// Some node has seen more than `newest`, which is all that the voters have. Poll again.
-  record Behind(LogPosition newest) implements Verdict {}
+  /// These nodes are silent, and may remember more than the rest. Poll again.
+  record Await(List<String> nodes) implements Verdict {}
+
+  /// The catalog cannot go on as things stand. Poll again.
+  sealed interface Halt extends Verdict {}
+
+  /// A node has seen a commit that is not in the voters' log, which ends at `newest`.
+  record Behind(Witness witness, LogPosition newest) implements Halt {}
+
+  /// These nodes are of another line than `origin`, and either may be the right one.
+  record Split(Witness origin, List<Witness> rivals) implements Halt {}
+
+  /// This voter is of another line than `origin`. It stays out, and polls again.
+  record Astray(Witness origin) implements Verdict {}
 
   /// Take part, within these bounds.
   record Join(RecoveryBounds bounds) implements Verdict {}
 
   /// @param waitForAll whether to hold out for every voter, which needs no election
-  Verdict decide(List<VoterReport> reports, boolean waitForAll) {
+  Verdict decide(List<VoterReport> poll, boolean waitForAll) {
+    return onOneLine(poll, line -> decideAmong(line.reports(), waitForAll));
+  }
+
+  private Verdict decideAmong(List<VoterReport> reports, boolean waitForAll) {
     boolean everyone = reports.size() == voters;
     if (!enough(reports) || (waitForAll && !everyone)) {
       return new Wait();
@@ -59,9 +79,13 @@ record RecoveryRules(int voters, boolean acceptLoss) {
 
   /// Decides from the poll that fenced the voters. It tests again that most have kept running,
   /// because one may have come back on an old disk since the first poll.
-  Verdict afterFence(Fence fence, List<VoterReport> reports) {
-    List<VoterReport> fenced = fenced(fence, reports);
-    return enough(fenced) && mostAreCurrent(fenced) ? join(fenced, fence.term()) : new Wait();
+  Verdict afterFence(Fence fence, List<VoterReport> poll) {
+    return onOneLine(
+        poll,
+        line -> {
+          List<VoterReport> fenced = fenced(fence, line.reports());
+          return enough(fenced) && mostAreCurrent(fenced) ? join(fenced, fence.term()) : new Wait();
+        });
   }
 
   /// Whether enough voters have moved to the term for the commit marks to be read.
@@ -70,20 +94,49 @@ record RecoveryRules(int voters, boolean acceptLoss) {
   }
 
   /// Decides from the commit marks, and from a poll that was made after they were read.
-  Verdict afterMarks(Fence fence, Summary summary, List<VoterReport> reports) {
-    if (!holds(fence, reports)) {
+  Verdict afterMarks(Fence fence, Summary summary, List<VoterReport> poll) {
+    return holds(fence, poll)
+        ? onOneLine(fenced(fence, poll), line -> judge(fence, summary, line))
+        : new Wait();
+  }
+
+  private Verdict judge(Fence fence, Summary summary, Line line) {
+    if (!enough(line.reports())) {
       return new Wait();
     }
-    Join verdict = join(fenced(fence, reports), fence.term());
-    RecoveryBounds bounds = verdict.bounds();
-    if (!acceptLoss && !bounds.last().atLeast(summary.newest())) {
-      return new Behind(bounds.last());
+    Join verdict = join(line.reports(), fence.term());
+    Optional<Witness> missed = line.missed(summary.witnesses());
+    if (!acceptLoss && missed.isPresent()) {
+      return new Behind(missed.get(), verdict.bounds().last());
     }
-    long known = Math.max(summary.promised(), summary.newest().term());
-    if (known > bounds.term()) {
+    List<Witness> rivals = line.contesting(summary.witnesses());
+    if (!acceptLoss && !rivals.isEmpty()) {
+      return new Split(line.origin(), rivals);
+    }
+    long known =
+        summary.witnesses().stream()
+            .mapToLong(witness -> witness.seen().term())
+            .reduce(summary.promised(), Math::max);
+    if (known > verdict.bounds().term()) {
       return new NewEra(known);
     }
-    return acceptLoss || summary.awaited().isEmpty() ? verdict : new Wait();
+    boolean inDoubt =
+        line.reports().stream()
+            .map(VoterReport::diskState)
+            .anyMatch(disk -> disk != DiskState.CURRENT && disk != DiskState.WHOLE);
+    List<String> awaited = inDoubt ? summary.silent() : summary.awaited();
+    return acceptLoss || awaited.isEmpty() ? verdict : new Await(awaited);
+  }
+
+  /// Decides among the voters of one line, if that is settled and this voter is on it.
+  private Verdict onOneLine(List<VoterReport> poll, Function<Line, Verdict> decision) {
+    Line line = Line.of(poll, mostAreCurrent(poll));
+    if (!acceptLoss && !line.rivals().isEmpty()) {
+      return new Split(line.origin(), line.rivals().stream().map(VoterReport::witness).toList());
+    }
+    return line.reports().getLast().diskState() == DiskState.ASTRAY
+        ? new Astray(line.origin())
+        : decision.apply(line);
   }
 
   private boolean mostAreCurrent(List<VoterReport> reports) {
@@ -101,7 +154,10 @@ record RecoveryRules(int voters, boolean acceptLoss) {
     }
     int spare = voters / 2;
     int silent = voters - reports.size();
-    long lost = count(reports, DiskState.BLANK) + count(reports, DiskState.DAMAGED);
+    long lost =
+        count(reports, DiskState.BLANK)
+            + count(reports, DiskState.DAMAGED)
+            + count(reports, DiskState.ASTRAY);
     if (silent == 0) {
       return lost <= spare || isNewCluster(reports);
     }
@@ -112,7 +168,7 @@ record RecoveryRules(int voters, boolean acceptLoss) {
 
   private boolean isNewCluster(List<VoterReport> reports) {
     // A lone voter has nobody to learn from. If its log is not empty, the commit marks decide.
-    return count(reports, DiskState.DAMAGED) == 0
+    return count(reports, DiskState.DAMAGED) + count(reports, DiskState.ASTRAY) == 0
         && (voters == 1 || newestEntry(reports).equals(LogPosition.NONE));
   }
 
@@ -120,8 +176,13 @@ record RecoveryRules(int voters, boolean acceptLoss) {
     return new Join(new RecoveryBounds(newestTerm(reports), spentTerm, newestEntry(reports)));
   }
 
+  /// Leaves out other lines, whose eras this one must not share.
   private static long newestTerm(List<VoterReport> reports) {
-    return reports.stream().mapToLong(VoterReport::term).max().orElse(0);
+    return reports.stream()
+        .filter(report -> report.diskState() != DiskState.ASTRAY)
+        .mapToLong(VoterReport::term)
+        .max()
+        .orElse(0);
   }
 
   private static LogPosition newestEntry(List<VoterReport> reports) {

@@ -28,7 +28,8 @@ record OtherVoters(NodeConfig config, Transport transport) {
   /// @param fenceTerm a term that each moves to first, or 0
   List<VoterReport> poll(long fenceTerm) {
     List<VoterReport> reports = new ArrayList<>();
-    for (CompletableFuture<byte[]> call : askAll(fenceTerm)) {
+    for (CompletableFuture<byte[]> call :
+        askAll(CatalogProtocol.POLL, CatalogProtocol.encodeNumber(fenceTerm))) {
       try {
         reports.add(Versioned.read(Refusals.await(call), VoterReport.class));
       } catch (Refusal _) {
@@ -45,14 +46,12 @@ record OtherVoters(NodeConfig config, Transport transport) {
     var missing = new AtomicInteger(config.voters().size() / 2);
     var enough = new CompletableFuture<Boolean>();
     CompletableFuture<?>[] counted =
-        askAll(0).stream()
+        askAll(CatalogProtocol.TERM, new byte[0]).stream()
             .map(
                 call ->
                     call.thenAccept(
                         reply -> {
-                          VoterReport report = Versioned.read(reply, VoterReport.class);
-                          if (report.diskState() == VoterReport.DiskState.CURRENT
-                              && report.term() == term
+                          if (CatalogProtocol.decodeNumber(reply) == term
                               && missing.decrementAndGet() == 0) {
                             enough.complete(true);
                           }
@@ -62,12 +61,11 @@ record OtherVoters(NodeConfig config, Transport transport) {
     return enough.join();
   }
 
-  private List<CompletableFuture<byte[]>> askAll(long fenceTerm) {
+  private List<CompletableFuture<byte[]>> askAll(String method, byte[] request) {
     Deadline deadline = Deadline.after(Timing.QUICK_TIMEOUT);
-    byte[] request = CatalogProtocol.encodeNumber(fenceTerm);
     return config.voters().stream()
         .filter(voter -> !voter.name().equals(config.self().name()))
-        .map(voter -> transport.call(voter.rpc(), CatalogProtocol.POLL, request, deadline))
+        .map(voter -> transport.call(voter.rpc(), method, request, deadline))
         .toList();
   }
 

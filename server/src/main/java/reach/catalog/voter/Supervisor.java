@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
-import org.apache.commons.io.function.IOFunction;
+import org.apache.commons.io.function.IOBiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +21,7 @@ import reach.catalog.recovery.CommitMarks;
 import reach.catalog.recovery.RecoveryBounds;
 import reach.catalog.recovery.RecoveryProtocol;
 import reach.catalog.recovery.VoterReport;
+import reach.catalog.recovery.Witness;
 import reach.cluster.NodeConfig;
 import reach.runtime.Timing;
 
@@ -71,6 +72,18 @@ final class Supervisor implements Runnable {
   /// What the voters have been shown to have lost, while that keeps this one out.
   Optional<String> loss() {
     return Optional.ofNullable(recovering).flatMap(RecoveryProtocol::loss);
+  }
+
+  Optional<String> astray() {
+    return Optional.ofNullable(recovering).flatMap(RecoveryProtocol::astray);
+  }
+
+  Optional<String> waiting() {
+    return Optional.ofNullable(recovering).flatMap(RecoveryProtocol::waiting);
+  }
+
+  Witness witness() {
+    return marks.own();
   }
 
   void stop() {
@@ -139,10 +152,10 @@ final class Supervisor implements Runnable {
   }
 
   /// @param self describes this voter, after moving it to the given term if that is later
-  private RecoveryProtocol.Poll poll(IOFunction<Long, VoterReport> self) {
+  private RecoveryProtocol.Poll poll(IOBiFunction<Long, Witness, VoterReport> self) {
     return fenceTerm -> {
       List<VoterReport> reports = new ArrayList<>(others.poll(fenceTerm));
-      reports.add(self.apply(fenceTerm));
+      reports.add(self.apply(fenceTerm, witness()));
       return reports;
     };
   }

@@ -84,6 +84,9 @@ public final class Voter implements AutoCloseable {
     new StoredStateServer(others.config().clusterId(), this::running)
         .serve(clients, others.transport());
     others.transport().serve(CatalogProtocol.POLL, (request, _) -> poll(request));
+    others
+        .transport()
+        .serve(CatalogProtocol.TERM, (_, _) -> CatalogProtocol.encodeNumber(currentTerm()));
     thread.start();
   }
 
@@ -107,6 +110,16 @@ public final class Voter implements AutoCloseable {
     return supervisor.loss();
   }
 
+  /// Why this voter stays out, if its log is of another line than the others'.
+  public Optional<String> astray() {
+    return supervisor.astray();
+  }
+
+  /// For whom this voter waits to rejoin, once that has taken longer than a start.
+  public Optional<String> waiting() {
+    return supervisor.waiting();
+  }
+
   /// The entries that this voter has applied. Refuses until it has caught up since its start.
   public Lineage lineage() {
     return ratis()
@@ -118,8 +131,8 @@ public final class Voter implements AutoCloseable {
   /// Leaves the present [Era] if it is before this term's, which costs an election.
   public void overtake(long term) {
     try {
-      if (Era.of(term) > lineage().head().era() && term > running().report(0).term()) {
-        running().report(Era.drawAfter(term));
+      if (Era.of(term) > lineage().head().era() && term > running().term()) {
+        running().raiseTerm(Era.drawAfter(term));
       }
     } catch (IOException e) {
       throw new Refusal(Reason.UNAVAILABLE, "the voter cannot change its term: " + e);
@@ -218,10 +231,14 @@ public final class Voter implements AutoCloseable {
         : relays.call(leader, CatalogProtocol.COMMIT, request, deadline);
   }
 
+  private long currentTerm() {
+    return ratis().filter(RatisInstance::isCaughtUp).map(RatisInstance::term).orElse(0L);
+  }
+
   private byte[] poll(byte[] request) {
     long fenceTerm = CatalogProtocol.decodeNumber(request);
     try {
-      return Versioned.write(running().report(fenceTerm));
+      return Versioned.write(running().report(fenceTerm, supervisor.witness()));
     } catch (IOException e) {
       throw new Refusal(Reason.UNAVAILABLE, "the voter cannot report: " + e);
     }

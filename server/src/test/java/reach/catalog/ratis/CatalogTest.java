@@ -9,6 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,7 +20,10 @@ import reach.base.Refusal;
 import reach.catalog.Catalog;
 import reach.catalog.CatalogClient;
 import reach.catalog.CatalogProtocol;
+import reach.catalog.LogPosition;
+import reach.catalog.recovery.RecoveryBounds;
 import reach.catalog.voter.Voter;
+import reach.catalog.voter.VoterSettings;
 import reach.cluster.Address;
 import reach.rpc.Refusals;
 import reach.rpc.Transport;
@@ -55,6 +61,35 @@ final class CatalogTest {
       }
       // An election on a busy machine would add an entry or two.
       assertThat(leader.lineage().head().index()).isLessThan(before + 10);
+    }
+  }
+
+  @Test
+  void theNameOfEverySegmentIsSyncedBeforeItsEntriesAreAcknowledged() throws IOException {
+    try (Voters voters = new Voters(root, 1, VoterSettings.DEFAULT)) {
+      voters.writeNames(10, 1 << 20);
+      voters.write(1);
+
+      RaftLogCheck log = voters.server(0).ratis().orElseThrow().disk().log();
+      assertThat(log.listSegments()).hasSizeGreaterThan(1).isEqualTo(log.synced());
+    }
+  }
+
+  @Test
+  void aVoterTakesNoEntriesThatWereMeantForAnother() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      voters.write(1);
+      RaftServer server = voters.server(0).ratis().orElseThrow().division().getRaftServer();
+      var filter = new RaftMessageFilter(RatisSettings.groupId("test"));
+      filter.join(server, new RecoveryBounds(0, 0, LogPosition.NONE));
+      var vote =
+          filter.voteRequest(server, RaftPeerId.valueOf("other"), 1, LogPosition.NONE).build();
+      var append =
+          AppendEntriesRequestProto.newBuilder().setServerRequest(vote.getServerRequest()).build();
+
+      assertThatThrownBy(() -> filter.requestVote(server, vote)).hasMessageEndingWith("not other");
+      assertThatThrownBy(() -> filter.appendEntries(server, append).join())
+          .hasMessageEndingWith("not other");
     }
   }
 

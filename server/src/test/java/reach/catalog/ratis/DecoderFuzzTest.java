@@ -23,6 +23,7 @@ import reach.catalog.CatalogProtocol.Entry;
 import reach.catalog.CommitResult;
 import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
+import reach.catalog.recovery.Reports;
 import reach.catalog.recovery.VoterReport;
 import reach.catalog.storage.Checkpoint;
 import reach.catalog.storage.NameLog;
@@ -52,7 +53,7 @@ final class DecoderFuzzTest {
     decode(
         message ->
             assertThat(Versioned.read(message, VoterReport.class)).hasNoNullFieldsOrProperties(),
-        garble(Versioned.write(new VoterReport(VoterReport.DiskState.WHOLE, 7, HEAD)), random));
+        garble(Versioned.write(Reports.of(VoterReport.DiskState.WHOLE, 7, HEAD)), random));
   }
 
   /// The checksum is made to fit, so that the garbling reaches the fields behind it.

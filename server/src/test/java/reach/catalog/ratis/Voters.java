@@ -25,7 +25,7 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.CatalogClient;
-import reach.catalog.recovery.CommitMarks;
+import reach.catalog.recovery.Reports;
 import reach.catalog.voter.Voter;
 import reach.catalog.voter.VoterSettings;
 import reach.cluster.Address;
@@ -145,9 +145,7 @@ final class Voters implements AutoCloseable {
       machines[i] = new ListMachine();
       Transport transport = network.join(self.rpc());
       transports[i] = transport;
-      servers[i] =
-          new Voter(
-              config, machines[i], transport, _ -> CommitMarks.Summary.NONE, () -> {}, settings);
+      servers[i] = new Voter(config, machines[i], transport, Reports.NO_MARKS, () -> {}, settings);
       servers[i].start(transport);
     }
   }

@@ -9,11 +9,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import reach.catalog.LogPosition;
-import reach.catalog.recovery.CommitMarks.Summary;
 import reach.catalog.recovery.VoterReport.DiskState;
 
 /// Explores every run of a small Raft group in which voters restart under the real [RecoveryRules].
@@ -120,7 +121,7 @@ final class RecoveryModel {
     }
 
     VoterReport report() {
-      return new VoterReport(open ? DiskState.CURRENT : diskState, term, last());
+      return Reports.of(open ? DiskState.CURRENT : diskState, term, last());
     }
 
     /// Everything but the sets of voters, without the parts of the bounds that can no longer
@@ -210,6 +211,9 @@ final class RecoveryModel {
 
   /// Fingerprints. Among 100 million states, two collide with odds of 1 in 3,700.
   private final LongSet seen = new LongOpenHashSet();
+
+  /// The rules are pure, and the same few polls come up millions of times.
+  private final Map<List<Object>, RecoveryRules.Verdict> verdicts = new HashMap<>();
 
   private final Deque<World> queue = new ArrayDeque<>();
   private final HashStream64 key = Hashing.komihash5_0().hashStream();
@@ -478,13 +482,19 @@ final class RecoveryModel {
         visit(next);
         continue;
       }
-      RecoveryRules.Verdict verdict = judge(voter, reports);
+      RecoveryRules.Verdict verdict =
+          verdicts.computeIfAbsent(
+              List.of(reports, voter.fence, voter.step, voter.heard, voter.promised),
+              _ -> judge(voter, reports));
       voter.fence = 0;
       voter.step = Step.FENCE;
       voter.heard = 0;
       voter.promised = 0;
       switch (verdict) {
-        case RecoveryRules.Wait _, RecoveryRules.Behind _ -> {}
+        case RecoveryRules.Wait _,
+            RecoveryRules.Await _,
+            RecoveryRules.Halt _,
+            RecoveryRules.Astray _ -> {}
         case RecoveryRules.Fence(long term) -> voter.fence = term <= maxTerm ? (int) term : 0;
         case RecoveryRules.NewEra(long after) -> {
           // A draw hits no term that a lost part of the run has used.
@@ -511,7 +521,7 @@ final class RecoveryModel {
     }
     // A term has one entry, so the term alone decides whether a log reaches it.
     LogPosition newest = voter.heard == 0 ? LogPosition.NONE : new LogPosition(voter.heard, 0);
-    return rules.afterMarks(fence, new Summary(newest, "w", voter.promised, List.of()), reports);
+    return rules.afterMarks(fence, Reports.marks(newest, voter.promised, List.of()), reports);
   }
 
   private void check(World world, boolean promise, String broken) {

@@ -15,8 +15,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.catalog.LogPosition;
 import reach.catalog.recovery.CommitMarks.Summary;
+import reach.catalog.recovery.DiskMix.Disk;
 import reach.catalog.recovery.RecoveryModel.Marks;
 import reach.catalog.recovery.RecoveryModel.Result;
 import reach.catalog.recovery.RecoveryModel.Rule;
@@ -27,9 +29,9 @@ import reach.catalog.recovery.RecoveryRules.Wait;
 
 final class RecoveryRulesTest {
   private static final LogPosition LAST = new LogPosition(4, 90);
-  private static final VoterReport EMPTY = new VoterReport(BLANK, 0, LogPosition.NONE);
-  private static final VoterReport BACK = new VoterReport(WHOLE, 4, LAST);
-  private static final VoterReport RUNNING = new VoterReport(CURRENT, 4, LAST);
+  private static final VoterReport EMPTY = Reports.of(BLANK, 0, LogPosition.NONE);
+  private static final VoterReport BACK = Reports.of(WHOLE, 4, LAST);
+  private static final VoterReport RUNNING = Reports.of(CURRENT, 4, LAST);
 
   @ParameterizedTest
   @MethodSource("sizes")
@@ -86,7 +88,7 @@ final class RecoveryRulesTest {
 
   @Test
   void damageIsNeverMistakenForANewCluster() {
-    assertThat(decide(1, new VoterReport(DAMAGED, 0, LogPosition.NONE))).isInstanceOf(Wait.class);
+    assertThat(decide(1, Reports.of(DAMAGED, 0, LogPosition.NONE))).isInstanceOf(Wait.class);
   }
 
   @Test
@@ -126,21 +128,22 @@ final class RecoveryRulesTest {
 
   @Test
   void commitMarksHoldUpTheVotersThatAreBehindUntilTheLossIsAccepted() {
-    var level = new Summary(LAST, "n5", 9, List.of());
-    var ahead = new Summary(new LogPosition(4, 91), "n5", 9, List.of());
-    var partial = new Summary(LAST, "n5", 9, List.of("n6"));
+    var level = Reports.marks(LAST, 9, List.of());
+    var ahead = Reports.marks(new LogPosition(4, 91), 9, List.of());
+    var partial = Reports.marks(LAST, 9, List.of("n6"));
     var enter = new Join(new RecoveryBounds(9, 9, LAST));
     assertThat(afterMarks(false, level)).isEqualTo(enter);
-    assertThat(afterMarks(false, ahead)).isEqualTo(new RecoveryRules.Behind(LAST));
-    assertThat(afterMarks(false, partial)).isInstanceOf(Wait.class);
+    assertThat(afterMarks(false, ahead))
+        .isEqualTo(new RecoveryRules.Behind(ahead.witnesses().getFirst(), LAST));
+    assertThat(afterMarks(false, partial)).isEqualTo(new RecoveryRules.Await(List.of("n6")));
     assertThat(afterMarks(true, ahead)).isEqualTo(enter);
     assertThat(afterMarks(true, partial)).isEqualTo(enter);
   }
 
   @Test
   void theNewEraComesAfterAllThatAnyMarkNames() {
-    assertThat(afterMarks(false, new Summary(LAST, "n5", 12, List.of()))).isEqualTo(new NewEra(12));
-    assertThat(afterMarks(true, new Summary(new LogPosition(11, 95), "n5", 9, List.of())))
+    assertThat(afterMarks(false, Reports.marks(LAST, 12, List.of()))).isEqualTo(new NewEra(12));
+    assertThat(afterMarks(true, Reports.marks(new LogPosition(11, 95), 9, List.of())))
         .isEqualTo(new NewEra(11));
   }
 
@@ -161,6 +164,93 @@ final class RecoveryRulesTest {
         .isEqualTo("an acknowledged commit was lost");
   }
 
+  @Test
+  void noMixOfDisksLosesABatchThatTheNodeOutsideTheVotersRemembers() {
+    DiskMix.all(5)
+        .filter(mix -> mix.outsider() == Disk.LATEST)
+        .forEach(mix -> assertThat(mix.losesTheBatch()).as("%s", mix).isFalse());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3", "5"})
+  void noSingleDiskOverwritesTheOthersOrKeepsThemOutOnceItIsEmptied(int voters) {
+    for (Disk odd : Disk.values()) {
+      for (Disk outsider : List.of(Disk.LATEST, Disk.AWAY)) {
+        var mix = DiskMix.of(voters, odd, outsider);
+        assertThat(mix.losesTheBatch()).as("%s", mix).isFalse();
+      }
+    }
+    assertThat(DiskMix.of(voters, Disk.EMPTY, Disk.LATEST).verdicts())
+        .hasOnlyElementsOfType(Join.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REBUILT_LATER", "REBUILT_ALIKE", "FOREIGN_LOG"})
+  void aVoterFromBeforeARebuildStaysOutAndTheOthersGoOn(Disk odd) {
+    for (int voters : new int[] {3, 5}) {
+      List<RecoveryRules.Verdict> verdicts = DiskMix.of(voters, odd, Disk.LATEST).verdicts();
+      assertThat(verdicts.getFirst()).isInstanceOf(RecoveryRules.Astray.class);
+      assertThat(verdicts.subList(1, voters)).hasOnlyElementsOfType(Join.class);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ROLLED_BACK_LATER", "ROLLED_BACK_EARLIER", "FORKED_LATER"})
+  void votersThatWentOnInTwoWaysHalt(Disk odd) {
+    assertThat(DiskMix.of(5, odd, Disk.LATEST).verdicts())
+        .hasOnlyElementsOfType(RecoveryRules.Split.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "REBUILT_LATER",
+        "REBUILT_ALIKE",
+        "FOREIGN_LOG",
+        "ROLLED_BACK_LATER",
+        "ROLLED_BACK_EARLIER",
+        "FORKED_LATER"
+      })
+  void aVoterOfAnotherLineNeverJoinsThoseThatHaveKeptRunning(Disk odd) {
+    VoterReport running = Disk.LATEST.running("n0");
+    assertThat(decide(3, running, running, odd.report("n2", 0)))
+        .isInstanceOf(RecoveryRules.Astray.class);
+    assertThat(decide(5, running, running, running, odd.report("n3", 0), Disk.OLD.report("n4", 0)))
+        .isEqualTo(new Join(new RecoveryBounds(running.term(), running.term(), running.last())));
+  }
+
+  @Test
+  void noMixWithADiskThatIsEmptyOrACopyGoesOnWhileANodeIsAway() {
+    DiskMix.all(5)
+        // Voters with no log at all join, and then found nothing until the other nodes answer.
+        .filter(mix -> !mix.voters().stream().allMatch(Disk.EMPTY::equals))
+        .filter(
+            mix ->
+                mix.has(Disk.AWAY)
+                    && (mix.voters().contains(Disk.EMPTY) || mix.voters().contains(Disk.COPY)))
+        .forEach(mix -> assertThat(mix.verdicts()).as("%s", mix).noneMatch(Join.class::isInstance));
+    var mix = new DiskMix(List.of(Disk.OLD, Disk.OLD, Disk.OLD, Disk.EMPTY, Disk.AWAY), Disk.AWAY);
+    assertThat(mix.verdicts()).containsOnly(new RecoveryRules.Await(List.of("n4", "n5")));
+    var back =
+        new DiskMix(List.of(Disk.OLD, Disk.OLD, Disk.OLD, Disk.EMPTY, Disk.LATEST), Disk.LATEST);
+    assertThat(back.verdicts()).hasOnlyElementsOfType(Join.class);
+  }
+
+  @Test
+  void votersOnTheirOwnDisksGoOnWithoutTheOnlyOtherNode() {
+    assertThat(DiskMix.of(5, Disk.LATEST, Disk.AWAY).verdicts()).hasOnlyElementsOfType(Join.class);
+  }
+
+  /// The voters get the very answers of the test above, so no rule can pass both.
+  @Test
+  @ExpectedToFail(
+      value =
+          "voters on images of their volumes go on without a batch while the only other node is away",
+      withExceptions = AssertionError.class)
+  void votersOnImagesOfTheirVolumesWaitForTheOnlyOtherNode() {
+    assertThat(new DiskMix(Collections.nCopies(5, Disk.OLD), Disk.AWAY).losesTheBatch()).isFalse();
+  }
+
   /// Voters, terms and restarts. `-Drecovery.sizes=3,3,3/5,3,1` explores more.
   static Stream<Object[]> sizes() {
     return triples(System.getProperty("recovery.sizes", "3,3,2/5,2,1"));
@@ -176,7 +266,7 @@ final class RecoveryRulesTest {
   }
 
   private static RecoveryRules.Verdict afterMarks(boolean acceptLoss, Summary summary) {
-    List<VoterReport> fenced = Collections.nCopies(3, new VoterReport(WHOLE, 9, LAST));
+    List<VoterReport> fenced = Collections.nCopies(3, Reports.of(WHOLE, 9, LAST));
     return new RecoveryRules(3, acceptLoss).afterMarks(new Fence(9), summary, fenced);
   }
 

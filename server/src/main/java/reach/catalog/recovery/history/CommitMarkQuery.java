@@ -1,13 +1,14 @@
 package reach.catalog.recovery.history;
 
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import reach.base.Deadline;
 import reach.catalog.recovery.CommitMarks;
+import reach.catalog.recovery.Witness;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.Layout;
@@ -19,7 +20,9 @@ import reach.runtime.Timing;
 ///
 /// Each mark is synced on three log nodes, so answers from all log nodes but two include every
 /// mark. The other nodes get a few seconds to answer, since they too may have outlasted the voters'
-/// disks.
+/// disks. But marks on voters' machines may be old with them, so the nodes that keep marks and do
+/// not vote must not all be silent, unless there is only one. And once a node that keeps marks has
+/// forgotten its own, every node must answer.
 final class CommitMarkQuery implements CommitMarks {
   /// A [Request] in, a [Reply] out. Answered by every node, whatever its incarnation.
   static final String METHOD = "history.read-mark";
@@ -30,21 +33,32 @@ final class CommitMarkQuery implements CommitMarks {
 
   record Request(long term) {}
 
-  record Reply(CommitMark mark, Membership membership) {}
+  record Reply(Witness witness, long promised, Membership membership) {}
 
   private final Host host;
   private final Broadcast broadcast;
   private final Supplier<Membership> known;
-  private final Map<String, CommitMark> answers = new HashMap<>();
+  private final Supplier<Witness> own;
+  private final Map<String, Reply> answers = new TreeMap<>();
   private Membership membership = Membership.FOUNDERS;
   private long term;
   private long begunNanos;
 
+  /// When those that have answered are asked again, since an operator may have changed their disks.
+  private Deadline fresh;
+
   /// @param known this node's own membership
-  CommitMarkQuery(Host host, Supplier<Membership> known) {
+  CommitMarkQuery(Host host, Supplier<Membership> known, Supplier<Witness> own) {
     this.host = host;
     broadcast = new Broadcast(host);
     this.known = known;
+    this.own = own;
+    fresh = host.scheduler().after(Duration.ZERO);
+  }
+
+  @Override
+  public Witness own() {
+    return own.get();
   }
 
   @Override
@@ -53,32 +67,52 @@ final class CommitMarkQuery implements CommitMarks {
       term = newTerm;
       begunNanos = host.scheduler().clock().nanos();
       answers.clear();
-      membership = known.get();
+      membership = Membership.FOUNDERS;
+    }
+    membership = membership.union(known.get());
+    if (fresh.passed()) {
+      ask(members());
+      fresh = host.scheduler().after(Timing.IDLE_PERIOD);
     }
     Membership asked;
     do {
       asked = membership;
-      broadcast.call(silent(), METHOD, _ -> new Request(term), Reply.class).forEach(this::record);
+      ask(silent());
     } while (!asked.equals(membership));
 
-    List<String> awaited = awaited().stream().map(Member::name).toList();
-    long promised = answers.values().stream().mapToLong(CommitMark::promised).max().orElse(0);
-    return answers.entrySet().stream()
-        .max(Comparator.comparing(node -> node.getValue().seen()))
-        .map(node -> new Summary(node.getValue().seen(), node.getKey(), promised, awaited))
-        .orElse(new Summary(Summary.NONE.newest(), "", promised, awaited));
+    return new Summary(
+        answers.values().stream().map(Reply::witness).toList(),
+        answers.values().stream().mapToLong(Reply::promised).max().orElse(0),
+        awaited().stream().map(Member::name).toList(),
+        silent().stream().map(Member::name).toList());
+  }
+
+  private void ask(List<Member> nodes) {
+    broadcast.call(nodes, METHOD, _ -> new Request(term), Reply.class).forEach(this::record);
   }
 
   private void record(String node, Reply reply) {
-    answers.put(node, reply.mark());
-    membership = membership.union(reply.membership());
+    answers.put(node, reply);
+    if (!reply.witness().isForeignTo(own())) {
+      membership = membership.union(reply.membership());
+    }
+  }
+
+  private boolean hasForgotten(Member node) {
+    Reply reply = answers.get(node.name());
+    return reply != null && reply.witness().hasForgotten();
   }
 
   private List<Member> awaited() {
     List<Member> silent = silent();
-    List<Member> silentLogs = silent.stream().filter(node -> node.has(Role.LOG)).toList();
-    if (!silentLogs.isEmpty() && silentLogs.size() >= marksOutsideALoneVoter()) {
-      return silentLogs;
+    List<Member> outside = CommitMarkService.outsideKeepers(members());
+    if (Stream.concat(members().stream().filter(node -> node.has(Role.LOG)), outside.stream())
+        .anyMatch(this::hasForgotten)) {
+      return silent;
+    }
+    List<Member> needed = indispensable(members(), silent, host.config().voters());
+    if (!needed.isEmpty()) {
+      return needed;
     }
     // The recovery protocol has already waited for the voters.
     List<Member> late = silent.stream().filter(node -> !node.has(Role.CATALOG)).toList();
@@ -92,11 +126,19 @@ final class CommitMarkQuery implements CommitMarks {
     return !node.has(Role.CATALOG) && answers.containsKey(node.name());
   }
 
-  /// A lone voter's own mark is on the very disk that is in doubt.
-  private int marksOutsideALoneVoter() {
-    List<Member> logs = members().stream().filter(node -> node.has(Role.LOG)).toList();
-    boolean own = host.config().voters().size() == 1 && logs.contains(host.config().self());
-    return Math.min(Layout.COPIES, logs.size()) - (own ? 1 : 0);
+  /// The silent nodes that may hold every copy of a mark that can be relied on.
+  static List<Member> indispensable(
+      List<Member> members, List<Member> silent, List<Member> voters) {
+    List<Member> logs = members.stream().filter(node -> node.has(Role.LOG)).toList();
+    List<Member> silentLogs = logs.stream().filter(silent::contains).toList();
+    // A lone voter's own mark is on the very disk that is in doubt.
+    boolean own = voters.size() == 1 && logs.containsAll(voters);
+    int copies = Math.min(Layout.COPIES, logs.size()) - (own ? 1 : 0);
+    if (!silentLogs.isEmpty() && silentLogs.size() >= copies) {
+      return silentLogs;
+    }
+    List<Member> outside = CommitMarkService.outsideKeepers(members);
+    return outside.size() > 1 && silent.containsAll(outside) ? outside : List.of();
   }
 
   private List<Member> silent() {

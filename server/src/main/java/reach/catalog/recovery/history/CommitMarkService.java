@@ -1,9 +1,17 @@
 package reach.catalog.recovery.history;
 
+import static java.util.Comparator.comparing;
+
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
 import reach.base.Deadline;
+import reach.base.Refusal;
 import reach.catalog.LogPosition;
+import reach.catalog.recovery.Witness;
+import reach.cluster.Member;
+import reach.cluster.Role;
 import reach.manifest.CommitMarker;
 import reach.manifest.ManifestClient;
 import reach.manifest.View;
@@ -18,16 +26,25 @@ import reach.runtime.Versioned;
 /// nodes' writes and [CommitMarkQuery]s.
 final class CommitMarkService implements AutoCloseable {
   /// A [LogPosition] in, and nothing out once it is on the log node's disk.
-  private static final String WRITE = "history.write-mark";
+  static final String WRITE = "history.write-mark";
+
+  /// How many nodes that do not vote should sync each mark, where there are that many.
+  private static final int OUTSIDE_COPIES = 2;
 
   private final Host host;
+  private final Supplier<Witness> witness;
   private final RecoveryFiles files;
   private final CommitMarkStore marks;
+  private final AddedNodes added;
   private final Loop saving;
   private volatile Membership membership;
+  private volatile Supplier<List<Member>> active;
 
   /// @param host with the transport that reaches every node, whatever its incarnation
-  CommitMarkService(Host host) {
+  CommitMarkService(Host host, Supplier<Witness> witness, AddedNodes added) {
+    this.added = added;
+    active = host.config()::founders;
+    this.witness = witness;
     this.host = host;
     files = new RecoveryFiles(FlagFiles.folder(host.config()));
     marks = new CommitMarkStore(host, files);
@@ -39,7 +56,8 @@ final class CommitMarkService implements AutoCloseable {
   void start(Transport roles, ManifestClient manifest) {
     roles.serve(WRITE, this::sync);
     host.transport().serve(CommitMarkQuery.METHOD, this::promise);
-    saving.start(() -> save(manifest.layout().view()));
+    active = () -> Membership.of(manifest.layout().view()).active(host.config().founders());
+    saving.start(() -> save(manifest));
   }
 
   CommitMarkStore marks() {
@@ -59,8 +77,46 @@ final class CommitMarkService implements AutoCloseable {
     return (candidates, copies, deadline) -> {
       byte[] seen = Versioned.write(marks.mark().seen());
       var call = new Hedger.Call(WRITE, seen, Timing.DISK_HEDGE_DELAY, deadline);
-      hedger.callQuorum(candidates, copies, call);
+      writeOutside(hedger, hedger.callQuorum(candidates, copies, call), seen, deadline);
     };
+  }
+
+  /// Voters' machines can go back in time together, so two others get the mark too, whatever their
+  /// roles. One that is down must not stop batches, and is done without.
+  private void writeOutside(Hedger hedger, List<Member> synced, byte[] seen, Deadline deadline) {
+    long missing = OUTSIDE_COPIES - synced.stream().filter(node -> !node.has(Role.CATALOG)).count();
+    if (missing <= 0) {
+      return;
+    }
+    List<Member> keepers = outsideKeepers(active.get());
+    List<Member> others =
+        keepers.stream()
+            .filter(node -> !synced.contains(node) && !hedger.isUnreachable(node))
+            .toList();
+    if (keepers.size() < OUTSIDE_COPIES || others.isEmpty()) {
+      return;
+    }
+    Deadline brief = deadline.atMost(Timing.UPKEEP_PERIOD);
+    try {
+      hedger.callQuorum(
+          others,
+          (int) Math.min(missing, others.size()),
+          new Hedger.Call(WRITE, seen, Timing.DISK_HEDGE_DELAY, brief));
+    } catch (Refusal _) {
+      // The log nodes have the mark.
+    }
+  }
+
+  /// The nodes that do not vote and are sent marks: the log nodes among them, and others if those
+  /// are too few.
+  static List<Member> outsideKeepers(List<Member> members) {
+    List<Member> outside =
+        members.stream()
+            .filter(node -> !node.has(Role.CATALOG))
+            .sorted(comparing(node -> !node.has(Role.LOG)))
+            .toList();
+    long logs = outside.stream().filter(node -> node.has(Role.LOG)).count();
+    return outside.stream().limit(Math.max(logs, OUTSIDE_COPIES)).toList();
   }
 
   private byte[] sync(byte[] request, Deadline deadline) {
@@ -70,11 +126,17 @@ final class CommitMarkService implements AutoCloseable {
 
   private byte[] promise(byte[] request, Deadline deadline) {
     long term = Versioned.read(request, CommitMarkQuery.Request.class).term();
-    return Versioned.write(new CommitMarkQuery.Reply(marks.promise(term, deadline), membership));
+    long promised = marks.promise(term, deadline).promised();
+    return Versioned.write(new CommitMarkQuery.Reply(witness.get(), promised, membership));
   }
 
-  private Duration save(View view) throws IOException {
+  private Duration save(ManifestClient manifest) throws IOException {
     marks.save();
+    boolean heard = manifest.progress().epoch() > 0 && !manifest.layoutIsOld();
+    View view = manifest.layout().view();
+    if (heard) {
+      added.copy(Membership.of(view));
+    }
     // Version 0 is the view of a node that has not heard from the catalog yet.
     if (view.version() > 0 && !Membership.of(view).equals(membership)) {
       files.write(Membership.of(view));

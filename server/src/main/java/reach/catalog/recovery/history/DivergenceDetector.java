@@ -11,6 +11,7 @@ import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
 import reach.catalog.voter.Voter;
 import reach.manifest.History;
+import reach.manifest.Layout;
 import reach.runtime.Scheduler;
 
 /// On the catalog's leader, compares what each node has seen with what the catalog has committed.
@@ -77,8 +78,17 @@ final class DivergenceDetector {
     return Optional.ofNullable(divergence).filter(d -> !d.until().passed()).map(Divergence::cause);
   }
 
-  Reply answer(Request request, History history) {
+  Reply answer(Request request, History history, Layout layout) {
     Claim claim = request.claim();
+    if (claim != null
+        && !history.includes(request.history())
+        && layout.member(claim.node()).isEmpty()) {
+      divergence =
+          new Divergence(
+              "the catalog has lost its data: it started afresh while %s, which holds some of the cluster's, was away. Restore the voters' disks. Only if that data is not wanted, stop the node and move its data folder away."
+                  .formatted(claim.node()),
+              scheduler.after(DIVERGENCE_LASTS));
+    }
     if (history.id().equals(request.history())) {
       if (claim != null) {
         check(claim);

@@ -13,6 +13,7 @@ import reach.runtime.Host;
 ///
 ///     follows-ID        the history that this disk belongs to
 ///     next-ID-SNAPSHOT  the history that replaced it, and the last snapshot that they share
+///     ended-ID          a history that an accepted loss has ended
 ///     fork-ID           on a voter: the catalog must move on to this history before it serves
 ///     mark-TERM-INDEX   on a voter: some node has seen this commit; see [LossRecorder]
 ///     split-ID          the catalog went on in two ways within this history

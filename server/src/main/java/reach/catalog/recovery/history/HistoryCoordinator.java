@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.voter.Voter;
@@ -42,6 +43,11 @@ public final class HistoryCoordinator implements AutoCloseable {
   private final DivergenceDetector detector;
   private final Broadcast broadcast;
   private final Loop loop;
+
+  /// Until when nodes that were added to an earlier cluster get to introduce themselves.
+  private final Deadline introductions;
+
+  private Optional<String> founding = Optional.empty();
   private long knownEra;
   private List<Member> uninformed = List.of();
   private volatile @Nullable String survivor;
@@ -62,6 +68,7 @@ public final class HistoryCoordinator implements AutoCloseable {
     this.losses = losses;
     this.tracker = tracker;
     broadcast = new Broadcast(host);
+    introductions = host.scheduler().after(Timing.WAIT_FOR_ALL);
     loop = new Loop(host.scheduler(), "history-coordinator");
     // What this node heard in an earlier history says nothing of the present one.
     BooleanSupplier servable =
@@ -112,11 +119,12 @@ public final class HistoryCoordinator implements AutoCloseable {
     }
     return machine
         .history()
-        .map(history -> detector.answer(request, history))
+        .map(history -> detector.answer(request, history, machine.layout()))
         .orElseGet(() -> new DivergenceDetector.Reply(null, survivor, null, null, false));
   }
 
   private Duration step() throws IOException {
+    tracker.noteVoter(voter.astray(), voter.waiting().or(() -> founding));
     for (String id : forks.list()) {
       if (leads()) {
         commit(new Command.Fork(id));
@@ -125,6 +133,7 @@ public final class HistoryCoordinator implements AutoCloseable {
         forks.remove(id);
       }
     }
+    founding = Optional.empty();
     if (machine.history().isEmpty() && leads()) {
       foundIfAllAreBlank();
     }
@@ -172,8 +181,9 @@ public final class HistoryCoordinator implements AutoCloseable {
   }
 
   private void foundIfAllAreBlank() {
-    List<Member> founders = host.config().founders();
-    var answers = askFollowed(founders, IncarnationTracker.FOLLOWED);
+    boolean introduced = introductions.passed();
+    List<Member> members = tracker.membership().active(host.config().founders());
+    var answers = askFollowed(members, IncarnationTracker.FOLLOWED);
     Optional<String> remembers =
         answers.entrySet().stream()
             .filter(node -> !node.getValue().id().isEmpty())
@@ -186,14 +196,17 @@ public final class HistoryCoordinator implements AutoCloseable {
       return;
     }
     List<String> silent =
-        founders.stream().map(Member::name).filter(name -> !answers.containsKey(name)).toList();
-    if (silent.size() > founders.size() / FOUNDERS_PER_SILENT) {
-      throw new Refusal(
-          Reason.UNAVAILABLE,
-          "a new cluster waits for %d nodes, such as %s"
-              .formatted(silent.size(), silent.getFirst()));
+        members.stream().map(Member::name).filter(name -> !answers.containsKey(name)).toList();
+    if (silent.size() > members.size() / FOUNDERS_PER_SILENT) {
+      founding =
+          Optional.of(
+              "a new cluster waits for %d nodes, such as %s, which may hold an earlier one's data. Start them."
+                  .formatted(silent.size(), silent.getFirst()));
+      throw new Refusal(Reason.UNAVAILABLE, founding.get());
     }
-    commit(new Command.Found(PendingForks.randomHistoryId(host)));
+    if (introduced) {
+      commit(new Command.Found(PendingForks.randomHistoryId(host)));
+    }
   }
 
   private Map<String, IncarnationTracker.Followed> askFollowed(List<Member> nodes, String method) {

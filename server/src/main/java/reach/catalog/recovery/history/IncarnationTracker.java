@@ -2,7 +2,9 @@ package reach.catalog.recovery.history;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -13,8 +15,10 @@ import reach.catalog.Era;
 import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
 import reach.catalog.recovery.CommitMarks;
+import reach.catalog.recovery.Witness;
 import reach.catalog.recovery.history.DivergenceDetector.Reply;
 import reach.cluster.NodeConfig;
+import reach.cluster.Role;
 import reach.manifest.CommitMarker;
 import reach.manifest.History;
 import reach.manifest.ManifestClient;
@@ -58,6 +62,8 @@ public final class IncarnationTracker implements AutoCloseable {
   private final FlagFiles follows;
   private final FlagFiles next;
   private final FlagFiles split;
+  private final FlagFiles ended;
+  private final AddedNodes added;
   private final CommitMarkService service;
   private final CommitMarkStore marks;
   private final RelayedVoterCall voters;
@@ -71,7 +77,14 @@ public final class IncarnationTracker implements AutoCloseable {
   /// Whether the last reply left out something that this node has seen.
   private boolean excluded;
 
+  /// The history that the catalog has gone on to from this node's, if that is another, and those
+  /// that it has left behind.
+  private record Succession(Optional<String> next, List<String> ended) {}
+
+  private volatile Succession succession = new Succession(Optional.empty(), List.of());
   private volatile Optional<String> obstacle = Optional.empty();
+  private volatile Optional<String> voterObstacle = Optional.empty();
+  private volatile Optional<String> voterWaits = Optional.empty();
 
   private IncarnationTracker(Host host, IncarnationTransport network) {
     this.network = network;
@@ -79,7 +92,9 @@ public final class IncarnationTracker implements AutoCloseable {
     follows = FlagFiles.of(host, "follows");
     next = FlagFiles.of(host, "next");
     split = FlagFiles.of(host, "split");
-    service = new CommitMarkService(host);
+    ended = FlagFiles.of(host, "ended");
+    added = new AddedNodes(host);
+    service = new CommitMarkService(host, this::witness, added);
     marks = service.marks();
     voters = new RelayedVoterCall(host, DivergenceDetector.METHOD);
     loop = Loop.onEveryNode(host, "history");
@@ -92,6 +107,7 @@ public final class IncarnationTracker implements AutoCloseable {
       Host host, IncarnationTransport network, StoredSnapshot stored) throws IOException {
     var node = new IncarnationTracker(host, network);
     node.adoptNextHistory(stored);
+    node.readSuccession();
     node.follows.list().stream().findFirst().ifPresent(node.followed::complete);
     host.transport().serve(FOLLOWED, (_, _) -> node.describe());
     host.transport()
@@ -125,7 +141,43 @@ public final class IncarnationTracker implements AutoCloseable {
   /// @param checkpointed the voter's own view, which stands in for a lost or damaged membership
   public CommitMarks markReader(Supplier<View> checkpointed) {
     return new CommitMarkQuery(
-        host, () -> service.membership().union(Membership.of(checkpointed.get())));
+        host, () -> membership().union(Membership.of(checkpointed.get())), this::witness);
+  }
+
+  /// Every node that this one knows to have joined, from any source.
+  Membership membership() {
+    return service.membership().union(added.known());
+  }
+
+  private Witness witness() {
+    Succession known = succession;
+    return new Witness(
+        host.name(),
+        host.config().self().has(Role.CATALOG),
+        known.next().orElse(followed.getNow("")),
+        known.ended(),
+        known.next().isPresent() ? LogPosition.NONE : marks.mark().seen());
+  }
+
+  private void readSuccession() throws IOException {
+    Optional<String> successor =
+        next.list().stream().findFirst().map(flag -> flag.substring(0, flag.indexOf('-')));
+    var over = new TreeSet<>(ended.list());
+    if (successor.isPresent()) {
+      over.addAll(follows.list());
+    }
+    succession = new Succession(successor, List.copyOf(over));
+  }
+
+  /// Takes in why this node's voter must stay out, and for whom it waits.
+  void noteVoter(Optional<String> astray, Optional<String> waiting) {
+    voterObstacle = astray.map(text -> text + SEE);
+    voterWaits = waiting;
+  }
+
+  /// For whom this node's voter waits, if it has been waiting for a while.
+  public Optional<String> voterWaits() {
+    return voterWaits;
   }
 
   /// What the node's roles must call and serve through.
@@ -148,7 +200,7 @@ public final class IncarnationTracker implements AutoCloseable {
 
   /// Why this node cannot take part until an operator steps in.
   public Optional<String> obstacle() {
-    return obstacle;
+    return obstacle.or(() -> voterObstacle);
   }
 
   private byte[] describe() {
@@ -162,6 +214,11 @@ public final class IncarnationTracker implements AutoCloseable {
       long newest = stored.find();
       if (newest <= Long.parseLong(flag.substring(dash + 1))) {
         marks.forget();
+        for (String over : follows.list()) {
+          if (!flag.startsWith(over)) {
+            ended.add(over);
+          }
+        }
         follows.set(flag.substring(0, dash));
         next.remove(flag);
       } else {
@@ -182,6 +239,9 @@ public final class IncarnationTracker implements AutoCloseable {
     try {
       Reply reply = Versioned.read(voters.ask(Versioned.write(request)), Reply.class);
       excluded = !accept(reply, mark.seen());
+      if (reply.history() == null) {
+        introduceIfAdded();
+      }
       if (excluded) {
         return request.claim() == null ? Duration.ZERO : Timing.CHECK_PERIOD;
       }
@@ -192,10 +252,23 @@ public final class IncarnationTracker implements AutoCloseable {
       LOG.debug("no answer from the leader: {}", noLeader.detail());
       // The voters may be restarting on other disks, so what they last said no longer stands.
       report(Optional.empty());
+      introduceIfAdded();
     }
     return followed.isDone()
         ? spread(Timing.CHECK_PERIOD, TROUBLED_MILLIS_PER_NODE)
         : spread(Timing.URGENT_PERIOD, 1);
+  }
+
+  /// The voters may be on disks that know nothing of this node.
+  private void introduceIfAdded() {
+    if (followed.isDone() && isAdded()) {
+      added.introduceSelf();
+    }
+  }
+
+  private boolean isAdded() {
+    return !host.config().founders().contains(host.config().self())
+        && !service.membership().draining().contains(host.name());
   }
 
   /// Nodes poll less often in a larger cluster, which bounds the leader's load.
@@ -203,8 +276,8 @@ public final class IncarnationTracker implements AutoCloseable {
     return period.plusMillis(millisPerNode * host.config().founders().size());
   }
 
-  /// Acts on the leader's reply. Returns false if the catalog is in this node's history but may
-  /// lack something that the node has seen.
+  /// Acts on the leader's reply. Returns false if the catalog may lack something that this node has
+  /// seen, and not know it.
   private boolean accept(Reply reply, LogPosition seenBefore) throws IOException {
     History current = reply.history();
     Lineage lineage = reply.lineage();
@@ -229,7 +302,22 @@ public final class IncarnationTracker implements AutoCloseable {
     }
     report(
         compare(current, included, reply.servable()).or(() -> Optional.ofNullable(reply.loss())));
+    if (!current.includes(followed.resultNow())) {
+      // The catalog may have been founded without asking this node.
+      return !isAdded();
+    }
     return included || !same;
+  }
+
+  private void noteAncestors(History current) throws IOException {
+    for (History.Ancestor ancestor : current.ancestors()) {
+      if (!succession.ended().contains(ancestor.id())) {
+        ended.add(ancestor.id());
+      }
+    }
+    if (!current.ancestors().isEmpty()) {
+      readSuccession();
+    }
   }
 
   private static Optional<String> blankCatalog(Reply reply) {
@@ -243,6 +331,7 @@ public final class IncarnationTracker implements AutoCloseable {
       throws IOException {
     String id = followed.resultNow();
     if (current.id().equals(id)) {
+      noteAncestors(current);
       return Optional.empty();
     }
     Optional<History.Ancestor> shared = current.ancestor(id);
@@ -255,6 +344,7 @@ public final class IncarnationTracker implements AutoCloseable {
     // This node's snapshots may then be the lost ones, so none of them counts as shared.
     long through = split.list().contains(id) && !included ? 0 : shared.get().throughSnapshot();
     next.set(current.id() + "-" + through);
+    noteAncestors(current);
     return Optional.of(
         strandedAt > through
             ? "%s holds snapshot %d, but the catalog lost everything after snapshot %d. %s"

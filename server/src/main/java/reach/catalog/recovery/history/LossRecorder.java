@@ -8,6 +8,7 @@ import org.apache.commons.io.function.Uncheck;
 import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
 import reach.catalog.recovery.CommitMarks;
+import reach.catalog.recovery.Witness;
 import reach.manifest.Command;
 import reach.manifest.ManifestMachine;
 import reach.runtime.Host;
@@ -15,8 +16,8 @@ import reach.runtime.Host;
 /// Makes the catalog record any commit that it goes on without, which renames the cluster.
 ///
 /// A node's commit mark may be the only proof of a loss, and an operator can empty that node. So a
-/// voter keeps each mark that it reads on its own disk, until the catalog either holds that commit
-/// or has recorded its loss. Safe to share between threads.
+/// voter keeps each mark that its log lacks on its own disk, until the catalog either holds that
+/// commit or has recorded its loss. Safe to share between threads.
 public final class LossRecorder {
   private final ManifestMachine machine;
   private final FlagFiles files;
@@ -31,12 +32,23 @@ public final class LossRecorder {
     }
   }
 
-  /// The same marks, of which the newest is kept at each reading.
+  /// The same marks, with those kept that a voter finds it may go on without.
   public CommitMarks watching(CommitMarks marks) {
-    return term -> {
-      CommitMarks.Summary summary = marks.read(term);
-      keep(summary.newest());
-      return summary;
+    return new CommitMarks() {
+      @Override
+      public Summary read(long term) {
+        return marks.read(term);
+      }
+
+      @Override
+      public Witness own() {
+        return marks.own();
+      }
+
+      @Override
+      public void keep(LogPosition mark) {
+        LossRecorder.this.keep(mark);
+      }
     };
   }
 

@@ -1,7 +1,9 @@
 package reach.catalog.recovery.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -12,6 +14,9 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.base.Deadline;
@@ -19,9 +24,13 @@ import reach.base.Refusal;
 import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
 import reach.catalog.recovery.CommitMarks.Summary;
+import reach.catalog.recovery.Reports;
+import reach.catalog.recovery.Witness;
 import reach.cluster.Address;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
+import reach.cluster.Role;
+import reach.manifest.CommitMarker;
 import reach.manifest.Configs;
 import reach.rpc.LocalNetwork;
 import reach.rpc.Refusals;
@@ -106,20 +115,69 @@ final class CommitMarkTest {
   void aQueryFindsTheNodesThatJoinedAndDoesNotAwaitThoseThatWereDrained() {
     Member joined = new Member("n9", members.getFirst().roles(), "rack9", "localhost", 99);
     var membership = new Membership(List.of(joined), List.of("n3", "n4", "n5"));
-    var query = new CommitMarkQuery(host(0), () -> Membership.FOUNDERS);
+    var query = new CommitMarkQuery(host(0), () -> Membership.FOUNDERS, () -> Reports.BLANK);
     answer(members.get(1), LogPosition.NONE, Membership.FOUNDERS);
     assertThat(query.read(NEXT_ERA).awaited()).containsExactly("n0", "n2", "n3", "n4", "n5");
 
     answer(members.get(0), LogPosition.NONE, Membership.FOUNDERS);
     answer(members.get(2), LogPosition.NONE, membership);
     answer(joined, ENTRY, membership);
-    assertThat(query.read(NEXT_ERA)).isEqualTo(new Summary(ENTRY, "n9", NEXT_ERA, List.of()));
+    Summary summary = query.read(NEXT_ERA);
+    assertThat(summary.witnesses()).hasSize(4).contains(witness(joined, ENTRY));
+    assertThat(summary.promised()).isEqualTo(NEXT_ERA);
+    assertThat(summary.awaited()).isEmpty();
+  }
+
+  @Test
+  void aQueryAwaitsEveryNodeOnceALogNodeHasForgottenItsMark() {
+    List<Member> nodes = nodes(5, 1, List.of(Role.LOG));
+    var query = query(nodes);
+    nodes.subList(1, 5).forEach(node -> answer(node, ENTRY, Membership.FOUNDERS));
+    answer(nodes.get(5), LogPosition.NONE, Membership.FOUNDERS);
+    assertThat(query.read(NEXT_ERA).awaited()).containsExactly("n0");
+
+    answer(nodes.get(0), ENTRY, Membership.FOUNDERS);
+    assertThat(query.read(NEXT_ERA).awaited()).isEmpty();
+  }
+
+  @Test
+  void aQueryAwaitsOneOfTwoNodesThatDoNotVoteHoweverLong() {
+    List<Member> nodes = nodes(3, 2, List.of(Role.SHARD));
+    assertThat(CommitMarkQuery.indispensable(nodes, nodes.subList(3, 5), nodes.subList(0, 3)))
+        .isEqualTo(nodes.subList(3, 5));
+    assertThat(CommitMarkQuery.indispensable(nodes, nodes.subList(4, 5), nodes.subList(0, 3)))
+        .isEmpty();
+  }
+
+  @Test
+  void twoNodesThatDoNotVoteGetEachMarkButOneThatIsDownIsDoneWithout() {
+    List<Member> nodes = nodes(3, 2, List.of(Role.SHARD));
+    Set<String> marked = ConcurrentHashMap.newKeySet();
+    for (Member node : nodes) {
+      network
+          .join(node.rpc())
+          .serve(
+              CommitMarkService.WRITE,
+              (Transport.Handler)
+                  (_, _) -> {
+                    marked.add(node.name());
+                    return new byte[0];
+                  });
+    }
+    Host host = host(nodes);
+    var service = new CommitMarkService(host, () -> Reports.BLANK, new AddedNodes(host));
+    CommitMarker writer = service.writer(host.transport());
+
+    writer.write(nodes.subList(0, 3), 3, soon());
+    await().until(() -> marked.size() == 5);
+    network.kill(nodes.get(4).rpc());
+    assertThatCode(() -> writer.write(nodes.subList(0, 3), 3, soon())).doesNotThrowAnyException();
   }
 
   @Test
   void aQueryAwaitsNodesWhoseDrainWasUndoneWhateverAnOlderMembershipSays() {
     var drained = new Membership(List.of(), List.of("n3", "n4", "n5"), 7L);
-    var query = new CommitMarkQuery(host(0), () -> drained);
+    var query = new CommitMarkQuery(host(0), () -> drained, () -> Reports.BLANK);
     answer(members.get(0), LogPosition.NONE, drained);
     answer(members.get(1), LogPosition.NONE, new Membership(List.of(), List.of(), 10L));
     answer(members.get(2), LogPosition.NONE, new Membership(List.of(), List.of("n3")));
@@ -166,8 +224,46 @@ final class CommitMarkTest {
 
   private void answer(Member node, LogPosition seen, Membership membership) {
     byte[] reply =
-        Versioned.write(new CommitMarkQuery.Reply(new CommitMark(seen, NEXT_ERA), membership));
+        Versioned.write(new CommitMarkQuery.Reply(witness(node, seen), NEXT_ERA, membership));
     network.join(node.rpc()).serve(CommitMarkQuery.METHOD, (_, _) -> reply);
+  }
+
+  private static Witness witness(Member node, LogPosition seen) {
+    return new Witness(node.name(), node.has(Role.CATALOG), "history", List.of(), seen);
+  }
+
+  /// Voters that are log nodes too, and then others.
+  private static List<Member> nodes(int voters, int others, List<Role> roles) {
+    return IntStream.range(0, voters + others)
+        .mapToObj(
+            i ->
+                new Member(
+                    "n" + i,
+                    i < voters ? List.of(Role.CATALOG, Role.LOG) : roles,
+                    "d",
+                    "localhost",
+                    i))
+        .toList();
+  }
+
+  private CommitMarkQuery query(List<Member> nodes) {
+    return new CommitMarkQuery(host(nodes), () -> Membership.FOUNDERS, () -> Reports.BLANK);
+  }
+
+  private Host host(List<Member> nodes) {
+    var own =
+        new NodeConfig(
+            "test",
+            nodes.getFirst(),
+            nodes,
+            config.sharding(),
+            "",
+            false,
+            dir,
+            dir.resolve("secrets"),
+            1,
+            60);
+    return Host.of(own, network.join(new Address("caller", 1)), new SimpleMeterRegistry());
   }
 
   private byte[] call(Transport from, String method) {

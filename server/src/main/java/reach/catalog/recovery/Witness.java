@@ -1,0 +1,41 @@
+package reach.catalog.recovery;
+
+import java.util.List;
+import reach.catalog.LogPosition;
+
+/// What one node remembers of the catalog, apart from any log that it keeps.
+///
+/// @param history the newest that it knows its disk to belong to; empty on a blank disk
+/// @param ended the earlier histories that an accepted loss led from to that one
+/// @param seen its commit mark in that history
+public record Witness(
+    String node, boolean votes, String history, List<String> ended, LogPosition seen) {
+  public Witness {
+    ended = List.copyOf(ended);
+  }
+
+  /// Whether its disk is empty or its mark damaged. After an accepted loss, marks are given up on
+  /// purpose.
+  public boolean hasForgotten() {
+    return seen.equals(LogPosition.NONE) && ended.isEmpty();
+  }
+
+  /// Whether the two belong to histories of which neither came from the other.
+  public boolean isForeignTo(Witness other) {
+    return !history.isEmpty()
+        && !other.history.isEmpty()
+        && !history.equals(other.history)
+        && !precedes(other)
+        && !other.precedes(this);
+  }
+
+  /// Whether a catalog that the other follows must hold the commit that this one has seen. A node
+  /// gives up its mark only once it has itself heard that a loss was accepted.
+  public boolean binds(Witness other) {
+    return !seen.equals(LogPosition.NONE) && !isForeignTo(other);
+  }
+
+  private boolean precedes(Witness other) {
+    return other.ended.contains(history);
+  }
+}

@@ -1,0 +1,66 @@
+package reach.catalog.recovery.history;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reach.cluster.Member;
+import reach.cluster.NodeConfig;
+import reach.cluster.Role;
+import reach.runtime.Broadcast;
+import reach.runtime.Host;
+
+/// How a voter on an empty or old disk knows of the nodes that were added to the founders.
+///
+/// It keeps a copy of the [Membership] beside its secrets, which outlasts its data folder. And an
+/// added node that gets no history from the catalog introduces itself to every voter. Safe to share
+/// between threads.
+final class AddedNodes {
+  private static final Logger LOG = LoggerFactory.getLogger(AddedNodes.class);
+  private static final String INTRODUCE = "history.introduce";
+
+  private final NodeConfig config;
+  private final Broadcast broadcast;
+  private final RecoveryFiles copy;
+  private volatile Membership copied;
+  private volatile Membership introduced = Membership.FOUNDERS;
+
+  /// @param host with the transport that reaches every node, whatever its incarnation
+  AddedNodes(Host host) {
+    config = host.config();
+    broadcast = new Broadcast(host);
+    copy =
+        new RecoveryFiles(config.secrets().resolveSibling("members").resolve(config.clusterId()));
+    copied = copy.readMembership();
+    host.serve(INTRODUCE, Member.class, this::meet);
+  }
+
+  Membership known() {
+    return copied.union(introduced);
+  }
+
+  void introduceSelf() {
+    var _ = broadcast.call(config.voters(), INTRODUCE, _ -> config.self(), Map.class);
+  }
+
+  /// Brings a voter's copy up to date. It is a further safeguard, so the folder may be read-only.
+  void copy(Membership current) {
+    boolean same =
+        current.joined().equals(copied.joined()) && current.draining().equals(copied.draining());
+    if (same || !config.self().has(Role.CATALOG)) {
+      return;
+    }
+    copied = current;
+    try {
+      copy.write(current);
+    } catch (IOException e) {
+      LOG.warn("cannot keep a list of the members in {}: {}", copy.folder(), e.toString());
+    }
+  }
+
+  private synchronized Map<String, String> meet(Member node) {
+    introduced = introduced.union(new Membership(List.of(node), List.of()));
+    return Map.of();
+  }
+}
