@@ -86,6 +86,7 @@ public final class LoadCommand implements Callable<Integer> {
     require(retrySeconds >= 1, "--retry-seconds must be at least 1");
     require(!paths.isEmpty() || !onTerminal(), "name the files to load, or - for standard input");
     require(!replace || !options.mayRemove(), "--replace takes neither --remove nor --op-column");
+    options.setReplacing(replace);
     long start = Clock.SYSTEM.nanos();
     Outcome outcome = load();
     double seconds = (Clock.SYSTEM.nanos() - start) / 1e9;

@@ -1,10 +1,13 @@
 package reach.load;
 
 import com.github.luben.zstd.ZstdInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.Closeable;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PushbackInputStream;
+import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
 import reach.io.Gzip;
@@ -40,41 +43,66 @@ enum Format {
   /// Reads every row of an input into `sink`.
   static void read(Input input, ReadOptions options, RowSink sink) throws IOException {
     var schema = new Schema(input, options);
-    try (var in =
-        new PushbackInputStream(new Metered(input.open(sink::flush), sink), MAGIC_BYTES)) {
-      switch (of(in, input)) {
+    try (Peeked in = Peeked.at(new Metered(input.open(sink::flush), sink), input)) {
+      switch (in.format) {
         case PARQUET -> ParquetRows.read(input, schema, sink);
-        case GZIP -> readUnpacked(input, Gzip.inflating(in), schema, sink);
-        case ZSTD ->
-            readUnpacked(
-                input, new ZstdInputStream(in).setLongMax(LOG_OF_LONGEST_WINDOW), schema, sink);
+        case GZIP, ZSTD -> {
+          try (Peeked unpacked = Peeked.at(in.unpacked(), input)) {
+            readUnpacked(input, unpacked, schema, sink);
+          }
+        }
         default -> readUnpacked(input, in, schema, sink);
       }
     }
   }
 
-  private static void readUnpacked(Input input, InputStream unpacked, Schema schema, RowSink sink)
-      throws IOException {
-    try (var in = new PushbackInputStream(unpacked, MAGIC_BYTES)) {
-      switch (of(in, input)) {
-        case TEXT -> TextRows.read(in, input.sampleBytes(), schema, sink);
-        case JSON_LINES -> JsonRows.read(in, schema, sink);
-        case EMPTY -> {
-          if (!(input instanceof Input.Stored stored && stored.inFolder())) {
-            throw new BadInput("it is empty");
+  /// Looks through an input for damage that reading would find only after it had given wrong rows.
+  /// Returns what to read in its place, since a pipe must be copied for that.
+  static Input verified(Input input, ReadOptions options) throws IOException {
+    if (input instanceof Input.Piped pipe) {
+      Format format = of(pipe.start());
+      return format == GZIP || format == ZSTD ? verified(Input.Spooled.of(pipe), options) : pipe;
+    }
+    try (Peeked in = Peeked.at(input.open(), input)) {
+      switch (in.format) {
+        case PARQUET -> ParquetRows.read(input, new Schema(input, options), RowSink.NONE);
+        case GZIP, ZSTD -> {
+          try (InputStream unpacked = in.unpacked()) {
+            unpacked.transferTo(OutputStream.nullOutputStream());
           }
-          sink.note("skipped, as it is empty");
         }
-        case JSON_ARRAY ->
-            throw new BadInput(
-                "it is one JSON array; write an object on each line, as jq -c '.[]' does");
-        case TAR -> throw new BadInput("it is a tar archive; unpack it, and load the folder");
-        case PARQUET, GZIP, ZSTD ->
-            throw new BadInput("what it unpacks to is not CSV, TSV or JSON Lines; unpack it first");
-        case UNSUPPORTED ->
-            throw new BadInput(
-                "it is a workbook, Avro, or packed with neither gzip nor zstd; save or unpack it as CSV");
+        default -> {}
       }
+    }
+    return input;
+  }
+
+  private static void readUnpacked(Input input, Peeked in, Schema schema, RowSink sink)
+      throws IOException {
+    switch (in.format) {
+      case TEXT -> {
+        var text = new LineEnd(in.bytes);
+        TextRows.read(text, input.sampleBytes(), schema, sink);
+        if (schema.options().needsLineEnd()) {
+          text.require();
+        }
+      }
+      case JSON_LINES -> JsonRows.read(in.bytes, schema, sink);
+      case EMPTY -> {
+        if (!(input instanceof Input.Stored stored && stored.inFolder())) {
+          throw new BadInput("it is empty");
+        }
+        sink.note("skipped, as it is empty");
+      }
+      case JSON_ARRAY ->
+          throw new BadInput(
+              "it is one JSON array; write an object on each line, as jq -c '.[]' does");
+      case TAR -> throw new BadInput("it is a tar archive; unpack it, and load the folder");
+      case PARQUET, GZIP, ZSTD ->
+          throw new BadInput("what it unpacks to is not CSV, TSV or JSON Lines; unpack it first");
+      case UNSUPPORTED ->
+          throw new BadInput(
+              "it is a workbook, Avro, or packed with neither gzip nor zstd; save or unpack it as CSV");
     }
   }
 
@@ -83,12 +111,6 @@ enum Format {
     Format format = of(start);
     boolean utf16 = Byte.toUnsignedInt(start[0]) >= 0xFE;
     return !utf16 && (format == TEXT || format == JSON_LINES || format == EMPTY);
-  }
-
-  private static Format of(PushbackInputStream in, Input input) throws IOException {
-    byte[] start = in.readNBytes(Math.min(MAGIC_BYTES, input.sampleBytes()));
-    in.unread(start);
-    return of(start);
   }
 
   static Format of(byte[] start) {
@@ -100,6 +122,31 @@ enum Format {
       }
     }
     return TEXT;
+  }
+
+  /// A stream whose first bytes have told its format. It gives those again without waiting for
+  /// more, which a `PushbackInputStream` would do.
+  private record Peeked(Format format, InputStream bytes) implements Closeable {
+    static Peeked at(InputStream in, Input input) throws IOException {
+      try {
+        byte[] start = in.readNBytes(Math.min(MAGIC_BYTES, input.sampleBytes()));
+        return new Peeked(of(start), new SequenceInputStream(new ByteArrayInputStream(start), in));
+      } catch (IOException e) {
+        in.close();
+        throw e;
+      }
+    }
+
+    InputStream unpacked() throws IOException {
+      return format == GZIP
+          ? Gzip.inflating(bytes)
+          : new ZstdInputStream(bytes).setLongMax(LOG_OF_LONGEST_WINDOW);
+    }
+
+    @Override
+    public void close() throws IOException {
+      bytes.close();
+    }
   }
 
   private static final class Metered extends FilterInputStream {

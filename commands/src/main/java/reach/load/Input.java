@@ -3,9 +3,14 @@ package reach.load;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /// Bytes to load.
 sealed interface Input {
@@ -32,6 +37,11 @@ sealed interface Input {
   /// How much may be read, to tell the format and the header, without waiting for a slow writer.
   default int sampleBytes() {
     return Integer.MAX_VALUE;
+  }
+
+  /// Waits until it is known what kind of input this is.
+  default Input settled() throws IOException {
+    return this;
   }
 
   /// @param inFolder whether it was found in a folder, and not named
@@ -71,6 +81,19 @@ sealed interface Input {
 
   /// A long pipe, copied to a file so that it can be read again.
   record Spooled(String name, Path copy, long size) implements Input {
+    static Spooled of(Input pipe) {
+      try {
+        Path copy = Files.createTempFile("reach-load", null);
+        copy.toFile().deleteOnExit();
+        try (InputStream in = pipe.open();
+            OutputStream out = Files.newOutputStream(copy)) {
+          return new Spooled(pipe.name(), copy, in.transferTo(out));
+        }
+      } catch (IOException e) {
+        throw new BadInput("cannot copy it to a temporary file: " + e.getMessage());
+      }
+    }
+
     @Override
     public InputStream open() throws IOException {
       return Files.newInputStream(copy);
@@ -79,6 +102,35 @@ sealed interface Input {
     @Override
     public Ranges ranges() throws IOException {
       return Ranges.of(copy);
+    }
+  }
+
+  /// A pipe that has not yet given enough to tell whether it is short, long or slow.
+  record Awaited(String name, CompletableFuture<Input> start) implements Input {
+    @Override
+    public long size() {
+      return UNKNOWN_SIZE;
+    }
+
+    @Override
+    public InputStream open() throws IOException {
+      return settled().open();
+    }
+
+    @Override
+    public Ranges ranges() throws IOException {
+      return settled().ranges();
+    }
+
+    @Override
+    public Input settled() throws IOException {
+      try {
+        return start.join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof UncheckedIOException failed
+            ? Objects.requireNonNull(failed.getCause())
+            : new IOException(e.getCause());
+      }
     }
   }
 

@@ -1,13 +1,13 @@
 package reach.load;
 
-import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -16,8 +16,9 @@ import java.util.function.ToLongFunction;
 /// Loads files, folders and pipes.
 ///
 /// The smallest inputs are read through once before anything is sent, so a small load with a bad
-/// row saves nothing. After that, a bad input stops only itself, unless the order of rows matters.
-/// Then one thread reads the inputs in turn, and stops at a bad one.
+/// row saves nothing. Any other that is compressed is searched for damage before its own rows are
+/// sent. After that, a bad input stops only itself, unless the order of rows matters. Then one
+/// thread reads the inputs in turn, and stops at a bad one.
 public final class Loader {
   /// How much input, as it is stored, is checked first. That takes a second or two.
   static final int CHECKED_BYTES = 32 * 1024 * 1024;
@@ -73,15 +74,9 @@ public final class Loader {
 
   private static Input spool(Input pipe) {
     try {
-      Path copy = Files.createTempFile("reach-load", null);
-      copy.toFile().deleteOnExit();
-      try (InputStream in = pipe.open();
-          OutputStream out = Files.newOutputStream(copy)) {
-        return new Input.Spooled(pipe.name(), copy, in.transferTo(out));
-      }
-    } catch (IOException e) {
-      throw Inputs.refusal(
-          "cannot copy %s to a temporary file: %s".formatted(pipe.name(), e.getMessage()));
+      return Input.Spooled.of(pipe);
+    } catch (BadInput e) {
+      throw Inputs.refusal(pipe.name() + ": " + e.getMessage());
     }
   }
 
@@ -109,8 +104,14 @@ public final class Loader {
   private LoadReport read(List<Input> some, Uploader uploader, boolean sent, Progress progress) {
     boolean piped = some.stream().anyMatch(input -> input.size() == Input.UNKNOWN_SIZE);
     progress.start(piped ? Input.UNKNOWN_SIZE : some.stream().mapToLong(Input::size).sum());
+    Set<Input> checked = Collections.newSetFromMap(new IdentityHashMap<>());
+    checked.addAll(smallest());
     List<Reading> readings =
-        some.stream().map(input -> new Reading(input, ids, uploader, progress)).toList();
+        some.stream()
+            .map(
+                input ->
+                    new Reading(input, sent && !checked.contains(input), ids, uploader, progress))
+            .toList();
     try {
       if (uploader.lanes().serial()) {
         readInTurn(readings);
@@ -135,11 +136,15 @@ public final class Loader {
     }
   }
 
+  /// A pipe may never end, so each has a thread of its own.
   private void readTogether(List<Reading> readings) {
     int readers = Math.min(MOST_READERS, Runtime.getRuntime().availableProcessors());
     try (ExecutorService pool = Executors.newFixedThreadPool(readers)) {
       readings.stream()
-          .map(reading -> CompletableFuture.runAsync(() -> reading.run(options), pool))
+          .map(
+              reading ->
+                  CompletableFuture.runAsync(
+                      () -> reading.run(options), reading.isOfPipe() ? Pipe.THREADS : pool))
           .toList()
           .forEach(CompletableFuture::join);
     }

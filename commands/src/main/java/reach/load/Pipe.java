@@ -7,8 +7,9 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,10 @@ import reach.base.Deadline;
 final class Pipe {
   /// The longest that a row waits for more to follow it. It may wait twice at the start.
   static final Duration LINGER = Duration.ofMillis(400);
+
+  /// Not virtual ones: a read of a pipe holds its carrier, and uploads need those.
+  static final ExecutorService THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("pipe").daemon().factory());
 
   private static final int CHUNK_BYTES = 64 * 1024;
 
@@ -116,13 +121,10 @@ final class Pipe {
   }
 
   private Future<byte[]> startReading() {
-    var read =
-        new FutureTask<>(
-            () -> {
-              byte[] chunk = new byte[CHUNK_BYTES];
-              return Arrays.copyOf(chunk, Math.max(0, source.read(chunk)));
-            });
-    Thread.startVirtualThread(read);
-    return read;
+    return THREADS.submit(
+        () -> {
+          byte[] chunk = new byte[CHUNK_BYTES];
+          return Arrays.copyOf(chunk, Math.max(0, source.read(chunk)));
+        });
   }
 }

@@ -101,6 +101,22 @@ public final class ReadOptions {
   @Option(names = "--ignore-statistics", description = IGNORE_STATISTICS)
   boolean ignoreStatistics;
 
+  @Option(
+      names = "--unended-line",
+      description = "With --replace, take a last line with no line end. It may be cut short.")
+  private boolean unendedLine;
+
+  private boolean replacing;
+
+  /// Says that what the inputs lack will be dropped, so that a sign of a cut is refused.
+  public void setReplacing(boolean replacing) {
+    this.replacing = replacing;
+  }
+
+  boolean needsLineEnd() {
+    return replacing && !unendedLine;
+  }
+
   /// Refuses options that make no sense.
   void check() {
     require(!remove || opColumn == null, "give --remove or --op-column, not both");

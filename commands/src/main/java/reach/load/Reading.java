@@ -12,6 +12,7 @@ import reach.client.FileErrors;
 /// One pass over one input, and the account of what came of it.
 final class Reading {
   private final Input input;
+  private final boolean verifiesFirst;
   private final Ids ids;
   private final Uploader uploader;
   private final Progress progress;
@@ -22,11 +23,17 @@ final class Reading {
   private String savedThrough = "";
   private @Nullable String problem;
 
-  Reading(Input input, Ids ids, Uploader uploader, Progress progress) {
+  /// @param verifiesFirst whether to look for damage before any row is sent
+  Reading(Input input, boolean verifiesFirst, Ids ids, Uploader uploader, Progress progress) {
     this.input = input;
+    this.verifiesFirst = verifiesFirst;
     this.ids = ids;
     this.uploader = uploader;
     this.progress = progress;
+  }
+
+  boolean isOfPipe() {
+    return input.size() == Input.UNKNOWN_SIZE;
   }
 
   /// Returns whether the whole input was read.
@@ -43,8 +50,8 @@ final class Reading {
       problem = cause;
       whole = problem == null;
       // Once part of a bad input is saved, saving every good row gives a boundary that is easy to
-      // state. Until then, saving nothing is better.
-      if (whole || sentPairs > 0) {
+      // state. Until then, saving nothing is better, except from a pipe that cannot be read again.
+      if (whole || sentPairs > 0 || rows.streaming) {
         savedThrough = rows.unit + " " + rows.lastTaken;
         rows.batcher.flush();
       }
@@ -65,7 +72,9 @@ final class Reading {
   /// Returns what is wrong with the input, if anything.
   private @Nullable String read(ReadOptions options, Rows rows) {
     try {
-      Format.read(input, options, rows);
+      Input ready = verifiesFirst ? Format.verified(input.settled(), options) : input.settled();
+      rows.streaming = ready.size() == Input.UNKNOWN_SIZE;
+      Format.read(ready, options, rows);
       return null;
     } catch (BadInput e) {
       String place = rows.position == 0 ? "" : ", %s %d".formatted(rows.unit, rows.position);
@@ -98,6 +107,7 @@ final class Reading {
     private long position;
     private long lastTaken;
     private long bytesRead;
+    private boolean streaming;
 
     /// A parser may report what [#flush] throws as a fault of its input.
     private boolean stopped;

@@ -4,6 +4,28 @@ import java.util.List;
 
 /// Where a format's reader puts what it finds.
 interface RowSink {
+  /// Drops everything.
+  RowSink NONE =
+      new RowSink() {
+        @Override
+        public void atLine(long line) {}
+
+        @Override
+        public void atRow(long row) {}
+
+        @Override
+        public void row(String household, List<String> segments, boolean removes) {}
+
+        @Override
+        public void flush() {}
+
+        @Override
+        public void note(String text) {}
+
+        @Override
+        public void progress(long bytes) {}
+      };
+
   /// Says which line of text is being read, counting from 1, for any failure that follows.
   void atLine(long line);
 

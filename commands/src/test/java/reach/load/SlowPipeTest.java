@@ -6,17 +6,22 @@ import static org.awaitility.Awaitility.await;
 
 import com.github.luben.zstd.Zstd;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.channels.Channels;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,7 +33,7 @@ class SlowPipeTest {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private final List<String> saved = new CopyOnWriteArrayList<>();
-  private OutputStream producer;
+  private OutputStream producer = OutputStream.nullOutputStream();
 
   @AfterEach
   void endThePipe() throws IOException {
@@ -90,6 +95,54 @@ class SlowPipeTest {
     write("a,2/a,/");
     assertThat(load.join().errors()).singleElement().asString().contains("through line 3");
     assertThat(saved).containsExactly("a>1", "a>2");
+  }
+
+  @Test
+  void rowsBeforeABadOneAreSavedThoughTheyCameWithIt() throws IOException {
+    var load = start(csv -> Loaded.save(csv, saved));
+    write("segment,household/a,1/a,2/a,/");
+    assertThat(load.join().errors()).singleElement().asString().contains("through line 3");
+    assertThat(saved).containsExactly("a>1", "a>2");
+  }
+
+  @Test
+  void aLoneRowOfJsonDoesNotWaitForTheNext() throws IOException {
+    var load = start(csv -> Loaded.save(csv, saved));
+    write("{\"segment\":\"a\",\"household\":1}/");
+    await().atMost(PATIENCE).until(() -> saved.equals(List.of("a>1")));
+    producer.close();
+    assertThat(load.join().errors()).isEmpty();
+  }
+
+  /// There are more pipes than cores or readers, and the first stays silent.
+  @Test
+  void noNamedPipeWaitsForAnother(@TempDir Path folder) throws Exception {
+    int count = Math.max(4, Runtime.getRuntime().availableProcessors()) + 2;
+    List<Path> pipes = IntStream.range(0, count).mapToObj(i -> folder.resolve("p" + i)).toList();
+    List<RandomAccessFile> writers = new ArrayList<>();
+    for (Path pipe : pipes) {
+      assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+      writers.add(new RandomAccessFile(pipe.toFile(), "rw"));
+    }
+    var load =
+        CompletableFuture.supplyAsync(
+            () ->
+                new Loader(pipes, InputStream.nullInputStream(), Loaded.options())
+                    .load(csv -> Loaded.save(csv, saved), 1, Progress.NONE),
+            task -> Thread.ofPlatform().daemon().start(task));
+    try {
+      for (int pipe = 1; pipe < count; pipe++) {
+        writers.get(pipe).writeBytes("segment,household\na," + pipe + "\n");
+      }
+      await().atMost(PATIENCE).until(() -> saved.size() == count - 1);
+      writers.getFirst().writeBytes("segment,household\na,0\n");
+      await().atMost(PATIENCE).until(() -> saved.contains("a>0"));
+    } finally {
+      for (RandomAccessFile writer : writers) {
+        writer.close();
+      }
+    }
+    assertThat(load.join().errors()).isEmpty();
   }
 
   @Test

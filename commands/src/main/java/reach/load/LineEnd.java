@@ -1,0 +1,51 @@
+package reach.load;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+
+/// Notes whether the text that has been read stops inside a line, as a file that is cut short does.
+final class LineEnd extends FilterInputStream {
+  private boolean inLine;
+
+  LineEnd(InputStream in) {
+    super(in);
+  }
+
+  /// Call it once all has been read.
+  void require() {
+    if (inLine) {
+      throw new BadInput(
+          "the last line has no line end, so the file may be cut short, and --replace would drop"
+              + " the households that it lacks; if it is whole, pass --unended-line");
+    }
+  }
+
+  @Override
+  public int read() throws IOException {
+    int next = in.read();
+    if (next >= 0) {
+      var _ = note((byte) next);
+    }
+    return next;
+  }
+
+  @Override
+  public int read(byte[] into, int offset, int length) throws IOException {
+    int count = in.read(into, offset, length);
+    int at = offset + count - 1;
+    while (at >= offset && !note(into[at])) {
+      at--;
+    }
+    return count;
+  }
+
+  /// Returns false for a byte that tells nothing: a space, or a zero of UTF-16.
+  private boolean note(byte last) {
+    if (last == 0 || last == ' ') {
+      return false;
+    }
+    inLine = last != '\n' && last != '\r';
+    return true;
+  }
+}

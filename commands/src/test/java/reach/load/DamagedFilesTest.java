@@ -1,0 +1,129 @@
+package reach.load;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.ZstdOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class DamagedFilesTest {
+  private static final String TEXT = "segment,household\na,h-10\na,h-21\n";
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void largeCompressedInputThatFailsItsChecksumSavesNothing(boolean gzip) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (OutputStream out =
+        gzip ? storingGzip(bytes) : new ZstdOutputStream(bytes).setChecksum(true)) {
+      out.write("segment,household\n".getBytes(UTF_8));
+      var random = new Random(1);
+      for (byte[] id = new byte[180]; bytes.size() <= Loader.CHECKED_BYTES; ) {
+        random.nextBytes(id);
+        out.write(("a,h" + Base64.getEncoder().encodeToString(id) + "\n").getBytes(UTF_8));
+      }
+    }
+    byte[] file = bytes.toByteArray();
+    LoadReport whole = Loaded.bytes(file).report();
+    assertThat(whole.errors()).isEmpty();
+    assertThat(whole.pairs()).isGreaterThan(100_000);
+    file[file.length - (gzip ? 8 : 4)] ^= 1;
+    assertSendsNothing(Loaded.bytes(file));
+    assertSendsNothing(Loaded.files(Files.write(folder.resolve("pairs"), file)));
+  }
+
+  @Test
+  void largeParquetFileWithDamageNearItsEndSavesNothing() throws Exception {
+    Path path =
+        parquet(
+            "SELECT 'a' AS segment, 'h' || i || repeat('x', 200) AS household FROM range(100000, 280000) t(i)");
+    byte[] file = Files.readAllBytes(path);
+    assertThat(file.length).isGreaterThan(Loader.CHECKED_BYTES);
+    file[new String(file, ISO_8859_1).indexOf("h279000")] ^= 1;
+    assertSendsNothing(Loaded.files(Files.write(path, file)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+  void replacementRefusesTextThatIsCutInsideItsLastLine(String encoding) {
+    Charset charset = Charset.forName(encoding);
+    for (String end : List.of("\n", "\r\n", "\n\n ")) {
+      byte[] whole = ("\uFEFF" + TEXT.strip() + end).getBytes(charset);
+      assertThat(replacing(whole).saved()).containsExactly("a>h-10", "a>h-21");
+    }
+    byte[] cut = ("\uFEFF" + TEXT.substring(0, TEXT.length() - 2)).getBytes(charset);
+    assertThat(replacing(cut).refusal()).contains("line 3", "may be cut short");
+    assertThat(replacing(cut, "--unended-line").saved()).containsExactly("a>h-10", "a>h-2");
+    assertThat(Loaded.bytes(cut).saved()).containsExactly("a>h-10", "a>h-2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "text that is cut at a line's end is a valid, shorter file",
+      withExceptions = AssertionError.class)
+  void replacementRefusesTextThatIsCutAtALineEnd() {
+    byte[] cut = TEXT.substring(0, TEXT.indexOf("a,h-21")).getBytes(UTF_8);
+    assertThat(replacing(cut).report().succeeded()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Parquet without checksums is still valid after a flip within the stated bounds",
+      withExceptions = AssertionError.class)
+  void replacementRefusesParquetWithAFlippedBitInsideItsBounds() throws Exception {
+    byte[] file =
+        Files.readAllBytes(
+            parquet("SELECT 'a' AS segment, unnest(['h-1', 'h-4', 'h-9']) AS household"));
+    file[new String(file, ISO_8859_1).indexOf("h-4") + 2] ^= 1;
+    assertThat(replacing(file).report().succeeded()).isFalse();
+  }
+
+  private static void assertSendsNothing(Loaded loaded) {
+    assertThat(loaded.pairs().size()).isZero();
+    assertThat(loaded.refusal()).containsPattern("(?i)corrupt|checksum|damaged");
+  }
+
+  private static Loaded replacing(byte[] bytes, String... arguments) {
+    ReadOptions options = Loaded.options(arguments);
+    options.setReplacing(true);
+    return Loaded.of(new Loader(List.of(Path.of("-")), new ByteArrayInputStream(bytes), options));
+  }
+
+  private static OutputStream storingGzip(OutputStream out) throws IOException {
+    return new GZIPOutputStream(out) {
+      {
+        def.setLevel(Deflater.NO_COMPRESSION);
+      }
+    };
+  }
+
+  private Path parquet(String query) throws SQLException {
+    Path file = folder.resolve("pairs.parquet");
+    try (var duckdb = DriverManager.getConnection("jdbc:duckdb:");
+        var statement = duckdb.createStatement()) {
+      statement.execute(
+          "COPY (%s) TO '%s' (FORMAT parquet, COMPRESSION uncompressed)".formatted(query, file));
+    }
+    return file;
+  }
+}
