@@ -1,7 +1,5 @@
 package reach.ops;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,17 +35,19 @@ final class SuggestedRoles {
     listed.stream().filter(m -> !m.roles().isEmpty()).forEach(m -> roles.put(m.name(), m.roles()));
     List<Role> taken =
         listed.stream().flatMap(m -> roles.getOrDefault(m.name(), List.of()).stream()).toList();
-    List<Member> open =
-        acrossDomains(listed.stream().filter(m -> !roles.containsKey(m.name())).toList());
+    List<Member> open = listed.stream().filter(m -> !roles.containsKey(m.name())).toList();
 
     RoleCounts all = dense ? denseCountsFor(listed.size()) : countsFor(listed.size());
     boolean votersChosen = !existing.isEmpty() || taken.contains(Role.CATALOG);
     RoleCounts wanted = (votersChosen ? all.withoutCatalog() : all).less(taken);
     List<List<Role>> dealt =
         dense ? wanted.dealWithLogOnShardsTo(open.size()) : wanted.dealTo(open.size());
-    for (int i = 0; i < open.size(); i++) {
-      roles.put(open.get(i).name(), dealt.get(i));
-    }
+    List<Member> settled = withRoles(listed, roles);
+    roles.putAll(Seating.of(open, dealt, settled));
+    return withRoles(listed, roles);
+  }
+
+  private static List<Member> withRoles(List<Member> listed, Map<String, List<Role>> roles) {
     return listed.stream()
         .map(
             m ->
@@ -78,15 +78,5 @@ final class SuggestedRoles {
     int shards = Math.max(usual.shard(), nodes - usual.catalog() - gateways);
     int logs = Math.max(usual.log(), Math.min(shards, MOST_SHARED_LOGS));
     return new RoleCounts(usual.catalog(), logs, gateways, shards);
-  }
-
-  /// One host from each failure domain in turn, so that each role is spread over them all.
-  private static List<Member> acrossDomains(List<Member> hosts) {
-    Map<String, Integer> seen = new HashMap<>();
-    Map<Member, Integer> rank = new HashMap<>();
-    hosts.forEach(host -> rank.put(host, seen.merge(host.domain(), 1, Integer::sum)));
-    List<Member> order = new ArrayList<>(hosts);
-    order.sort(Comparator.comparing(host -> rank.getOrDefault(host, 0)));
-    return order;
   }
 }

@@ -3,7 +3,9 @@ package reach.ops;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +65,49 @@ class SuggestedRolesTest {
       assertThat(members.stream().filter(m -> m.has(role)).map(Member::domain).distinct())
           .hasSize(4);
     }
+  }
+
+  @Test
+  void dataIsSpreadOverThreeRacksOfAnySizes() {
+    for (boolean dense : List.of(false, true)) {
+      for (int large = 2; large <= 40; large++) {
+        for (int small = 2; small <= large; small++) {
+          List<Member> members = SuggestedRoles.fill(racks(small, large, small), List.of(), dense);
+
+          assertThat(perRack(members, Role.SHARD)).hasSize(3);
+          assertThat(perRack(members, Role.LOG)).hasSize(3);
+          if (small >= 5) {
+            assertThat(perRack(members, Role.CATALOG)).containsExactlyInAnyOrder(2L, 2L, 1L);
+            assertThat(perRack(members, Role.GATEWAY)).hasSizeGreaterThan(1);
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void shardsTakeWhatIsLeftOfSmallRacks() {
+    List<Member> members = SuggestedRoles.fill(racks(12, 6, 6), List.of(), false);
+
+    assertThat(perRack(members, Role.SHARD)).allMatch(nodes -> nodes >= 2);
+  }
+
+  private static Collection<Long> perRack(List<Member> members, Role role) {
+    return members.stream()
+        .filter(member -> member.has(role))
+        .collect(Collectors.groupingBy(Member::domain, Collectors.counting()))
+        .values();
+  }
+
+  private static List<Member> racks(int... sizes) {
+    List<Member> hosts = new ArrayList<>();
+    for (int rack = 0; rack < sizes.length; rack++) {
+      for (int i = 0; i < sizes[rack]; i++) {
+        String name = "h" + hosts.size();
+        hosts.add(new Member(name, List.of(), "rack" + rack, name, 7400));
+      }
+    }
+    return hosts;
   }
 
   @Test
