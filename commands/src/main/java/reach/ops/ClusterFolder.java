@@ -34,7 +34,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class ClusterFolder {
   private static final String BLUEPRINT = "blueprint.json";
   private static final String LISTING = "cluster.json";
-  private static final String DATA = "data";
+  static final String DATA = "data";
   private static final String SECRETS = "secrets";
 
   /// @param stopped whether `down` has ended the processes; their pids stay, as numbers

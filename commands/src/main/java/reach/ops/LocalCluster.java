@@ -3,6 +3,7 @@ package reach.ops;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import reach.base.Deadline;
 import reach.cluster.Member;
+import reach.node.FolderLock;
 import reach.node.NodeFile;
 
 /// Starts and stops a cluster whose nodes are all on this machine. The caller holds the folder's
@@ -41,7 +43,7 @@ final class LocalCluster {
     List<Member> down = new ArrayList<>();
     Deadline released = Deadline.after(PORT_RELEASE);
     for (Member member : blueprint.members()) {
-      ProcessHandle process = running.get(folder.node(member));
+      ProcessHandle process = running.get(NodeProcesses.real(folder.node(member)));
       if (process != null) {
         pids.put(member, process.pid());
       } else {
@@ -62,10 +64,17 @@ final class LocalCluster {
     Map<Path, ProcessHandle> running = NodeProcesses.running();
     List<ProcessHandle> ours =
         blueprintOf(folder).members().stream()
-            .map(member -> running.get(folder.node(member)))
+            .map(member -> running.get(NodeProcesses.real(folder.node(member))))
             .filter(Objects::nonNull)
             .toList();
     NodeProcesses.stop(ours);
+    for (Member member : blueprintOf(folder).members()) {
+      // This refuses if the node runs where its process cannot be seen, as under another user.
+      Path data = folder.node(member).resolve(ClusterFolder.DATA);
+      if (Files.isDirectory(data)) {
+        FolderLock.take(data, PORT_RELEASE).close();
+      }
+    }
     folder.listAsStopped();
     return ours.size();
   }

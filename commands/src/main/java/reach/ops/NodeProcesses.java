@@ -35,7 +35,7 @@ final class NodeProcesses {
 
   private NodeProcesses() {}
 
-  /// Every running node on this machine, by its folder.
+  /// Every running node on this machine, by its [#real] folder.
   static Map<Path, ProcessHandle> running() {
     Map<Path, ProcessHandle> nodes = new HashMap<>();
     ProcessHandle.allProcesses()
@@ -75,7 +75,7 @@ final class NodeProcesses {
   }
 
   static boolean isRunning(long pid, Path folder) {
-    return ProcessHandle.of(pid).flatMap(NodeProcesses::folderOf).equals(Optional.of(folder));
+    return ProcessHandle.of(pid).flatMap(NodeProcesses::folderOf).equals(Optional.of(real(folder)));
   }
 
   /// Asks the processes to stop, then kills those that do not, such as paused ones.
@@ -109,8 +109,22 @@ final class NodeProcesses {
     List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
     int main = arguments.size() - 3;
     return main >= 0 && arguments.subList(main, main + 2).equals(List.of(MAIN_CLASS, "node"))
-        ? Optional.of(Path.of(arguments.getLast()))
+        ? Optional.of(realFolder(process, arguments.getLast()))
         : Optional.empty();
+  }
+
+  /// A node that was started by hand may name its folder by a relative path, or through a link.
+  private static Path realFolder(ProcessHandle process, String named) {
+    return real(Path.of("/proc", String.valueOf(process.pid()), "cwd").resolve(named));
+  }
+
+  /// The one name of a folder, or the given one if it is gone.
+  static Path real(Path folder) {
+    try {
+      return folder.toRealPath();
+    } catch (IOException gone) {
+      return folder;
+    }
   }
 
   private static String absoluteClassPath() {

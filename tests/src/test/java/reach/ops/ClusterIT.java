@@ -27,6 +27,7 @@ import reach.base.Json;
 import reach.base.Refusal;
 import reach.client.ReachClient;
 import reach.faults.TestPorts;
+import reach.node.FolderLock;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -125,6 +126,38 @@ class ClusterIT extends WithCluster {
       assertThat(outcome.exit()).isEqualTo(1);
       assertThat(outcome.err()).contains("n1 needs port " + (first + 4), "--port");
       assertThat(ClusterFolder.holdsCluster(dir())).isFalse();
+    }
+  }
+
+  @Test
+  void upAndDownKnowANodeThatWasStartedByARelativePath() throws Exception {
+    up("--nodes", 1, "--port", TestPorts.reserve()).succeeded();
+    run("down").succeeded();
+    Process byHand =
+        new ProcessBuilder(Path.of("reach").toAbsolutePath().toString(), "node", "./n0/")
+            .directory(node(0).getParent().toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(temp.resolve("by-hand.log").toFile())
+            .start();
+    try {
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> Files.readString(temp.resolve("by-hand.log")).contains("is listening"));
+      up().succeeded();
+      assertThat(pids()).containsExactly(byHand.pid());
+      assertThat(run("down").succeeded()).contains("Nodes stopped: 1");
+      assertThat(byHand.waitFor(Duration.ofMinutes(1))).isTrue();
+    } finally {
+      byHand.destroyForcibly();
+    }
+  }
+
+  @Test
+  void downFailsWhileAProcessThatItCannotFindHoldsANodesData() throws Exception {
+    up("--nodes", 1, "--port", TestPorts.reserve()).succeeded();
+    run("down").succeeded();
+    try (var _ = FolderLock.take(node(0).resolve("data"), Duration.ZERO)) {
+      assertThat(run("down").err()).contains("in use by another process");
     }
   }
 
