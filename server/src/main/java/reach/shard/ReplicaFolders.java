@@ -2,6 +2,7 @@ package reach.shard;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -34,8 +35,8 @@ public final class ReplicaFolders {
     return folders;
   }
 
-  /// Where a restore keeps the saved group that it is loading. Like any folder here that is no
-  /// replica, it keeps erasures from being reported as purged.
+  /// Where a restore keeps the saved group that it is loading. Like a copy that is being made, it
+  /// keeps erasures from being reported as purged.
   public Path restoring() {
     return root.resolve("restoring");
   }
@@ -47,12 +48,17 @@ public final class ReplicaFolders {
     disk.sync(root);
   }
 
-  /// How many folders of any kind there are. A power loss cannot bring back one that is not
-  /// counted.
+  /// How many folders there are that the node made, of any kind. A power loss cannot bring back one
+  /// that is not counted. Other entries, such as a volume's `lost+found`, are not its to purge.
   int countDurably() throws IOException {
     disk.createFolder(root);
     disk.sync(root);
-    return disk.list(root).size();
+    return (int) disk.list(root).stream().filter(this::isOwn).count();
+  }
+
+  private boolean isOwn(String name) {
+    return NAME.matcher(name).matches()
+        || List.of(staging(), restoring()).contains(root.resolve(name));
   }
 
   /// An empty folder to fill and then [#install].

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import reach.log.BlockParts;
 import reach.manifest.Administration;
@@ -44,6 +45,29 @@ class CorrectionsTest {
 
     assertThat(replays).hasPositiveValue();
     assertThat(lateBatches).hasPositiveValue();
+  }
+
+  @Test
+  void aVolumesOwnFolderHoldsUpNoPurge() {
+    Cluster.simulate(
+        1,
+        Cluster.Shape.SMALL,
+        PlantedBug.NONE,
+        cluster -> {
+          var corrections = new Corrections(cluster);
+          cluster.onGateway(
+              _ -> {
+                for (SimNode node : cluster.holders(0)) {
+                  Uncheck.run(
+                      () -> node.host.disk().createFolder(SimNode.SHARDS.resolve("lost+found")));
+                }
+                return true;
+              });
+          long before = corrections.newestErasure;
+          cluster.await("an erasure", () -> corrections.newestErasure > before);
+          long erasure = corrections.newestErasure;
+          cluster.await("the purge", () -> corrections.purgedThrough >= erasure);
+        });
   }
 
   @Test

@@ -1,0 +1,15 @@
+# `lost+found` in `data/shards` stopped every purge
+
+**Found by** an independent test of the store.
+
+**How it showed.** An erasure stayed at `purged: false` for good, with a healthy status and nothing in any log.
+
+**Cause.** A node vouches for its disk only while it has no folder but its open replicas, and it counted every entry.
+
+**Fix.** It counts the folders that it makes: replicas, `incoming` and `restoring`. A copy that an operator keeps there under another name is like a copy anywhere else, which no erasure reaches.
+
+**Also checked.** The log's folder goes by the names of blocks, and passes over anything else.
+
+**Cost.** None.
+
+**Test.** `CorrectionsTest.aVolumesOwnFolderHoldsUpNoPurge`.
