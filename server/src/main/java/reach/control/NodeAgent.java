@@ -31,6 +31,7 @@ public final class NodeAgent implements AutoCloseable {
   private final Optional<LogNode> log;
   private final Optional<ShardNode> shards;
   private final Loop booting;
+  private final ReplicaLag lag = new ReplicaLag();
   private volatile long bootInManifest;
   private volatile Heartbeat.Totals totals = Heartbeat.Totals.NONE;
 
@@ -119,29 +120,44 @@ public final class NodeAgent implements AutoCloseable {
     bootInManifest = heartbeat.boot();
     totals = heartbeat.totals();
     shards.ifPresent(node -> node.allowDeleting(heartbeat.deletableGroups()));
+    ShardReport replicas = shards.map(ShardNode::report).orElse(null);
+    if (replicas != null) {
+      var _ = hasCaughtUp(replicas);
+    }
     return new Heartbeat.Report(
         boot.get(),
         otherRolesReady.getAsBoolean(),
         log.map(LogNode::report).orElse(null),
-        shards.map(ShardNode::report).orElse(null),
+        replicas,
         new Purging.Marks(
             shards.map(ShardNode::cleanThrough).orElse(Long.MAX_VALUE),
             log.map(LogNode::oldestBlockMillis).orElse(Long.MAX_VALUE)),
         VERSION);
   }
 
-  /// Whether this node has joined, and has a verified copy of all that is placed on it.
+  /// Whether this node has joined, and has a verified, current copy of all that is placed on it.
   public boolean ready() {
     return boot.get() > 0
         && log.map(LogNode::report).stream().allMatch(r -> r.auditedEpoch() > 0 && r.missing() == 0)
-        && shards.map(ShardNode::report).stream().allMatch(this::coversPlacement);
+        && shards.map(ShardNode::report).stream().allMatch(this::hasCaughtUp);
   }
 
-  private boolean coversPlacement(ShardReport report) {
+  private boolean hasCaughtUp(ShardReport report) {
     var layout = manifest.layout();
-    return IntStream.range(0, host.config().sharding().groups())
-        .filter(group -> layout.placement(group).holders().contains(host.name()))
-        .allMatch(group -> report.claim(group).filter(ShardReport.Claim::verified).isPresent());
+    long slowest =
+        IntStream.range(0, host.config().sharding().groups())
+            .filter(group -> layout.placement(group).holders().contains(host.name()))
+            .mapToLong(
+                group ->
+                    report
+                        .claim(group)
+                        .filter(ShardReport.Claim::verified)
+                        .map(ShardReport.Claim::applied)
+                        .orElse(-1L))
+            .min()
+            .orElse(Long.MAX_VALUE);
+    // Before its boot, the node may not have heard of the snapshots that it missed.
+    return lag.hasCaughtUp(boot.get() > 0 ? slowest : -1, manifest.progress());
   }
 
   @Override

@@ -44,6 +44,7 @@ final class SimNode {
   SimProcess process;
   Host host;
   ManifestClient manifest;
+  StorageRoles roles;
   BlockWriter writer;
   SimSolver solver;
   ManifestMachine machine;
@@ -85,18 +86,19 @@ final class SimNode {
     host = new Host(config, transport, new CompositeMeterRegistry(), booted, disk);
     manifest =
         new ManifestClient(config, cluster.raft.client(host), host.hedger(), (_, _, _) -> {});
-    StorageRoles.start(
-        host,
-        manifest,
-        (folder, identity) -> {
-          if (newerFormat.contains(folder)) {
-            throw new Refusal(Reason.MISMATCH, "it has format version 2; this build reads 1");
-          }
-          FakeStore store = cluster.bug.store(disk, folder, identity);
-          store.mergesFail = () -> unmergeable.contains(folder);
-          return store;
-        },
-        () -> true);
+    roles =
+        StorageRoles.start(
+            host,
+            manifest,
+            (folder, identity) -> {
+              if (newerFormat.contains(folder)) {
+                throw new Refusal(Reason.MISMATCH, "it has format version 2; this build reads 1");
+              }
+              FakeStore store = cluster.bug.store(disk, folder, identity);
+              store.mergesFail = () -> unmergeable.contains(folder);
+              return store;
+            },
+            () -> true);
     if (member.has(Role.CATALOG)) {
       machine = new ManifestMachine(config);
       leadsUntilNanos = 0;
