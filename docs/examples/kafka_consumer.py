@@ -5,11 +5,15 @@ be the household, so that each pair's changes stay in order in one partition.
 """
 
 import json
+import re
 import sys
+import time
 
-from confluent_kafka import Consumer, KafkaException
+import confluent_kafka as kafka
 
 from reach_client import Reach, Refused
+
+DIGEST = re.compile("[0-9A-Fa-f-]{32,}")
 
 
 def skip(what, cause):
@@ -19,44 +23,108 @@ def skip(what, cause):
 def rows_of(messages):
     for message in messages:
         if message.error():
-            raise KafkaException(message.error())
+            raise kafka.KafkaException(message.error())
         try:
             change = json.loads(message.value())
             row = change["segment"], change["household"], change["op"]
-            if not "".join(row).isprintable():
+            # Reach refuses these too, but they would upset the line numbers of its other bad rows.
+            if re.search("[\x00-\x1f]", "".join(row)):
                 raise ValueError("an ID has a control character")
+            if any(len(cell.encode()) > 256 for cell in row):
+                raise ValueError("an ID has over 256 bytes")
             yield row
-        except (ValueError, KeyError, TypeError) as error:
-            skip(message.value(), repr(error))
+        except (ValueError, KeyError, TypeError, RecursionError) as error:
+            skip(repr(message.value())[:1000], repr(error)[:1000])
 
 
-def save(reach, rows):
-    """Leaves out the rows that Reach refuses, so that one bad message cannot stop the topic."""
-    while rows:
-        try:
-            return reach.ingest(rows)
-        except Refused as refusal:
-            if not refusal.bad_rows:
-                raise
-            for bad in reversed(refusal.bad_rows):
-                skip(rows.pop(bad["line"] - 2), bad["detail"])  # Line 1 is the header.
+class Copier:
+    """One member of the consumer group."""
+
+    def __init__(self, reach, consumer):
+        self.reach, self.consumer = reach, consumer
+        # A mark that was read while this consumer still had its partitions.
+        self.mark = reach.mark()
+        # The case that Reach takes digests in, once it has refused one.
+        self.recase = None
+
+    def take_over(self, _consumer, _partitions):
+        """Bars any batch that the partitions' last owner still has on its way."""
+        self.mark = self.reach.begin()
+
+    def marks(self, messages):
+        """A consumer that has lost its partitions must not renew its fence. Its commit fails."""
+        yield self.mark
+        starts = {(each.topic(), each.partition()): each.offset() for each in reversed(messages)}
+        while True:
+            mark = self.reach.mark()
+            unmoved = [kafka.TopicPartition(*where, offset) for where, offset in starts.items()]
+            self.commit(offsets=unmoved)
+            self.mark = mark
+            yield mark
+
+    def commit(self, **offsets):
+        for partition in self.consumer.commit(asynchronous=False, **offsets) or []:
+            if partition.error:
+                raise kafka.KafkaException(partition.error)
+
+    def save(self, messages):
+        """Leaves out a row only for a fault of its own, so one bad message costs no other."""
+        rows = list(rows_of(messages))
+        cases = cases_of(rows)
+        while rows:
+            try:
+                return self.reach.ingest(map(self.recased, rows), self.marks(messages))
+            except Refused as refusal:
+                details = [bad["detail"] for bad in refusal.bad_rows] or [str(refusal)]
+                # The words are looked for after any quoted ID, which may hold them too.
+                if any("in another case" in detail.rsplit('"')[-1] for detail in details):
+                    if not cases:
+                        raise
+                    self.recase = cases.pop(0)
+                elif refusal.bad_rows:
+                    for bad in reversed(refusal.bad_rows):
+                        skip(rows.pop(bad["line"] - 2), bad["detail"])  # Line 1 is the header.
+                else:
+                    raise
+
+    def recased(self, row):
+        segment, household, op = row
+        if self.recase and DIGEST.fullmatch(household):
+            household = self.recase(household)
+        return segment, household, op
+
+    def run(self, topic):
+        self.consumer.subscribe([topic], on_assign=self.take_over)
+        while True:
+            messages = self.consumer.consume(num_messages=50_000, timeout=1)
+            if messages:
+                self.save(messages)
+                mark = self.reach.mark()
+                # Only now, so that a crash repeats messages and never loses one.
+                self.commit()
+                self.mark = mark
+
+
+def cases_of(rows):
+    """Both cases, first the one that most of the digests have."""
+    digests = [household for _, household, _ in rows if DIGEST.fullmatch(household)]
+    return sorted([str.lower, str.upper], key=lambda case: sum(case(each) != each for each in digests))
 
 
 if __name__ == "__main__":
     folder, brokers, topic = sys.argv[1:]
+    settings = {
+        "bootstrap.servers": brokers,
+        "group.id": "reach",
+        "auto.offset.reset": "earliest",
+        "enable.auto.commit": False,
+    }
     reach = Reach.in_folder(folder)
-    consumer = Consumer(
-        {
-            "bootstrap.servers": brokers,
-            "group.id": "reach",
-            "auto.offset.reset": "earliest",
-            "enable.auto.commit": False,
-        }
-    )
-    consumer.subscribe([topic])
     while True:
-        messages = consumer.consume(num_messages=50_000, timeout=1)
-        if messages:
-            save(reach, list(rows_of(messages)))
-            # Only now, so that a crash repeats messages and never loses one.
-            consumer.commit(asynchronous=False)
+        consumer = kafka.Consumer(settings)
+        try:
+            Copier(reach, consumer).run(topic)
+        except kafka.KafkaException as error:
+            print(f"starting again from the committed offsets: {error}", file=sys.stderr)
+            consumer.close()
+            time.sleep(1)

@@ -1,11 +1,12 @@
 """A small client for Reach. Run it to load some pairs and plan: reach_client.py CLUSTER_FOLDER"""
 
+import collections
 import csv
 import http.client
 import io
-import itertools
 import json
 import pathlib
+import random
 import sys
 import time
 import urllib.error
@@ -14,17 +15,19 @@ import uuid
 
 
 class Refused(Exception):
-    """An answer that no retry will change."""
+    """An answer that sending the same again will not change."""
 
-    def __init__(self, problem):
+    def __init__(self, status, problem):
         super().__init__(problem["detail"])
+        self.status = status
         self.bad_rows = problem.get("bad_rows", [])
 
 
 class Reach:
     def __init__(self, urls, token):
-        self.urls = itertools.cycle(urls)
+        self.urls = collections.deque(random.sample(urls, len(urls)))
         self.token = token
+        self.began = None
 
     @classmethod
     def in_folder(cls, path):
@@ -33,32 +36,61 @@ class Reach:
         urls = json.loads((folder / "cluster.json").read_text())["urls"]
         return cls(urls, (folder / "token").read_text().strip())
 
-    def ingest(self, rows):
-        """Saves (segment, household, op) rows, whole or not at all, and returns their snapshot."""
+    def mark(self):
+        """The cluster's count of changes, by which a fence says when a change was sent."""
+        return self.call("/v1/fence", None, {}, timeout=10)["mark"]
+
+    def begin(self):
+        """Lets this client's changes bar all that were sent until now, and have yet to arrive."""
+        self.began = self.mark()
+        return self.began
+
+    def ingest(self, rows, marks=None):
+        """Saves (segment, household, op) rows, whole or not at all, and returns their snapshot.
+
+        `marks` gives the mark for each attempt. By default each is read just before it.
+        """
         body = io.StringIO()
         csv.writer(body).writerows([("segment", "household", "op"), *rows])
         # Every attempt has the same key, so the batch takes effect once.
         headers = {"Content-Type": "text/csv", "Idempotency-Key": str(uuid.uuid4())}
-        return self.post("/v1/batches", body.getvalue(), headers)["snapshot"]
+        for overtaken, seen in enumerate(marks or iter(self.mark, None)):
+            began = seen if self.began is None else min(self.began, seen)
+            # The fence keeps a copy that is held up on its way from undoing a later change.
+            headers["Reach-Fence"] = f"seen={seen}, began={began}, overtaken={overtaken}"
+            self.began = seen  # If this batch is given up on, the next one bars it.
+            try:
+                snapshot = self.post("/v1/batches", body.getvalue(), headers)["snapshot"]
+                self.began = began
+                return snapshot
+            except Refused as refusal:
+                if refusal.status not in (401, 403):
+                    self.began = began
+                if refusal.status != 412:
+                    raise
 
     def plan(self, **question):
         return self.post("/v1/plans", json.dumps(question), {})
 
     def post(self, path, body, headers, retry_seconds=120):
-        """Tries the gateways in turn, until one answers or the time is up."""
+        return self.call(path, body.encode(), headers, retry_seconds)
+
+    def call(self, path, body, headers, retry_seconds=120, timeout=65):
+        """Tries the gateways in turn, from the last that worked, until one answers or the time is up."""
         headers = {**headers, "Authorization": f"Bearer {self.token}"}
         give_up = time.monotonic() + retry_seconds
         while True:
-            request = urllib.request.Request(next(self.urls) + path, body.encode(), headers)
+            request = urllib.request.Request(self.urls[0] + path, body, headers)
             try:
-                with urllib.request.urlopen(request, timeout=65) as answer:
+                with urllib.request.urlopen(request, timeout=timeout) as answer:
                     return json.load(answer)
             except urllib.error.HTTPError as error:
                 if error.code != 429 and error.code < 500:
-                    raise Refused(json.load(error)) from None
+                    raise Refused(error.code, json.load(error)) from None
                 failure, pause = error, int(error.headers.get("Retry-After", 1))
             except (OSError, http.client.HTTPException) as error:
                 failure, pause = error, 0.2
+            self.urls.rotate(-1)
             if time.monotonic() > give_up:
                 raise failure
             time.sleep(pause)

@@ -8,5 +8,8 @@ public final class Headers {
   /// Is `true` in an answer that repeats the one that an earlier attempt earned.
   public static final String REPLAYED = "Idempotent-Replayed";
 
+  /// Holds a change's [Fence].
+  public static final String FENCE = "Reach-Fence";
+
   private Headers() {}
 }

@@ -12,6 +12,7 @@ public final class Refusal extends RuntimeException {
   public record BadRow(int line, String detail) {}
 
   private final Reason reason;
+  private final boolean earlierAttemptOpen;
   private final transient List<BadRow> badRows;
   private final transient List<String> segments;
 
@@ -25,10 +26,31 @@ public final class Refusal extends RuntimeException {
   }
 
   public Refusal(Reason reason, String detail, List<String> segments, List<BadRow> badRows) {
+    this(reason, detail, segments, badRows, false);
+  }
+
+  private Refusal(
+      Reason reason,
+      String detail,
+      List<String> segments,
+      List<BadRow> badRows,
+      boolean earlierAttemptOpen) {
     super(detail);
+    this.earlierAttemptOpen = earlierAttemptOpen;
     this.badRows = List.copyOf(badRows);
     this.reason = reason;
     this.segments = List.copyOf(segments);
+  }
+
+  /// This refusal of one attempt at a change, where another attempt got no answer.
+  public Refusal afterUnansweredAttempt() {
+    String detail = detail() + "; an earlier attempt got no answer, and may have taken effect";
+    return new Refusal(reason, detail, segments, badRows, true);
+  }
+
+  /// Whether a change that ended with this refusal may have taken effect all the same.
+  public boolean inDoubt() {
+    return earlierAttemptOpen || reason.retryable();
   }
 
   public Reason reason() {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import reach.api.Fence;
 import reach.api.Headers;
 
 /// One request, before a gateway is chosen for it.
@@ -22,14 +23,15 @@ record Call(
     String contentType,
     Upload body,
     Duration timeout,
-    @Nullable String key) {
+    @Nullable String key,
+    @Nullable Fence fence) {
   static final String JSON = "application/json";
   static final String CSV = "text/csv";
 
   private static final Pattern CHANGE_ID = Pattern.compile("^(/v1/(loads|erasures))/[^/]+");
 
   Call(String method, String path, String contentType, byte[] body, Duration timeout) {
-    this(method, path, contentType, new Upload(body), timeout, null);
+    this(method, path, contentType, new Upload(body), timeout, null, null);
   }
 
   static Call bodiless(String method, String path, Duration timeout) {
@@ -41,7 +43,11 @@ record Call(
     require(
         idempotencyKey.matches("[ -~]{1,255}") && !idempotencyKey.isBlank(),
         "an idempotency key has 1 to 255 printable ASCII characters");
-    return new Call(method, path, contentType, body, timeout, idempotencyKey);
+    return new Call(method, path, contentType, body, timeout, idempotencyKey, fence);
+  }
+
+  Call withFence(Fence next) {
+    return new Call(method, path, contentType, body, timeout, key, next);
   }
 
   Call withRandomKey() {
@@ -60,6 +66,9 @@ record Call(
         HttpRequest.newBuilder(URI.create(base + path)).header("Authorization", "Bearer " + token);
     if (key != null) {
       request.header(Headers.IDEMPOTENCY_KEY, key);
+    }
+    if (fence != null) {
+      request.header(Headers.FENCE, fence.header());
     }
     BodyPublisher content = body.publisher();
     if (content.contentLength() > 0) {

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import reach.api.Fence;
 import reach.base.Deadline;
 import reach.base.Pools;
 import reach.base.Reason;
@@ -37,6 +38,7 @@ final class Failover {
   private final HttpClient http;
   private final Gateways gateways;
   private final String token;
+  private final Sender sender = new Sender();
   private final AtomicLong refusalsSeen = new AtomicLong();
   private volatile boolean closed;
 
@@ -50,14 +52,45 @@ final class Failover {
 
   /// For a call that changes nothing when it is made again.
   byte[] repeatable(Call call) {
-    return new Race(call, true).run().body();
+    try {
+      return new Race(call, true, Deadline.after(call.timeout())).run().body();
+    } finally {
+      call.body().close();
+    }
   }
 
-  /// For a call that must not take effect twice. It starts at a gateway that has just shown life.
-  byte[] once(Call call) {
-    var probe = new Race(Call.bodiless("GET", "/healthz", call.timeout()), true);
-    URI alive = probe.run().gateway();
-    return new Race(call, false).startingAt(alive).run().body();
+  /// For a change with a key. It is sent behind a fence, and again for as long as it is overtaken.
+  ///
+  /// @param repeatable if false, it goes to one gateway at a time, and a broken connection ends it
+  byte[] change(Call call, boolean repeatable) {
+    Deadline deadline = Deadline.after(call.timeout());
+    Fence unanswered = null;
+    try {
+      for (int overtaken = 0; ; overtaken++) {
+        Fence fence = null;
+        Race race = new Race(Call.bodiless("GET", "/v1/fence", call.timeout()), true, deadline);
+        try {
+          Answer mark = race.run();
+          fence = sender.fence(WireForm.read(mark.body(), Mark.class).mark(), overtaken);
+          race = new Race(call.withFence(fence), repeatable, deadline);
+          return (repeatable ? race : race.startingAt(mark.gateway())).run().body();
+        } catch (Refusal refusal) {
+          if (fence != null && race.unanswered) {
+            unanswered = fence;
+          }
+          if (fence != null && refusal.reason() == Reason.OVERTAKEN) {
+            continue;
+          }
+          if (unanswered == null || race.refusedForGood) {
+            throw refusal;
+          }
+          sender.gaveUp(unanswered);
+          throw refusal.inDoubt() ? refusal : refusal.afterUnansweredAttempt();
+        }
+      }
+    } finally {
+      call.body().close();
+    }
   }
 
   long refusalsSeen() {
@@ -82,6 +115,8 @@ final class Failover {
       throw new IllegalStateException("an HTTP client declares no failure to close", e);
     }
   }
+
+  record Mark(long mark) {}
 
   private record Attempt(CompletableFuture<HttpResponse<byte[]>> response, long startNanos) {}
 
@@ -108,10 +143,16 @@ final class Failover {
     private @Nullable Refusal lastRefusal;
     private @Nullable String lastFailure;
 
-    Race(Call call, boolean repeatable) {
+    /// Whether some attempt may have taken effect, or may yet.
+    private boolean unanswered;
+
+    /// Whether it ended with a refusal that every other attempt gets too.
+    private boolean refusedForGood;
+
+    Race(Call call, boolean repeatable, Deadline deadline) {
       this.call = call;
       this.repeatable = repeatable;
-      this.deadline = Deadline.after(call.timeout());
+      this.deadline = deadline;
     }
 
     Race startingAt(URI first) {
@@ -139,9 +180,9 @@ final class Failover {
         Thread.currentThread().interrupt();
         throw new Refusal(Reason.UNAVAILABLE, "interrupted while waiting for a gateway");
       } finally {
+        unanswered |= !running.isEmpty();
         running.values().forEach(attempt -> attempt.response().cancel(true));
         running.keySet().forEach(gateways::release);
-        call.body().close();
       }
     }
 
@@ -188,7 +229,9 @@ final class Failover {
         return new Answer(gateway, response);
       }
       Refusal refusal = WireForm.refusal(response);
+      unanswered |= response.statusCode() >= 500;
       if (!refusal.reason().retryable()) {
+        refusedForGood = WireForm.refusesEveryAttempt(response);
         throw refusal;
       }
       lastRefusal = refusal;
@@ -203,6 +246,7 @@ final class Failover {
       lastFailure = "cannot reach %s: %s".formatted(gateway, describe(cause));
       boolean neverSent =
           cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
+      unanswered |= !neverSent;
       if (!repeatable && !neverSent) {
         throw new Refusal(Reason.UNAVAILABLE, lastFailure + "; the request may have taken effect");
       }

@@ -31,7 +31,8 @@ import reach.base.Pools;
 ///
 /// Every method retries until its time is up, and throws [reach.base.Refusal] when it gives up. All
 /// attempts at one change carry one idempotency key, so it takes effect at most once. A change that
-/// was given up on with a retryable refusal may still take effect later.
+/// was given up on [in doubt][reach.base.Refusal#inDoubt] may still take effect, but its
+/// [fence][reach.api.Fence] keeps it from undoing a later one.
 public final class ReachClient implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration USUAL_TIMEOUT = Duration.ofSeconds(30);
@@ -124,7 +125,7 @@ public final class ReachClient implements AutoCloseable {
       StringJoiner query, byte[] csv, Duration timeout, Set<BatchOption> options, String key) {
     options.stream().sorted().forEach(option -> query.add(option.parameter() + "=true"));
     var call = new Call("POST", "/v1/batches" + query, Call.CSV, csv, timeout);
-    return WireForm.read(failover.repeatable(call.withKey(key)), Receipt.class);
+    return WireForm.read(failover.change(call.withKey(key), true), Receipt.class);
   }
 
   /// Begins to replace segments: [#stage] their new pairs, and then [#commit] or [#abandon].
@@ -176,7 +177,7 @@ public final class ReachClient implements AutoCloseable {
   private <T> T change(String method, String path, @Nullable Object body, Class<T> type) {
     byte[] json = body == null ? new byte[0] : WireForm.write(body);
     var call = new Call(method, path, Call.JSON, json, CHANGE_TIMEOUT);
-    return WireForm.read(failover.repeatable(call.withRandomKey()), type);
+    return WireForm.read(failover.change(call.withRandomKey(), true), type);
   }
 
   /// A snapshot that holds every batch acknowledged so far.
@@ -197,7 +198,7 @@ public final class ReachClient implements AutoCloseable {
   /// Posts `body` as JSON to one gateway at a time. `type` is as in [#get].
   public <T> T post(String path, Object body, Class<T> type) {
     var call = new Call("POST", path, Call.JSON, WireForm.write(body), USUAL_TIMEOUT);
-    return WireForm.read(failover.once(call.withRandomKey()), type);
+    return WireForm.read(failover.change(call.withRandomKey(), false), type);
   }
 
   /// Posts a request that asks how some work stands, and so may be sent many times.
@@ -208,7 +209,7 @@ public final class ReachClient implements AutoCloseable {
 
   /// Deletes a resource through one gateway at a time.
   public void delete(String path) {
-    failover.once(Call.bodiless("DELETE", path, USUAL_TIMEOUT).withRandomKey());
+    failover.change(Call.bodiless("DELETE", path, USUAL_TIMEOUT).withRandomKey(), false);
   }
 
   /// How many 429 and 503 responses this client has had, whether or not a retry then succeeded.

@@ -70,6 +70,16 @@ final class WireForm {
         Objects.requireNonNullElse(problem.badRows(), List.of()));
   }
 
+  /// Whether a final refusal is the cluster's word on a keyed request. One from a proxy, or of the
+  /// token, says nothing of the other attempts.
+  static boolean refusesEveryAttempt(HttpResponse<byte[]> response) {
+    String type = problemIn(response.body()).type();
+    return type != null
+        && type.startsWith("urn:reach:")
+        && response.statusCode() != Reason.UNAUTHENTICATED.status()
+        && response.statusCode() != Reason.FORBIDDEN.status();
+  }
+
   private static Problem problemIn(byte[] body) {
     var blank = new Problem(null, null, null, null);
     try {

@@ -13,12 +13,20 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
-/// A gateway that records its requests and answers as a test tells it to.
+/// A gateway that records its requests and answers as a test tells it to. It answers reads of the
+/// fence's mark by itself, with a higher one each time, unless it is paused.
 public final class FakeGateway implements AutoCloseable {
   public record Request(
-      String method, String uri, String authorization, String key, String body, long nanos) {}
+      String method,
+      String uri,
+      String authorization,
+      String key,
+      String fence,
+      String body,
+      long nanos) {}
 
   public record Reply(int status, String body) {
     /// Never answers, like a paused process.
@@ -31,6 +39,9 @@ public final class FakeGateway implements AutoCloseable {
   private final HttpServer server;
   private final List<Request> requests = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+  private final AtomicLong marks = new AtomicLong();
+  private volatile boolean paused;
 
   public FakeGateway(Function<Request, Reply> behaviour) {
     try {
@@ -45,6 +56,13 @@ public final class FakeGateway implements AutoCloseable {
 
   public static FakeGateway answering(int status, String body) {
     return new FakeGateway(_ -> new Reply(status, body));
+  }
+
+  /// One that answers nothing at all.
+  public static FakeGateway paused() {
+    var gateway = new FakeGateway(_ -> Reply.SILENCE);
+    gateway.paused = true;
+    return gateway;
   }
 
   public URI url() {
@@ -63,10 +81,16 @@ public final class FakeGateway implements AutoCloseable {
               exchange.getRequestURI().toString(),
               exchange.getRequestHeaders().getFirst("Authorization"),
               exchange.getRequestHeaders().getFirst("Idempotency-Key"),
+              exchange.getRequestHeaders().getFirst("Reach-Fence"),
               new String(exchange.getRequestBody().readAllBytes(), UTF_8),
               System.nanoTime());
-      requests.add(request);
-      Reply reply = behaviour.apply(request);
+      Reply reply;
+      if (request.uri().equals("/v1/fence") && !paused) {
+        reply = new Reply(200, "{\"mark\": %d}".formatted(marks.incrementAndGet()));
+      } else {
+        requests.add(request);
+        reply = behaviour.apply(request);
+      }
       if (reply.equals(Reply.SILENCE)) {
         closed.join();
       } else if (!reply.equals(Reply.HANG_UP)) {

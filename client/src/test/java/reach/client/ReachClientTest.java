@@ -301,13 +301,70 @@ class ReachClientTest {
     assertThat(posts).hasValue(1);
   }
 
+  private static Reply problem(int status, String type) {
+    return new Reply(
+        status, "{\"type\": \"urn:reach:problem:%s\", \"detail\": \"no\"}".formatted(type));
+  }
+
+  private FakeGateway inTurn(Reply... replies) {
+    var next = new AtomicInteger();
+    return gateway(_ -> replies[next.getAndIncrement()]);
+  }
+
+  @Test
+  void anOvertakenChangeIsSentAgainWithItsKeyAndANewFence() {
+    FakeGateway gateway = inTurn(problem(412, "overtaken"), SNAPSHOT, SNAPSHOT);
+    ReachClient client = client(gateway);
+    client.ingest(BATCH);
+    client.ingest(BATCH);
+
+    List<Request> sent = gateway.requests();
+    assertThat(sent)
+        .extracting(Request::fence)
+        .containsExactly(
+            "seen=1, began=1, overtaken=0",
+            "seen=2, began=1, overtaken=1",
+            "seen=3, began=1, overtaken=1");
+    assertThat(sent.get(1).key()).isEqualTo(sent.get(0).key());
+    assertThat(sent.get(1).body()).isEqualTo(sent.get(0).body());
+  }
+
+  @Test
+  void aChangeThatWasGivenUpOnIsBarredByTheNext() {
+    FakeGateway gateway = inTurn(SNAPSHOT, Reply.HANG_UP, SNAPSHOT);
+    ReachClient client = client(gateway);
+    client.ingest(BATCH);
+    assertThatThrownBy(() -> client.delete("/v1/tokens/a")).isInstanceOf(Refusal.class);
+    client.ingest(BATCH);
+
+    assertThat(gateway.requests().getLast().fence()).startsWith("seen=3, began=2,");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, 401, unauthenticated, true",
+    "true, 404, , true",
+    "true, 413, too-large, false",
+    "false, 401, unauthenticated, false"
+  })
+  void aRefusalOfOneAttemptLeavesAnUnansweredOneInDoubt(
+      boolean replyIsLost, int status, String type, boolean inDoubt) {
+    Reply refusal = type == null ? new Reply(status, "a proxy's page") : problem(status, type);
+    ReachClient client = client(replyIsLost ? inTurn(Reply.HANG_UP, refusal) : inTurn(refusal));
+
+    Refusal refused = catchThrowableOfType(Refusal.class, () -> client.ingest(BATCH));
+    assertThat(refused.reason().status()).isEqualTo(status);
+    assertThat(refused.inDoubt()).isEqualTo(inDoubt);
+  }
+
   @Test
   void postGoesAroundAPausedGateway() {
-    FakeGateway paused = gateway(_ -> Reply.SILENCE);
+    FakeGateway paused = FakeGateway.paused();
+    opened.add(paused);
     ReachClient client = client(paused, gateway(_ -> SNAPSHOT));
     client.post("/v1/tokens", Map.of(), JsonNode.class);
     client.delete("/v1/tokens/a");
-    assertThat(paused.requests()).allMatch(request -> request.uri().equals("/healthz"));
+    assertThat(paused.requests()).allMatch(request -> request.uri().equals("/v1/fence"));
   }
 
   @Test

@@ -146,7 +146,7 @@ public final class DeleteCommand implements Callable<Integer> {
       return true;
     } catch (Refusal refusal) {
       boolean oneSegment = some.prefixes().isEmpty() && some.segments().size() == 1;
-      if (refusal.reason() != Reason.TOO_LARGE || oneSegment) {
+      if (refusal.reason() != Reason.TOO_LARGE || refusal.inDoubt() || oneSegment) {
         throw refusal;
       }
       return false;

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Gatherers;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,6 +45,9 @@ public final class EraseCommand implements Callable<Integer> {
   /// Erasures are purged in order, so the last one speaks for all.
   private volatile @Nullable Erasure last;
 
+  /// One batch of the files may take several requests, so its report would count too few.
+  private final AtomicLong erased = new AtomicLong();
+
   @Override
   public Integer call() {
     return Terminal.run(
@@ -61,6 +64,12 @@ public final class EraseCommand implements Callable<Integer> {
   private int eraseAll(ReachClient client) {
     LoadReport report = files.read(paths, System.in, households -> erase(client, households));
     report.notes().forEach(Terminal::note);
+    if (report.failure() != null && erased.get() > 0) {
+      Terminal.error(
+          "%s. Stopped with %s erased; a request that got no answer may have taken effect too. Repeat the command to finish."
+              .formatted(report.failure(), AnswerText.count(erased.get(), "household")));
+      return Terminal.FAILED;
+    }
     if (!report.succeeded()) {
       report.errors().forEach(Terminal::error);
       if (report.failure() == null) {
@@ -81,9 +90,11 @@ public final class EraseCommand implements Callable<Integer> {
   }
 
   private long erase(ReachClient client, List<String> households) {
-    households.stream()
-        .gather(Gatherers.windowFixed(IdLimits.PER_LIST))
-        .forEachOrdered(some -> last = client.erase(some));
+    for (int done = 0; done < households.size(); done += IdLimits.PER_LIST) {
+      int end = Math.min(households.size(), done + IdLimits.PER_LIST);
+      last = client.erase(households.subList(done, end));
+      erased.addAndGet(end - done);
+    }
     return requireNonNull(last).snapshot();
   }
 

@@ -212,7 +212,7 @@ public final class Replacer {
   }
 
   private String changed(Refusal refusal, int parts) {
-    boolean inDoubt = committing && refusal.reason().retryable();
+    boolean inDoubt = committing && refusal.inDoubt();
     if (commits == 0 && !inDoubt) {
       return "Nothing was changed.";
     }

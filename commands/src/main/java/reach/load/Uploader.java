@@ -61,7 +61,7 @@ final class Uploader {
             snapshot.accumulateAndGet(save.save(lane, csv), Math::max);
             onSaved.run();
           } catch (RuntimeException | OutOfMemoryError e) {
-            if (!(e instanceof Refusal refusal) || refusal.reason().retryable()) {
+            if (!(e instanceof Refusal refusal) || refusal.inDoubt()) {
               inDoubt = true;
             }
             failure.compareAndSet(null, e.getMessage() == null ? e.toString() : e.getMessage());

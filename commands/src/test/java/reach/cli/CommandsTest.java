@@ -12,7 +12,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -291,6 +293,43 @@ class CommandsTest {
     assertThat(refused.err()).contains("--whole-lines");
     assertThat(run(new EraseCommand(), 200, answer, commas, "--whole-lines").request())
         .isEqualTo("{\"households\":[\"007,1\",\"\\\"x\\\" y\"]}");
+  }
+
+  /// Gives this answer to the first request for a path, and 401 to the rest.
+  private static Function<FakeGateway.Request, FakeGateway.Reply> revokedAfter(
+      String path, FakeGateway.Reply first) {
+    var seen = new AtomicInteger();
+    return request -> {
+      if (!request.uri().contains(path)) {
+        return new FakeGateway.Reply(
+            200,
+            "{\"load\":\"l\",\"snapshot\":1,\"max_pairs\":9,\"rows\":1,\"segments\":1,\"pairs\":1,\"fits\":true}");
+      }
+      return seen.incrementAndGet() == 1
+          ? first
+          : new FakeGateway.Reply(401, "{\"detail\":\"revoked\"}");
+    };
+  }
+
+  @Test
+  void aChangeThatMayHaveBeenMadeIsNeverSaidNotToBe() throws IOException {
+    String pairs =
+        Files.writeString(folder.resolve("a.csv"), "segment,household\na,1\n").toString();
+    var lost = FakeGateway.Reply.HANG_UP;
+    assertThat(run(new LoadCommand(), revokedAfter("/batches", lost), pairs).err())
+        .contains("may have been saved")
+        .doesNotContain("Nothing was");
+    assertThat(run(new LoadCommand(), revokedAfter("/commit", lost), "--replace", pairs).err())
+        .contains("the next may have been")
+        .doesNotContain("Nothing was");
+
+    Path many =
+        Files.write(
+            folder.resolve("b.txt"), IntStream.range(0, 100_001).mapToObj(n -> "h" + n).toList());
+    var erased = new FakeGateway.Reply(200, "{\"erasure\":\"e\",\"snapshot\":9}");
+    assertThat(run(new EraseCommand(), revokedAfter("/erasures", erased), many.toString()).err())
+        .contains("100,000 households erased")
+        .doesNotContain("Nothing was");
   }
 
   private static String planWith(String fields) {

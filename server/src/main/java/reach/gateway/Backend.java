@@ -1,6 +1,7 @@
 package reach.gateway;
 
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import reach.backup.JobStatus;
 import reach.backup.Order;
@@ -36,6 +37,7 @@ public record Backend(
   /// As [reach.log.BlockWriter#append].
   @FunctionalInterface
   public interface Blocks {
-    Saved append(BlockParts parts, ChangeRequest request, Deadline deadline);
+    Saved append(
+        BlockParts parts, ChangeRequest request, BooleanSupplier senderHasGone, Deadline deadline);
   }
 }

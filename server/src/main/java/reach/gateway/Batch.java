@@ -4,8 +4,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import reach.base.Deadline;
 import reach.change.PairBatch;
+import reach.manifest.ChangeRequest.Kind;
 import reach.names.Dictionary;
 import reach.names.NameList;
 import reach.sketch.Household;
@@ -35,6 +37,8 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
   private final NewNames queuedNames;
   private int provisionalNumbers;
   private int windowStart;
+  private boolean hasAdds;
+  private boolean hasRemovals;
 
   /// @param expectedRows a guess, for which the caller has reserved memory
   /// @param charge told, as it grows, how much memory the batch needs
@@ -70,13 +74,22 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
     }
     Household fingerprint = Household.of(bytes, household, householdLength);
     if (removes) {
+      hasRemovals = true;
       pairs.remove(fingerprint, windowNames.size() - 1);
     } else {
+      hasAdds = true;
       pairs.add(fingerprint, windowNames.size() - 1);
     }
     if (pairs.size() - windowStart == WINDOW_ROWS) {
       lookUpWindow();
     }
+  }
+
+  /// What its rows do.
+  Kind[] kinds() {
+    return Stream.of(Kind.ADDS, Kind.REMOVES)
+        .filter(kind -> kind == Kind.ADDS ? hasAdds : hasRemovals)
+        .toArray(Kind[]::new);
   }
 
   /// Commits the new names, and returns every pair.

@@ -14,14 +14,14 @@ import reach.gateway.JsonBody.Fields;
 import reach.gateway.JsonBody.Shape;
 import reach.gateway.JsonBody.Text;
 import reach.gateway.JsonBody.Whole;
+import reach.log.Saved;
 import reach.manifest.Administration;
-import reach.manifest.ManifestClient;
 import reach.manifest.ManifestReader;
 import reach.manifest.Token;
 import reach.sketch.SketchSpec;
 
 /// Serves the endpoints that the catalog answers: snapshots, specs, tokens and nodes.
-record ControlRoutes(ManifestClient manifest) {
+record ControlRoutes(Backend backend) {
   private static final Shape SETTING = new Whole(0, Integer.MAX_VALUE);
 
   static final Fields SPEC =
@@ -47,11 +47,16 @@ record ControlRoutes(ManifestClient manifest) {
   record IssuedToken(String name, String role, String token) {}
 
   Reply snapshot(Exchange exchange) {
-    return Reply.ok(Map.of("snapshot", exchange.solve(When.NOW, manifest::head).snapshot()));
+    return Reply.ok(
+        Map.of("snapshot", exchange.solve(When.NOW, backend.manifest()::head).snapshot()));
+  }
+
+  Reply fence(Exchange exchange) {
+    return Reply.ok(Map.of("mark", exchange.solve(When.NOW, backend.manifest()::fenceMark)));
   }
 
   Reply currentSpec(Exchange exchange) {
-    ManifestReader.Head head = exchange.solve(When.NOW, manifest::head);
+    ManifestReader.Head head = exchange.solve(When.NOW, backend.manifest()::head);
     ManifestReader.ActiveSpec active = head.specAt(head.snapshot());
     SketchSpec spec = active.spec();
     return Reply.ok(
@@ -67,7 +72,8 @@ record ControlRoutes(ManifestClient manifest) {
 
   /// Settings that the request leaves out keep their current values.
   Reply changeSpec(Exchange exchange) throws IOException {
-    JsonBody body = exchange.readJson(SPEC);
+    var idempotency = new Idempotency(exchange, backend);
+    JsonBody body = idempotency.readJson(SPEC);
     UnaryOperator<SketchSpec> change =
         current ->
             new SketchSpec(
@@ -76,8 +82,11 @@ record ControlRoutes(ManifestClient manifest) {
                 (int) body.whole("degree_cap", current.degreeCap()),
                 (int) body.whole("sketch_pairs", current.sketchPairs()),
                 SketchSpec.SOLVER_VERSION);
-    return Reply.json(
-        202, Map.of("spec", administration().changeSpec(change, exchange.deadline()).number()));
+    Administration admin = idempotency.administration();
+    Saved spec =
+        idempotency.settled(
+            () -> new Saved(admin.changeSpec(change, exchange.deadline()).number(), false));
+    return Idempotency.reply(spec, 202, Map.of("spec", spec.snapshot()));
   }
 
   Reply tokens(Exchange exchange) {
@@ -90,7 +99,8 @@ record ControlRoutes(ManifestClient manifest) {
   }
 
   Reply issueToken(Exchange exchange) throws IOException {
-    JsonBody body = exchange.readJson(TOKEN);
+    var idempotency = new Idempotency(exchange, backend);
+    JsonBody body = idempotency.readJson(TOKEN);
     String name = body.text("name");
     String role = body.text("role");
     Token.Role known =
@@ -100,27 +110,46 @@ record ControlRoutes(ManifestClient manifest) {
             .orElseThrow(
                 () -> new Refusal(Reason.MALFORMED, "role must be planner, producer or operator"));
     Deadline deadline = exchange.deadline();
-    String secret =
-        administration().createToken(name, known, () -> exchange.checkToken(deadline), deadline);
-    return Reply.json(201, new IssuedToken(name, role, secret));
+    Administration admin = idempotency.administration();
+    try {
+      String secret = admin.createToken(name, known, () -> exchange.checkToken(deadline), deadline);
+      return Reply.json(201, new IssuedToken(name, role, secret));
+    } catch (Refusal refusal) {
+      Saved first = idempotency.settle(refusal);
+      return Idempotency.reply(
+          first, 201, new IssuedToken(name, role, admin.recallToken(first.snapshot())));
+    }
   }
 
-  Reply revokeToken(Exchange exchange) {
-    String name = exchange.context().pathParam("name");
-    administration().revokeToken(name, exchange.deadline());
-    return Reply.ok(Map.of("revoked", name));
+  Reply revokeToken(Exchange exchange) throws IOException {
+    return changeNamed(exchange, Administration::revokeToken, 200, "revoked");
   }
 
-  Reply drain(Exchange exchange) {
-    String name = exchange.context().pathParam("name");
-    administration().drain(name, exchange.deadline());
-    return Reply.json(202, Map.of("draining", name));
+  Reply drain(Exchange exchange) throws IOException {
+    return changeNamed(exchange, Administration::drain, 202, "draining");
   }
 
-  Reply undrain(Exchange exchange) {
+  Reply undrain(Exchange exchange) throws IOException {
+    return changeNamed(exchange, Administration::undrain, 200, "undrained");
+  }
+
+  private interface NamedChange {
+    void make(Administration admin, String name, Deadline deadline);
+  }
+
+  /// Changes what the path names, and answers with that name in `field`.
+  private Reply changeNamed(Exchange exchange, NamedChange change, int status, String field)
+      throws IOException {
     String name = exchange.context().pathParam("name");
-    administration().undrain(name, exchange.deadline());
-    return Reply.ok(Map.of("undrained", name));
+    var idempotency = new Idempotency(exchange, backend);
+    idempotency.skipBody();
+    Saved saved =
+        idempotency.settled(
+            () -> {
+              change.make(idempotency.administration(), name, exchange.deadline());
+              return new Saved(0, false);
+            });
+    return Idempotency.reply(saved, status, Map.of(field, name));
   }
 
   Reply status(Exchange exchange) {
@@ -128,6 +157,6 @@ record ControlRoutes(ManifestClient manifest) {
   }
 
   private Administration administration() {
-    return new Administration(manifest);
+    return new Administration(backend.manifest());
   }
 }

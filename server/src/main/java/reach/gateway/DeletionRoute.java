@@ -2,15 +2,22 @@ package reach.gateway;
 
 import static reach.base.Checks.require;
 
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
+import reach.api.ChangeLimits;
 import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.change.Change;
 import reach.gateway.JsonBody.Fields;
 import reach.gateway.JsonBody.Ids;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
+import reach.manifest.Outcome;
+import reach.names.NameList;
 import reach.plan.Names;
 import reach.plan.SizeQuery;
 import reach.sketch.Sharding;
@@ -21,37 +28,76 @@ record DeletionRoute(Backend backend, Sharding sharding) {
   static final Fields DELETION =
       new Fields(Map.of("segments", new Ids(1, 0), "prefixes", new Ids(1, 0)));
 
+  /// The most segments that a deletion lists, with pairs or without.
+  private static final int MAX_LISTED = 4 * ChangeLimits.SEGMENTS;
+
   Reply delete(Exchange exchange) {
-    var idempotency = new Idempotency(exchange.context());
-    JsonBody body = idempotency.parseLists(exchange, DELETION);
+    var idempotency = new Idempotency(exchange, backend);
+    JsonBody body = idempotency.parseLists(DELETION);
     require(
         !body.ids("segments").isEmpty() || !body.ids("prefixes").isEmpty(),
         "name what to delete in segments or prefixes");
-    var request = new ChangeRequest(idempotency.key(), null);
-    Deadline deadline = exchange.deadline();
-    long first = backend.manifest().judge(request, deadline).verdicts().getFirst().firstSnapshot();
-    if (first > 0) {
-      return Idempotency.reply(new Saved(first, true));
-    }
-    SizeQuery.Total total = backend.queries().total(matches(body, deadline), deadline);
-    new ChangeSize(total.present().getLongCardinality(), total.pairs(), sharding)
-        .check("the deletion");
-    var parts = BlockParts.sharing(sharding.groups(), new Change.Delete(total.present().toArray()));
-    return Idempotency.reply(backend.blocks().append(parts, request, deadline));
+    return Idempotency.reply(
+        idempotency.settled(() -> delete(body, idempotency, exchange.deadline())));
   }
 
-  private RoaringBitmap matches(JsonBody body, Deadline deadline) {
+  /// A segment can get its first pairs until the deletion commits, so empty ones are listed too. A
+  /// name that has no number cannot be. The deletion then holds only if no pairs come meanwhile,
+  /// and otherwise it numbers the name and tries again.
+  private Saved delete(JsonBody body, Idempotency idempotency, Deadline deadline) {
+    ChangeRequest request = idempotency.request(null, ChangeRequest.Kind.REMOVES);
+    Outcome judged = backend.manifest().judge(request, deadline);
+    long first = judged.verdicts().getFirst().firstSnapshot();
+    if (first > 0) {
+      return new Saved(first, true);
+    }
     backend.dictionary().sync(deadline);
     Names names = backend.dictionary().names();
+    List<String> unknown = body.ids("segments").stream().filter(id -> names.find(id) < 0).toList();
+    if (!unknown.isEmpty()) {
+      try {
+        return idempotency.append(
+            parts(body, deadline), request.unlessAddedSince(judged.number()), deadline);
+      } catch (Refusal refusal) {
+        if (refusal.reason() != Reason.STALE) {
+          throw refusal;
+        }
+        number(unknown, deadline);
+      }
+    }
+    return idempotency.append(parts(body, deadline), request, deadline);
+  }
+
+  private void number(List<String> ids, Deadline deadline) {
+    var list = new NameList();
+    for (Iterator<String> each = ids.iterator(); each.hasNext(); ) {
+      list.add(each.next());
+      if (list.full() || !each.hasNext()) {
+        backend.dictionary().intern(list, deadline);
+        list = new NameList();
+      }
+    }
+    backend.dictionary().sync(deadline);
+  }
+
+  private BlockParts parts(JsonBody body, Deadline deadline) {
+    Names names = backend.dictionary().names();
+    RoaringBitmap named =
+        RoaringBitmap.bitmapOfUnordered(
+            body.ids("segments").stream().mapToInt(names::find).filter(at -> at >= 0).toArray());
     RoaringBitmap matches =
-        names
-            .checkedBy(() -> deadline.check("the search by prefix"))
-            .withPrefixes(body.ids("prefixes"))
-            .clone();
-    body.ids("segments").stream()
-        .mapToInt(names::find)
-        .filter(segment -> segment >= 0)
-        .forEach(matches::add);
-    return matches;
+        RoaringBitmap.or(
+            named,
+            names
+                .checkedBy(() -> deadline.check("the search by prefix"))
+                .withPrefixes(body.ids("prefixes")));
+    SizeQuery.Total total = backend.queries().total(matches, deadline);
+    new ChangeSize(total.present().getLongCardinality(), total.pairs(), sharding)
+        .check("the deletion");
+    RoaringBitmap listed =
+        matches.getLongCardinality() <= MAX_LISTED
+            ? matches
+            : RoaringBitmap.or(named, total.present());
+    return BlockParts.sharing(sharding.groups(), new Change.Delete(listed.toArray()));
   }
 }

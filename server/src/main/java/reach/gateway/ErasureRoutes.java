@@ -21,16 +21,14 @@ record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
 
   /// IDs are taken as written, since any that was ever loaded must be erasable.
   Reply erase(Exchange exchange) {
-    var idempotency = new Idempotency(exchange.context());
-    List<String> households = idempotency.parseLists(exchange, ERASURE).ids("households");
+    var idempotency = new Idempotency(exchange, backend);
+    List<String> households = idempotency.parseLists(ERASURE).ids("households");
     require(!households.isEmpty(), "households must list at least one ID");
     Saved saved =
-        backend
-            .blocks()
-            .append(
-                BlockParts.of(ErasureSlices.of(households, sharding)),
-                new ChangeRequest(idempotency.key(), new ChangeRequest.Erase()),
-                exchange.deadline());
+        idempotency.append(
+            BlockParts.of(ErasureSlices.of(households, sharding)),
+            idempotency.request(new ChangeRequest.Erase()),
+            exchange.deadline());
     return Idempotency.reply(saved, new Erasure(ids.idOf(saved.snapshot()), saved.snapshot()));
   }
 

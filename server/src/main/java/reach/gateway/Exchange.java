@@ -65,6 +65,7 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   private Duration timeout = Duration.ofMillis(Limits.TIMEOUT_MS);
   private byte @Nullable [] readEarly;
   private boolean reading;
+  private boolean answered;
   private Consumer<Supplier<Deadline>> tokenCheck = _ -> {};
 
   /// A client can take any time over its body, so its token is checked again before the next step.
@@ -242,6 +243,7 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   }
 
   void send(Reply reply) throws IOException {
+    endWaiting();
     reply.writeHead(context);
     OutputStream out = context.res().getOutputStream();
     byte[] body = reply.body();
@@ -255,7 +257,19 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
 
   @Override
   public void close() {
+    endWaiting();
     reservation.close();
+  }
+
+  /// Whether nobody waits for the answer to a change. Its sender may have made later ones, which it
+  /// must not undo. Any thread may ask, once the body has been read.
+  synchronized boolean senderHasGone() {
+    return answered || clientHasGone();
+  }
+
+  /// From here on, the connection's next bytes belong to another request.
+  private synchronized void endWaiting() {
+    answered = true;
   }
 
   /// When the connection was accepted, if this is its first request, and otherwise now. In a crowd

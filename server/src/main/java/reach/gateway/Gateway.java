@@ -132,9 +132,10 @@ public final class Gateway implements AutoCloseable {
     router.add(POST, "/v1/reach", PLAN, queues::forQuery, queries::reach);
     router.add(GET, "/v1/segments", PLAN, queues.searches(), queries::search);
 
-    var control = new ControlRoutes(backend.manifest());
+    var control = new ControlRoutes(backend);
     AdmissionQueue queue = queues.control();
     router.add(GET, "/v1/snapshot", READ, queue, control::snapshot);
+    router.add(GET, "/v1/fence", READ, queue, control::fence);
     router.add(GET, "/v1/sketch-specs/current", READ, queue, control::currentSpec);
     router.add(POST, "/v1/sketch-specs", OPERATE, queue, control::changeSpec);
     router.add(GET, "/v1/status", MONITOR, queue, control::status);

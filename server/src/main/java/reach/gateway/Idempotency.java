@@ -9,33 +9,59 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import reach.api.Fence;
 import reach.api.Headers;
+import reach.base.Deadline;
 import reach.base.Json;
+import reach.base.Refusal;
+import reach.log.BlockParts;
 import reach.log.Saved;
+import reach.manifest.Administration;
+import reach.manifest.ChangeRequest;
 import reach.manifest.IdempotencyKey;
 
-/// One request's `Idempotency-Key`, if it has one, and a digest of what the request says. Not
-/// thread-safe.
+/// One change's `Idempotency-Key` and fence, if it has them, and a digest of what it says. Every
+/// change is made through here, so that all its copies end alike. Not thread-safe.
 final class Idempotency {
   private static final Pattern KEY = Pattern.compile("[ -~]{1,255}");
 
+  private final Exchange exchange;
+  private final Backend backend;
   private final @Nullable String name;
+  private final @Nullable Fence fence;
   private final HashStream64 digest = Hashing.xxh3_64().hashStream();
 
-  Idempotency(Context context) {
+  /// @param parameters those that the query may have. Any other is refused, since a change that
+  ///   ignored it could do what its sender did not mean.
+  Idempotency(Exchange exchange, Backend backend, String... parameters) {
+    this.exchange = exchange;
+    this.backend = backend;
+    Context context = exchange.context();
     List<String> given = Collections.list(context.req().getHeaders(Headers.IDEMPOTENCY_KEY));
     require(
         given.size() <= 1 && given.stream().allMatch(KEY.asMatchPredicate()),
         Headers.IDEMPOTENCY_KEY + " must be given once, with 1 to 255 printable ASCII characters");
     name = given.isEmpty() ? null : given.getFirst();
+    List<String> fences = Collections.list(context.req().getHeaders(Headers.FENCE));
+    fence = fences.isEmpty() ? null : Fence.parse(String.join(", ", fences));
+    require(fence == null || hasKey(), Headers.FENCE + " needs an " + Headers.IDEMPOTENCY_KEY);
+    String query = Objects.requireNonNullElse(context.queryString(), "");
+    for (String part : query.split("&", -1)) {
+      String parameter = part.split("=", -1)[0];
+      require(
+          part.isEmpty() || List.of(parameters).contains(parameter),
+          "this request takes no query parameter named " + Limits.quoted(parameter));
+    }
     digest.putString(context.method().name()).putString(context.path());
-    digest.putString(Objects.requireNonNullElse(context.queryString(), ""));
+    digest.putString(query);
   }
 
   boolean hasKey() {
@@ -60,13 +86,62 @@ final class Idempotency {
   }
 
   /// Parses a change whose JSON may hold long lists of IDs, and digests it on the way.
-  JsonBody parseLists(Exchange exchange, JsonBody.Fields shape) {
+  JsonBody parseLists(JsonBody.Fields shape) {
     return exchange.parseLists(
         json -> JsonBody.read(digesting(json), shape, exchange.reservation()::growTo));
   }
 
-  /// Call it once the whole body has been read.
-  @Nullable IdempotencyKey key() {
+  /// Parses a short JSON object, and digests it on the way.
+  JsonBody readJson(JsonBody.Fields shape) throws IOException {
+    return exchange.read(
+        Limits.CONTROL_BYTES, json -> JsonBody.read(digesting(json), shape, _ -> {}));
+  }
+
+  /// For a request whose body, if it has one, says nothing.
+  void skipBody() throws IOException {
+    exchange.read(
+        Limits.CONTROL_BYTES, body -> digesting(body).transferTo(OutputStream.nullOutputStream()));
+  }
+
+  /// Call it, and all that follows, once the whole body has been read.
+  ChangeRequest request(ChangeRequest.@Nullable Effect effect, ChangeRequest.Kind... kinds) {
+    return new ChangeRequest(key(), effect, List.of(kinds), fence, null);
+  }
+
+  /// Saves the change, unless its sender goes before it can be committed.
+  Saved append(BlockParts parts, ChangeRequest request, Deadline deadline) {
+    return backend.blocks().append(parts, request, exchange::senderHasGone, deadline);
+  }
+
+  /// What changes a setting for this request, on the same terms.
+  Administration administration() {
+    return new Administration(
+        backend.manifest(),
+        new Administration.Sender(
+            request(null, ChangeRequest.Kind.SETS),
+            String.valueOf(exchange.context().header("Authorization")),
+            exchange::senderHasGone));
+  }
+
+  /// Makes the change. If that is refused, the catalog has the last word.
+  Saved settled(Supplier<Saved> change) {
+    try {
+      return change.get();
+    } catch (Refusal refusal) {
+      return settle(refusal);
+    }
+  }
+
+  /// Throws a refusal once it holds for every copy of the request, unless another has succeeded.
+  Saved settle(Refusal refusal) {
+    IdempotencyKey key = key();
+    if (key == null) {
+      throw refusal;
+    }
+    return new Saved(backend.manifest().settle(key, refusal, exchange::deadline), true);
+  }
+
+  private @Nullable IdempotencyKey key() {
     if (name == null) {
       return null;
     }
@@ -83,9 +158,13 @@ final class Idempotency {
   /// The answer to a change. Nothing but its snapshot is remembered, so the body must follow from
   /// that and the request, for a replay to equal the first answer.
   static Reply reply(Saved saved, Object body) {
+    return reply(saved, 200, body);
+  }
+
+  static Reply reply(Saved saved, int status, Object body) {
     return saved.replayed()
         ? new Reply(
-            200, Map.of("Content-Type", Reply.JSON, Headers.REPLAYED, "true"), Json.write(body))
-        : Reply.ok(body);
+            status, Map.of("Content-Type", Reply.JSON, Headers.REPLAYED, "true"), Json.write(body))
+        : Reply.json(status, body);
   }
 }

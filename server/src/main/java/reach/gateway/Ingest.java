@@ -11,12 +11,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import reach.admission.AdmissionQueue;
 import reach.api.BatchOption;
 import reach.base.Deadline;
+import reach.base.Refusal;
 import reach.change.Change;
 import reach.change.PairBatch;
 import reach.change.SliceFormat;
@@ -36,6 +38,12 @@ final class Ingest {
           Pattern.CASE_INSENSITIVE);
 
   private static final Pattern LOAD_PARAMETER = Pattern.compile("(?i)(^|&)load(=|&|$)");
+
+  private static final String[] PARAMETERS =
+      Stream.concat(Stream.of("load"), Stream.of(BatchOption.values()).map(BatchOption::parameter))
+          .toArray(String[]::new);
+
+  private static final int UNREAD = -1;
 
   /// What curl and Python's urllib call a body that their user has not labelled.
   private static final String UNLABELLED = "application/x-www-form-urlencoded";
@@ -58,7 +66,7 @@ final class Ingest {
 
   record Receipt(long snapshot, int pairs) {}
 
-  private record Sliced(int rows, BlockParts parts, ChangeRequest.@Nullable Stage stage) {}
+  private record Sliced(BlockParts parts, ChangeRequest request) {}
 
   Ingest(NodeConfig config, Backend backend, ClusterName cluster, MeterRegistry meters) {
     this.backend = backend;
@@ -77,20 +85,32 @@ final class Ingest {
     long length = exchange.context().req().getContentLengthLong();
     int expectedRows = Math.clamp(length / TYPICAL_ROW_BYTES, 0, Limits.BATCH_ROWS);
     long expectedBytes = Batch.FIXED_BYTES + (long) expectedRows * Batch.BYTES_PER_ROW;
-    var idempotency = new Idempotency(exchange.context());
-    Sliced sliced = exchange.parse(expectedBytes, () -> read(exchange, expectedRows, idempotency));
-    exchange.reservation().shrinkTo(COPIES_IN_FLIGHT * sliced.parts.bytes());
-    Deadline deadline = exchange.deadline();
-    var request = new ChangeRequest(idempotency.key(), sliced.stage);
-    Saved saved =
-        sliced.rows == 0 && request.equals(ChangeRequest.PLAIN)
-            ? new Saved(backend.manifest().head(deadline).snapshot(), false)
-            : backend.blocks().append(sliced.parts, request, deadline);
-    acknowledged.increment(saved.replayed() ? 0 : sliced.rows);
-    return Idempotency.reply(saved, new Receipt(saved.snapshot(), sliced.rows));
+    var idempotency = new Idempotency(exchange, backend, PARAMETERS);
+    var rows = new AtomicInteger(UNREAD);
+    Saved saved;
+    try {
+      Sliced sliced =
+          exchange.parse(expectedBytes, () -> read(exchange, expectedRows, idempotency, rows));
+      exchange.reservation().shrinkTo(COPIES_IN_FLIGHT * sliced.parts.bytes());
+      Deadline deadline = exchange.deadline();
+      saved =
+          rows.get() == 0 && sliced.request.key() == null && sliced.request.effect() == null
+              ? new Saved(backend.manifest().head(deadline).snapshot(), false)
+              : idempotency.append(sliced.parts, sliced.request, deadline);
+    } catch (Refusal refusal) {
+      // A fault of the body itself is found in every copy.
+      if (rows.get() == UNREAD) {
+        throw refusal;
+      }
+      saved = idempotency.settle(refusal);
+    }
+    acknowledged.increment(saved.replayed() ? 0 : rows.get());
+    return Idempotency.reply(saved, new Receipt(saved.snapshot(), rows.get()));
   }
 
-  private Sliced read(Exchange exchange, int expectedRows, Idempotency idempotency)
+  /// @param rows gets their number, once the whole body has been read
+  private Sliced read(
+      Exchange exchange, int expectedRows, Idempotency idempotency, AtomicInteger rows)
       throws IOException {
     boolean verbatim = isOn(BatchOption.VERBATIM_IDS, exchange);
     boolean manySegments = isOn(BatchOption.MANY_SEGMENTS, exchange);
@@ -106,13 +126,12 @@ final class Ingest {
     try (var batch =
         new Batch(backend.dictionary(), scratch, expectedRows, turn::charge, checkOpColumn)) {
       var guard = new SwapGuard(backend.dictionary().names(), batch);
-      int rows;
       try {
-        rows =
+        rows.set(
             exchange.read(
                 Limits.BATCH_BYTES,
                 turn::over,
-                csv -> BatchCsv.read(idempotency.digesting(csv), verbatim, guard));
+                csv -> BatchCsv.read(idempotency.digesting(csv), verbatim, guard)));
       } finally {
         turn.give();
       }
@@ -122,8 +141,9 @@ final class Ingest {
       }
       PairBatch pairs = batch.finish(deadline);
       return load == LIVE
-          ? new Sliced(rows, BlockParts.of(pairs.slices(sharding)), null)
-          : staged(pairs, load);
+          ? new Sliced(
+              BlockParts.of(pairs.slices(sharding)), idempotency.request(null, batch.kinds()))
+          : staged(pairs, load, idempotency);
     }
   }
 
@@ -139,14 +159,14 @@ final class Ingest {
     return loads.snapshotOf(ids.getFirst(), exchange.deadline());
   }
 
-  private Sliced staged(PairBatch pairs, long load) {
+  private Sliced staged(PairBatch pairs, long load, Idempotency idempotency) {
     RoaringBitmap segments = pairs.segments();
     new ChangeSize(segments.getLongCardinality(), pairs.size(), sharding).check("the load");
     byte[] shared = SliceFormat.write(new Change.Declare(load, segments.toArray()));
     return new Sliced(
-        pairs.size(),
         new BlockParts(shared, pairs.slices(sharding, load)),
-        new ChangeRequest.Stage(load, LoadContents.of(pairs.size(), segments)));
+        idempotency.request(
+            new ChangeRequest.Stage(load, LoadContents.of(pairs.size(), segments))));
   }
 
   private static boolean isOn(BatchOption option, Exchange exchange) {

@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
@@ -18,7 +16,7 @@ import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeRequest.CloseLoad;
 import reach.manifest.ChangeRequest.Fate;
-import reach.manifest.IdempotencyKey;
+import reach.manifest.ChangeRequest.Kind;
 import reach.manifest.LoadContents;
 import reach.manifest.Outcome;
 import reach.sketch.Sharding;
@@ -29,14 +27,11 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
   static final Fields OPENING = new Fields(Map.of("mode", new JsonBody.Text()));
 
   Reply open(Exchange exchange) throws IOException {
-    var idempotency = new Idempotency(exchange.context());
-    JsonBody body =
-        exchange.read(
-            Limits.CONTROL_BYTES,
-            json -> JsonBody.read(idempotency.digesting(json), OPENING, _ -> {}));
-    require(body.text("mode").equals("replace"), "mode must be \"replace\"");
-    var request = new ChangeRequest(idempotency.key(), new ChangeRequest.OpenLoad());
-    Saved saved = append(request, exchange.deadline());
+    var idempotency = new Idempotency(exchange, backend);
+    require(
+        idempotency.readJson(OPENING).text("mode").equals("replace"), "mode must be \"replace\"");
+    ChangeRequest request = idempotency.request(new ChangeRequest.OpenLoad());
+    Saved saved = idempotency.append(parts(), request, exchange.deadline());
     return Idempotency.reply(
         saved,
         new OpenLoad(ids.idOf(saved.snapshot()), saved.snapshot(), ChangeSize.maxPairs(sharding)));
@@ -52,20 +47,31 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
 
   Reply commit(Exchange exchange) throws IOException {
     long load = load(exchange);
-    var request = new ChangeRequest(keyOf(exchange), new CloseLoad(load, Fate.COMMITTED));
-    Deadline deadline = exchange.deadline();
+    var idempotency = new Idempotency(exchange, backend);
+    idempotency.skipBody();
+    return Idempotency.reply(
+        idempotency.settled(() -> commit(load, idempotency, exchange.deadline())));
+  }
+
+  private Saved commit(long load, Idempotency idempotency, Deadline deadline) {
+    ChangeRequest request =
+        idempotency.request(new CloseLoad(load, Fate.COMMITTED), Kind.ADDS, Kind.REMOVES);
     Outcome judged = backend.manifest().judge(request, deadline);
-    if (judged.verdicts().getFirst().firstSnapshot() > 0) {
-      return Idempotency.reply(new Saved(judged.verdicts().getFirst().firstSnapshot(), true));
+    long first = judged.verdicts().getFirst().firstSnapshot();
+    if (first > 0) {
+      return new Saved(first, true);
     }
     sizeOf(requireNonNull(judged.load()), deadline).check("the load, which stays open,");
-    return Idempotency.reply(append(request, deadline, new Change.Commit(load)));
+    return idempotency.append(parts(new Change.Commit(load)), request, deadline);
   }
 
   Reply abandon(Exchange exchange) throws IOException {
     long load = load(exchange);
-    var request = new ChangeRequest(keyOf(exchange), new CloseLoad(load, Fate.ABANDONED));
-    return Idempotency.reply(append(request, exchange.deadline(), new Change.Abandon(load)));
+    var idempotency = new Idempotency(exchange, backend);
+    idempotency.skipBody();
+    ChangeRequest request = idempotency.request(new CloseLoad(load, Fate.ABANDONED));
+    return Idempotency.reply(
+        idempotency.append(parts(new Change.Abandon(load)), request, exchange.deadline()));
   }
 
   /// Every old pair may go, and every row may be new.
@@ -79,18 +85,7 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
     return ids.snapshotOf(exchange.context().pathParam("id"), exchange.deadline());
   }
 
-  /// For a request whose body, if it has one, says nothing.
-  private static @Nullable IdempotencyKey keyOf(Exchange exchange) throws IOException {
-    var idempotency = new Idempotency(exchange.context());
-    exchange.read(
-        Limits.CONTROL_BYTES,
-        body -> idempotency.digesting(body).transferTo(OutputStream.nullOutputStream()));
-    return idempotency.key();
-  }
-
-  private Saved append(ChangeRequest request, Deadline deadline, Change... shared) {
-    return backend
-        .blocks()
-        .append(BlockParts.sharing(sharding.groups(), shared), request, deadline);
+  private BlockParts parts(Change... shared) {
+    return BlockParts.sharing(sharding.groups(), shared);
   }
 }

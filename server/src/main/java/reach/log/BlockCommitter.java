@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -65,16 +67,20 @@ final class BlockCommitter {
   /// Returns the block's snapshot, or the verdicts that rejected it. A block that took too long to
   /// commit may have been deleted as garbage, so the catalog refuses it as `STALE`, and it is
   /// written again under a new id.
-  Outcome commit(BlockParts parts, List<ChangeRequest> requests, Deadline deadline) {
+  ///
+  /// @param wanted asked once the block is stored. If it says no, the result is empty.
+  Optional<Outcome> commit(
+      BlockParts parts, List<ChangeRequest> requests, BooleanSupplier wanted, Deadline deadline) {
     return Retry.until(
         host.scheduler(),
         deadline,
         Retry.SOON,
         Reason.STALE::equals,
-        () -> commitOnce(parts, requests, deadline));
+        () -> commitOnce(parts, requests, wanted, deadline));
   }
 
-  private Outcome commitOnce(BlockParts parts, List<ChangeRequest> requests, Deadline deadline) {
+  private Optional<Outcome> commitOnce(
+      BlockParts parts, List<ChangeRequest> requests, BooleanSupplier wanted, Deadline deadline) {
     if (manifest.leaderSilence().compareTo(STALE_TIME) > 0) {
       manifest.head(deadline);
     }
@@ -82,12 +88,15 @@ final class BlockCommitter {
     byte[] bytes = BlockFormat.encode(id, parts);
     int checksum = BlockFormat.header(bytes, parts.slices().length).checksum();
     List<String> holders = requireNonNull(syncTime.record(() -> store(bytes, deadline)));
+    if (!wanted.getAsBoolean()) {
+      return Optional.empty();
+    }
     var commit = new Command.Commit(new Block(id, checksum, bytes.length, holders), requests);
     Outcome outcome = requireNonNull(commitTime.record(() -> commitAndMark(commit, deadline)));
     if (outcome.verdicts().isEmpty()) {
       committedBytes.increment(bytes.length);
     }
-    return outcome;
+    return Optional.of(outcome);
   }
 
   /// Without the mark, voters that are restored from backups could forget the commit unnoticed. A

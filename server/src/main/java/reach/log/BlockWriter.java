@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -53,7 +54,11 @@ public final class BlockWriter {
 
   /// One request, and the answer that its block's step leaves for it.
   private record Waiting(
-      BlockParts parts, ChangeRequest request, Deadline deadline, CompletableFuture<Saved> answer) {
+      BlockParts parts,
+      ChangeRequest request,
+      BooleanSupplier senderHasGone,
+      Deadline deadline,
+      CompletableFuture<Saved> answer) {
     /// The catalog refuses a whole block for one request of a restore that has ended.
     boolean goesAlone() {
       return request.needsOwnBlock() || request.effect() instanceof ChangeRequest.Restored;
@@ -79,6 +84,12 @@ public final class BlockWriter {
   /// Saves a change whole, unless its key has been saved already. After a retryable refusal the
   /// change may still appear, whole.
   public Saved append(BlockParts parts, ChangeRequest request, Deadline deadline) {
+    return append(parts, request, () -> false, deadline);
+  }
+
+  /// @param senderHasGone asked just before each commit, which is then made without this change
+  public Saved append(
+      BlockParts parts, ChangeRequest request, BooleanSupplier senderHasGone, Deadline deadline) {
     require(
         parts.slices().length == host.config().sharding().groups(),
         "a batch has a slice per group");
@@ -86,7 +97,7 @@ public final class BlockWriter {
       throw new Refusal(Reason.TOO_LARGE, "a batch takes at most " + MAX_BATCH_BYTES + " bytes");
     }
     manifest.awaitServable(deadline);
-    var waiting = new Waiting(parts, request, deadline, new CompletableFuture<>());
+    var waiting = new Waiting(parts, request, senderHasGone, deadline, new CompletableFuture<>());
     var answer = appendTime.record(() -> blocks.get(waiting, weight(waiting), deadline));
     return host.scheduler().get(requireNonNull(answer), deadline, "the log");
   }
@@ -140,17 +151,35 @@ public final class BlockWriter {
     return block;
   }
 
+  /// Refuses the requests whose senders have gone, and returns whether there were any.
+  private static boolean refuseForsaken(List<Waiting> block) {
+    List<Waiting> forsaken =
+        block.stream().filter(each -> each.senderHasGone().getAsBoolean()).toList();
+    var refusal = new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
+    forsaken.forEach(waiting -> waiting.answer().completeExceptionally(refusal));
+    return !forsaken.isEmpty();
+  }
+
   private void commit(List<Waiting> block) {
+    if (refuseForsaken(block)) {
+      return;
+    }
     Deadline latest =
         block.stream()
             .map(Waiting::deadline)
             .max(Comparator.comparing(Deadline::remaining))
             .orElseThrow();
     Outcome outcome =
-        committer.commit(
-            BlockParts.join(block.stream().map(Waiting::parts).toList()),
-            block.stream().map(Waiting::request).toList(),
-            latest);
+        committer
+            .commit(
+                BlockParts.join(block.stream().map(Waiting::parts).toList()),
+                block.stream().map(Waiting::request).toList(),
+                () -> !refuseForsaken(block),
+                latest)
+            .orElse(null);
+    if (outcome == null) {
+      return;
+    }
     if (outcome.verdicts().isEmpty()) {
       invariant(outcome.number() > 0, "a batch would be acknowledged without a snapshot");
       block.forEach(waiting -> waiting.answer().complete(new Saved(outcome.number(), false)));

@@ -43,6 +43,7 @@ public final class LoadExpiry implements AutoCloseable {
       committer.commit(
           BlockParts.sharing(host.config().sharding().groups(), new Change.Abandon(load)),
           List.of(new ChangeRequest(null, expire)),
+          () -> true,
           host.scheduler().after(Timing.LONG_TIMEOUT));
     }
     return PERIOD;

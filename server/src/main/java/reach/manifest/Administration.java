@@ -1,11 +1,19 @@
 package reach.manifest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
@@ -17,8 +25,18 @@ import reach.runtime.Versioned;
 import reach.sketch.SketchSpec;
 
 /// What an operator asks of the catalog: rollouts, tokens, drains and the cluster's status.
-public record Administration(ManifestClient manifest) {
+public record Administration(ManifestClient manifest, @Nullable Sender sender) {
   private static final Logger LOG = LoggerFactory.getLogger(Administration.class);
+
+  /// The client for whom a setting is changed.
+  ///
+  /// @param credential what it proved its right with
+  public record Sender(ChangeRequest request, String credential, BooleanSupplier hasGone) {}
+
+  /// For reads, and for changes that no client can repeat.
+  public Administration(ManifestClient manifest) {
+    this(manifest, null);
+  }
 
   /// Makes a changed spec govern every later snapshot, unless it equals the one in force. If
   /// another rollout commits first, the change is made again to that one's spec, so neither undoes
@@ -31,6 +49,10 @@ public record Administration(ManifestClient manifest) {
           ActiveSpec current = manifest.head(deadline).specs().getLast();
           SketchSpec spec = change.apply(current.spec());
           if (current.spec().equals(spec)) {
+            if (sender != null) {
+              // It changes nothing now, and nor may a later copy or an earlier request.
+              submitAndMark(new Command.ActivateSpec(current.number(), spec), deadline);
+            }
             return current;
           }
           int number = current.number() + 1;
@@ -55,18 +77,55 @@ public record Administration(ManifestClient manifest) {
     while (random.hasRemaining()) {
       random.putLong(manifest.scheduler().randomLong());
     }
-    String secret = Base64.getUrlEncoder().withoutPadding().encodeToString(random.array());
-    var token = new Token(name, role, Token.digest(secret));
-    manifest.retrying(
-        deadline,
-        Reason.STALE,
-        () -> {
-          long decidedOn = manifest.layout().view().version();
-          checkIssuer.run();
-          return submitAndMark(new Command.AddToken(decidedOn, token), deadline);
-        });
+    String made =
+        manifest.retrying(
+            deadline,
+            Reason.STALE,
+            () -> {
+              long decidedOn = manifest.layout().view().version();
+              checkIssuer.run();
+              String secret = keyedSecret(decidedOn).orElseGet(() -> encode(random.array()));
+              var token = new Token(name, role, Token.digest(secret));
+              submitAndMark(new Command.AddToken(decidedOn, token), deadline);
+              return secret;
+            });
     LOG.info("Made the {} token {}", role.label(), name);
+    return made;
+  }
+
+  /// The secret of the token that another copy of this request made.
+  ///
+  /// @param first that copy's [Verdict#firstSnapshot], which is one more than the view it named
+  public String recallToken(long first) {
+    String secret = keyedSecret(first - 1).orElseThrow();
+    String digest = Token.digest(secret);
+    if (manifest.layout().view().tokens().stream().noneMatch(t -> t.sha256().equals(digest))) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          "this request has made a token, which is revoked by now, or was another operator's");
+    }
     return secret;
+  }
+
+  /// Secrets are stored nowhere, so a keyed request derives its own from its sender's credential,
+  /// and any copy can derive it again. The view makes it differ once the key is used anew.
+  private Optional<String> keyedSecret(long viewVersion) {
+    IdempotencyKey key = sender == null ? null : sender.request().key();
+    if (sender == null || key == null) {
+      return Optional.empty();
+    }
+    try {
+      Mac mac = Mac.getInstance("HmacSHA256");
+      mac.init(new SecretKeySpec(sender.credential().getBytes(UTF_8), mac.getAlgorithm()));
+      String request = key.name() + " " + key.digest() + " " + viewVersion;
+      return Optional.of(encode(mac.doFinal(request.getBytes(UTF_8))));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has HMAC-SHA256", e);
+    }
+  }
+
+  private static String encode(byte[] secret) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
   }
 
   public void revokeToken(String name, Deadline deadline) {
@@ -149,7 +208,10 @@ public record Administration(ManifestClient manifest) {
   /// Commits a change, and marks it if it can. An operator must be able to act on a cluster that is
   /// short of log nodes.
   private Outcome submitAndMark(Command command, Deadline deadline) {
-    Outcome outcome = manifest.submit(command, deadline);
+    if (sender != null && sender.hasGone().getAsBoolean()) {
+      throw new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
+    }
+    Outcome outcome = manifest.submit(command, sender == null ? null : sender.request(), deadline);
     try {
       manifest.writeMark(deadline);
     } catch (Refusal refusal) {

@@ -2,16 +2,50 @@ package reach.manifest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reach.api.Fence;
 
 /// What the catalog must know of one request in a block, since it never reads the block itself. The
 /// names of these types and their fields are a stored format.
 ///
 /// @param effect absent if the request changes only pairs
+/// @param kinds what it does that another change could undo. Absent before release 0.6.0.
+/// @param noAddsSince a mark of the [FenceTable]. The request is `STALE` if pairs were added since.
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record ChangeRequest(@Nullable IdempotencyKey key, @Nullable Effect effect) {
+public record ChangeRequest(
+    @Nullable IdempotencyKey key,
+    @Nullable Effect effect,
+    @Nullable List<Kind> kinds,
+    @Nullable Fence fence,
+    @Nullable Long noAddsSince) {
   /// A request with no key that changes only pairs.
   public static final ChangeRequest PLAIN = new ChangeRequest(null, null);
+
+  /// A request that no fence bars, and that bars no other.
+  public ChangeRequest(@Nullable IdempotencyKey key, @Nullable Effect effect) {
+    this(key, effect, null, null, null);
+  }
+
+  /// A way to change the cluster whose order matters.
+  public enum Kind {
+    ADDS,
+    REMOVES,
+    /// Changes the spec, a token or a drain.
+    SETS;
+
+    Kind undoes() {
+      return switch (this) {
+        case ADDS -> REMOVES;
+        case REMOVES -> ADDS;
+        case SETS -> SETS;
+      };
+    }
+  }
+
+  public ChangeRequest unlessAddedSince(long mark) {
+    return new ChangeRequest(key, effect, kinds, fence, mark);
+  }
 
   /// What a request changes in the manifest.
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")

@@ -4,13 +4,14 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reach.base.Reason;
 import reach.cluster.Member;
 import reach.sketch.SketchSpec;
 
 /// A record in the catalog's log. The names of these types and their fields are a stored format.
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 public sealed interface Command {
-  /// Changes nothing, so its outcome is a linearizable read.
+  /// Changes nothing, so its outcome is a linearizable read. Its number is the fences' mark.
   record Read() implements Command {}
 
   /// Numbers a block as the next snapshot, unless one of its requests is a replay or is refused, or
@@ -21,8 +22,12 @@ public sealed interface Command {
   record Commit(Block block, @Nullable List<ChangeRequest> requests) implements Command {}
 
   /// Changes nothing. The outcome has the verdict that the request would get now, and the contents
-  /// of the open load that it would end.
+  /// of the open load that it would end. Its number is the fences' mark.
   record Judge(ChangeRequest request) implements Command {}
+
+  /// Refuses every later copy of a keyed request, unless its key has a verdict already. The outcome
+  /// has that verdict.
+  record Refuse(IdempotencyKey key, Reason reason) implements Command {}
 
   /// Records that no disk holds pairs that were erased at or before a snapshot, unless a boot or a
   /// placement has changed since `epoch`.

@@ -8,14 +8,21 @@ import org.jspecify.annotations.Nullable;
 /// @param viewVersion the view that the sender has; the outcome carries a newer one
 /// @param rules which rules judge the command. A log must replay to the state that it first gave,
 ///   so a stricter rule applies only to the commands that were sent under it. Absent before 0.6.0.
+/// @param request the client's request for a change of a setting. The command applies only if the
+///   catalog judges that new.
 public record Envelope(
     long viewVersion,
     Command command,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer rules) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer rules,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ChangeRequest request) {
   private static final int RULES = 2;
 
   public Envelope(long viewVersion, Command command) {
-    this(viewVersion, command, RULES);
+    this(viewVersion, command, RULES, null);
+  }
+
+  Envelope serving(@Nullable ChangeRequest asked) {
+    return new Envelope(viewVersion, command, rules, asked);
   }
 
   /// Whether release 0.6.0 or a later one sent it.

@@ -15,12 +15,13 @@ import reach.base.Reason;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
-/// The idempotency keys of recent commits, oldest first.
+/// The idempotency keys of recent requests, oldest first, and how each request ended.
 ///
 /// In a checkpoint it is a count, and for each key three 8-byte hashes, and then as varints how
-/// much its snapshot and its time exceed those of the key before.
+/// much its snapshot, its time and its mark exceed those of the key before, and its ending. Then
+/// comes the mark of the newest forgotten key. Releases before 0.6.0 wrote no marks or endings.
 final class KeyTable {
-  /// They take 54 MB of a checkpoint, which must fit in one message.
+  /// They take 58 MB of a checkpoint, which must fit in one message.
   static final int MAX_KEYS = 2_000_000;
 
   /// Clients are promised an hour, and ten minutes when the table is full. They count from their
@@ -32,9 +33,22 @@ final class KeyTable {
   private static final int MIN_WIRE_BYTES = 26;
   private static final int TABLES = 64;
 
-  private record Entry(long high, long low, long digest, long snapshot, long timeMillis) {
-    Entry(IdempotencyKey key, long snapshot, long timeMillis) {
-      this(key.high(), key.low(), key.digest(), snapshot, timeMillis);
+  /// The refusals that may depend on the moment at which a copy is judged. The order is stored.
+  static final List<Reason> REMEMBERED =
+      List.of(Reason.MALFORMED, Reason.NOT_FOUND, Reason.CONFLICT, Reason.TOO_LARGE);
+
+  /// When a request ended.
+  ///
+  /// @param mark of the [FenceTable]
+  record Moment(long snapshot, long timeMillis, long mark) {}
+
+  /// @param ending 0 if the request made the snapshot. An odd one is twice an index of
+  ///   [#REMEMBERED] plus one, and an even one is twice the number that a setting was answered
+  ///   with.
+  private record Entry(
+      long high, long low, long digest, long snapshot, long timeMillis, long mark, int ending) {
+    Entry(IdempotencyKey key, Moment at, int ending) {
+      this(key.high(), key.low(), key.digest(), at.snapshot, at.timeMillis, at.mark, ending);
     }
   }
 
@@ -61,9 +75,17 @@ final class KeyTable {
   private final List<ObjectOpenCustomHashSet<Entry>> byName =
       Stream.generate(() -> new ObjectOpenCustomHashSet<>(new ByName())).limit(TABLES).toList();
 
+  private long forgottenThrough;
+
   /// @param joining how many keys would be added, this one included
   Verdict judge(IdempotencyKey key, int joining, long nowMillis) {
-    Entry first = tableOf(key.high()).get(new Entry(key, 0, 0));
+    Entry refused = find(refusalOf(key));
+    if (refused != null) {
+      return Verdict.refuse(
+          REMEMBERED.get(refused.ending() / 2),
+          "this request was refused before under this Idempotency-Key; to have it judged again, use a new key");
+    }
+    Entry first = find(key);
     if (first == null) {
       return hasRoomFor(joining, nowMillis)
           ? Verdict.NEW
@@ -72,10 +94,24 @@ final class KeyTable {
               "the cluster has had two million idempotency keys in ten minutes; send fewer, larger batches");
     }
     return first.digest() == key.digest()
-        ? Verdict.replay(first.snapshot())
+        ? Verdict.replay(first.ending() == 0 ? first.snapshot() : first.ending() / 2)
         : Verdict.refuse(
             Reason.KEY_REUSED,
             "this Idempotency-Key was used for a request with another path, query or body");
+  }
+
+  private @Nullable Entry find(IdempotencyKey key) {
+    return tableOf(key.high()).get(new Entry(key.high(), key.low(), 0, 0, 0, 0, 0));
+  }
+
+  /// A refusal is filed under the key and the request together, so the key stays free for another.
+  private static IdempotencyKey refusalOf(IdempotencyKey key) {
+    return new IdempotencyKey(key.high() ^ key.digest(), ~key.low(), key.digest());
+  }
+
+  /// The mark of the newest key that is forgotten.
+  long forgottenThrough() {
+    return forgottenThrough;
   }
 
   private boolean hasRoomFor(int joining, long nowMillis) {
@@ -88,10 +124,25 @@ final class KeyTable {
     return true;
   }
 
-  /// Adds a key that was judged new.
-  void add(IdempotencyKey key, long snapshot, long nowMillis) {
-    var entry = new Entry(key, snapshot, nowMillis);
-    invariant(tableOf(key.high()).add(entry), "a key would take effect twice");
+  /// Adds a key that was judged new, and whose request has made a snapshot.
+  void add(IdempotencyKey key, Moment at) {
+    add(new Entry(key, at, 0));
+  }
+
+  /// The same for a request that has changed a setting.
+  ///
+  /// @param number positive; a replay gets it in place of a snapshot
+  void addSetting(IdempotencyKey key, Moment at, int number) {
+    add(new Entry(key, at, 2 * number));
+  }
+
+  /// The same for a request that is refused for good.
+  void addRefusal(IdempotencyKey key, Moment at, Reason reason) {
+    add(new Entry(refusalOf(key), at, 2 * REMEMBERED.indexOf(reason) + 1));
+  }
+
+  private void add(Entry entry) {
+    invariant(tableOf(entry.high()).add(entry), "a key would take effect twice");
     entries.addLast(entry);
     if (entries.size() > MAX_KEYS) {
       removeOldest();
@@ -107,6 +158,7 @@ final class KeyTable {
   private void removeOldest() {
     Entry oldest = entries.removeFirst();
     tableOf(oldest.high()).remove(oldest);
+    forgottenThrough = oldest.mark();
   }
 
   private ObjectOpenCustomHashSet<Entry> tableOf(long high) {
@@ -116,36 +168,49 @@ final class KeyTable {
   /// Returns what writes the keys as they are now, whatever changes meanwhile.
   Consumer<WireWriter> capture() {
     var copy = new ArrayList<>(entries);
-    return out -> write(copy, out);
+    long forgotten = forgottenThrough;
+    return out -> {
+      write(copy, out);
+      out.writeVarint(forgotten);
+    };
   }
 
   private static void write(List<Entry> entries, WireWriter out) {
     out.writeVarint(entries.size());
     long snapshot = 0;
     long timeMillis = 0;
+    long mark = 0;
     for (Entry entry : entries) {
       out.writeLong(entry.high());
       out.writeLong(entry.low());
       out.writeLong(entry.digest());
       out.writeVarint(entry.snapshot() - snapshot);
       out.writeVarint(entry.timeMillis() - timeMillis);
+      out.writeVarint(entry.mark() - mark);
+      out.writeVarint(entry.ending());
+      mark = entry.mark();
       snapshot = entry.snapshot();
       timeMillis = entry.timeMillis();
     }
   }
 
-  static KeyTable read(WireReader in) {
+  /// @param hasEndings false for what releases before 0.6.0 wrote
+  static KeyTable read(WireReader in, boolean hasEndings) {
     var table = new KeyTable();
     int count = in.readCount(MIN_WIRE_BYTES);
     table.byName.forEach(part -> part.ensureCapacity(count / TABLES));
     long snapshot = 0;
     long timeMillis = 0;
+    long mark = 0;
     for (int i = 0; i < count; i++) {
       var key = new IdempotencyKey(in.readLong(), in.readLong(), in.readLong());
       snapshot += in.readVarint();
       timeMillis += in.readVarint();
-      table.add(key, snapshot, timeMillis);
+      mark += hasEndings ? in.readVarint() : 0;
+      int ending = hasEndings ? (int) in.readVarint() : 0;
+      table.add(new Entry(key, new Moment(snapshot, timeMillis, mark), ending));
     }
+    table.forgottenThrough = hasEndings ? in.readVarint() : 0;
     return table;
   }
 }

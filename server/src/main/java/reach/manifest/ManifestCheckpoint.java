@@ -16,11 +16,13 @@ import reach.wire.WireWriter;
 ///
 ///     varint   format version
 ///     bytes    the body: [Fields] as length-prefixed JSON, the [BlockLog], the [RequestTables]
-///     4        CRC32C of the body
+///     4        CRC32C of the body, plus the version from version 3 on
 ///
-/// Version 1, which release 0.3.0 wrote, lacks the request tables.
+/// Version 1, which release 0.3.0 wrote, lacks the request tables. Version 2, of 0.4.0 and 0.5.0,
+/// lacks the fences and the keys' endings.
 record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+  private static final int VERSION_WITHOUT_FENCES = 2;
   private static final int VERSION_WITHOUT_REQUESTS = 1;
 
   /// The parts that are small enough for JSON. Their names are a stored format.
@@ -42,23 +44,32 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
       var out = new WireWriter(bytes.length + 32);
       out.writeVarint(VERSION);
       out.writeBytes(bytes);
-      out.writeInt(Checksum.of(bytes));
+      out.writeInt(checksum(bytes, VERSION));
       return out.toBytes();
     };
   }
 
   static ManifestCheckpoint read(byte[] checkpoint) {
     var in = new WireReader(checkpoint);
-    boolean old = checkpoint.length > 0 && checkpoint[0] == VERSION_WITHOUT_REQUESTS;
-    in.expectVersion("the manifest's checkpoint", old ? VERSION_WITHOUT_REQUESTS : VERSION);
+    int version =
+        checkpoint.length == 0
+            ? VERSION
+            : Math.clamp(checkpoint[0], VERSION_WITHOUT_REQUESTS, VERSION);
+    in.expectVersion("the manifest's checkpoint", version);
     byte[] bytes = in.readBytes();
-    if (in.readInt() != Checksum.of(bytes)) {
+    if (in.readInt() != checksum(bytes, version)) {
       throw new Refusal(Reason.DAMAGED, "the manifest's checkpoint fails its checksum");
     }
     var body = new WireReader(bytes);
     return new ManifestCheckpoint(
         Json.read(body.readBytes(), Fields.class),
         BlockLog.read(body),
-        old ? new RequestTables() : RequestTables.read(body));
+        version == VERSION_WITHOUT_REQUESTS
+            ? new RequestTables()
+            : RequestTables.read(body, version > VERSION_WITHOUT_FENCES));
+  }
+
+  private static int checksum(byte[] body, int version) {
+    return Checksum.of(body) + (version > VERSION_WITHOUT_FENCES ? version : 0);
   }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -40,6 +41,7 @@ public final class ManifestClient implements ManifestReader {
   private final Hedger hedger;
   private final DeputyCalls deputies;
   private final Coalescer.Read<Head> head;
+  private final Coalescer.Read<Long> fenceMark;
   private final Member self;
   private final CommitMarker marker;
   private final Watermark newest = new Watermark(0);
@@ -73,6 +75,7 @@ public final class ManifestClient implements ManifestReader {
     tokensExpiry = bulletinExpiry;
     leaderHeardNanos = scheduler.clock().nanos();
     head = Coalescer.sharing(scheduler, "the catalog", this::readHead);
+    fenceMark = Coalescer.sharing(scheduler, "the catalog", () -> read().number());
   }
 
   @Override
@@ -80,11 +83,21 @@ public final class ManifestClient implements ManifestReader {
     return retrying(deadline, Reason.UNAVAILABLE, () -> head.get(deadline));
   }
 
+  /// A linearizable read of the mark by which fences tell time.
+  public long fenceMark(Deadline deadline) {
+    return retrying(deadline, Reason.UNAVAILABLE, () -> fenceMark.get(deadline));
+  }
+
   private Head readHead() {
+    Outcome outcome = read();
+    return new Head(outcome.progress().snapshot(), outcome.progress().horizon(), outcome.specs());
+  }
+
+  private Outcome read() {
     Deadline expiry = scheduler.after(TOKENS_TRUSTED);
     Outcome outcome = submit(new Command.Read(), scheduler.after(Timing.ATTEMPT_TIMEOUT));
     tokensExpiry = expiry;
-    return new Head(outcome.progress().snapshot(), outcome.progress().horizon(), outcome.specs());
+    return outcome;
   }
 
   @Override
@@ -162,7 +175,12 @@ public final class ManifestClient implements ManifestReader {
 
   /// Commits a command, and rethrows the manifest's refusal of it.
   public Outcome submit(Command command, Deadline deadline) {
-    byte[] request = Versioned.write(new Envelope(layout.view().version(), command));
+    return submit(command, null, deadline);
+  }
+
+  /// @param asked the client's request that the command serves; see [Envelope]
+  Outcome submit(Command command, @Nullable ChangeRequest asked, Deadline deadline) {
+    byte[] request = Versioned.write(new Envelope(layout.view().version(), command).serving(asked));
     Outcome outcome = Versioned.read(catalog.submit(request, deadline), Outcome.class);
     learn(outcome.progress(), Optional.ofNullable(outcome.view()));
     hadOutcome = true;
@@ -177,14 +195,27 @@ public final class ManifestClient implements ManifestReader {
   /// acknowledge.
   public Outcome judge(ChangeRequest request, Deadline deadline) {
     Outcome outcome = submit(new Command.Judge(request), deadline);
-    Verdict verdict = outcome.verdicts().getFirst();
-    if (verdict.refused() != null) {
-      throw new Refusal(verdict.refused(), verdict.detail());
-    }
-    if (verdict.firstSnapshot() > 0) {
+    if (outcome.verdicts().getFirst().orRefuse() > 0) {
       markCommits(deadline);
     }
     return outcome;
+  }
+
+  /// Makes every copy of a keyed request end alike, where this one has met a refusal. If another
+  /// copy has succeeded, it returns that one's [Verdict#firstSnapshot]. Otherwise it throws the
+  /// refusal, which the catalog then gives to all later copies.
+  public long settle(IdempotencyKey key, Refusal refusal, Supplier<Deadline> time) {
+    if (!KeyTable.REMEMBERED.contains(refusal.reason())) {
+      throw refusal;
+    }
+    Deadline deadline = time.get();
+    Verdict earlier =
+        submit(new Command.Refuse(key, refusal.reason()), deadline).verdicts().getFirst();
+    markCommits(deadline);
+    if (earlier.equals(Verdict.NEW) || earlier.refused() == refusal.reason()) {
+      throw refusal;
+    }
+    return earlier.orRefuse();
   }
 
   /// The committed blocks after a snapshot, from the leader's memory.

@@ -66,7 +66,8 @@ public final class ManifestMachine implements StateMachine {
 
   @Override
   public boolean isRead(byte[] command) {
-    return decode(command).command() instanceof Command.Read;
+    Envelope envelope = decode(command);
+    return envelope.command() instanceof Command.Read && envelope.request() == null;
   }
 
   @Override
@@ -82,7 +83,11 @@ public final class ManifestMachine implements StateMachine {
     Progress before = progress();
     long viewBefore = layout.view().version();
     try {
-      Result result = apply(envelope.command(), envelope.strict());
+      ChangeRequest asked = envelope.request();
+      Result result =
+          asked == null
+              ? apply(envelope.command(), envelope.strict())
+              : applyOnce(envelope.command(), asked);
       invariant(
           progress().includes(before) && layout.view().version() >= viewBefore,
           "a command took the manifest back");
@@ -129,10 +134,35 @@ public final class ManifestMachine implements StateMachine {
             newer));
   }
 
+  /// Changes a setting for a client. A copy of a request that has succeeded is refused here, and
+  /// learns of that success when it settles its refusal.
+  private Result applyOnce(Command command, ChangeRequest asked) {
+    long number =
+        switch (command) {
+          case Command.ActivateSpec activate -> activate.number();
+          case Command.AddToken add -> add.viewVersion() + 1;
+          case Command.RevokeToken _, Command.SetDraining _ -> 1;
+          default -> 0;
+        };
+    require(number > 0 && number < 1 << 30 && asked.effect() == null, "this is no setting");
+    if (requests.judge(List.of(asked), timeline.timeMillis()).getFirst().orRefuse() > 0) {
+      throw new Refusal(Reason.CONFLICT, "this request has taken effect already");
+    }
+    Result result = apply(command, true);
+    requests.addSetting(asked, (int) number, log.snapshot(), timeline.timeMillis());
+    return result;
+  }
+
   /// @param strict see [Envelope#strict]
   private Result apply(Command command, boolean strict) {
     switch (command) {
-      case Command.Read() -> {}
+      case Command.Read() -> {
+        return Result.of(requests.fences().mark());
+      }
+      case Command.Refuse(IdempotencyKey key, Reason reason) -> {
+        Verdict earlier = requests.refuse(key, reason, log.snapshot(), timeline.timeMillis());
+        return new Result(0, List.of(earlier), null);
+      }
       case Command.Commit(Block block, var asked) -> {
         return commit(block, asked == null ? List.of() : asked, strict);
       }
@@ -148,7 +178,7 @@ public final class ManifestMachine implements StateMachine {
         return Result.of(requests.erasures().purgedThrough());
       }
       case Command.ActivateSpec(int number, SketchSpec spec) -> {
-        return Result.of(activate(number, spec));
+        return Result.of(activate(number, spec, strict));
       }
       case Command.Tick(long from, long to, int pinSeconds) -> {
         if (from == timeline.timeMillis() && to > from) {
@@ -220,7 +250,8 @@ public final class ManifestMachine implements StateMachine {
         request.effect() instanceof ChangeRequest.CloseLoad closing
             ? requests.loads().contents(closing.load()).orElse(null)
             : null;
-    return new Result(0, requests.judge(List.of(request), timeline.timeMillis()), load);
+    return new Result(
+        requests.fences().mark(), requests.judge(List.of(request), timeline.timeMillis()), load);
   }
 
   /// The first spec comes from the log, so that a build with other defaults replays it alike.
@@ -235,7 +266,7 @@ public final class ManifestMachine implements StateMachine {
   }
 
   /// The spec begins with an empty snapshot. Solvers rely on that to notice it in the stream.
-  private long activate(int number, SketchSpec spec) {
+  private long activate(int number, SketchSpec spec, boolean strict) {
     for (ActiveSpec active : timeline.specs()) {
       if (active.number() == number && active.spec().equals(spec)) {
         return active.sinceSnapshot();
@@ -244,7 +275,7 @@ public final class ManifestMachine implements StateMachine {
     if (number != timeline.specs().getLast().number() + 1) {
       throw new Refusal(Reason.STALE, "another rollout took spec number " + number);
     }
-    timeline = timeline.with(new ActiveSpec(number, log.snapshot() + 1, spec));
+    timeline = timeline.with(new ActiveSpec(number, log.snapshot() + 1, spec), strict);
     return log.appendEmpty();
   }
 

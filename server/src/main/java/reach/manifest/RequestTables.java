@@ -5,13 +5,14 @@ import static reach.base.Checks.require;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import reach.base.Reason;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
 /// What the manifest keeps of the requests in its blocks, by which it judges the next ones.
-record RequestTables(KeyTable keys, LoadTable loads, ErasureTable erasures) {
+record RequestTables(KeyTable keys, LoadTable loads, ErasureTable erasures, FenceTable fences) {
   RequestTables() {
-    this(new KeyTable(), new LoadTable(), new ErasureTable());
+    this(new KeyTable(), new LoadTable(), new ErasureTable(), new FenceTable());
   }
 
   /// A verdict for each request of one block. It changes nothing.
@@ -36,6 +37,10 @@ record RequestTables(KeyTable keys, LoadTable loads, ErasureTable erasures) {
     if (!byKey.equals(Verdict.NEW)) {
       return byKey;
     }
+    Verdict byFence = fences.judge(request, keys.forgottenThrough());
+    if (!byFence.equals(Verdict.NEW)) {
+      return byFence;
+    }
     return switch (request.effect()) {
       case null -> Verdict.NEW;
       case ChangeRequest.Erase _, ChangeRequest.Restored _ -> Verdict.NEW;
@@ -47,8 +52,9 @@ record RequestTables(KeyTable keys, LoadTable loads, ErasureTable erasures) {
 
   /// Records a request that was judged new, and has been committed.
   void add(ChangeRequest request, long snapshot, long nowMillis) {
+    fences.add(request);
     if (request.key() != null) {
-      keys.add(request.key(), snapshot, nowMillis);
+      keys.add(request.key(), moment(snapshot, nowMillis));
     }
     switch (request.effect()) {
       case null -> {}
@@ -60,15 +66,46 @@ record RequestTables(KeyTable keys, LoadTable loads, ErasureTable erasures) {
     }
   }
 
+  /// Records a request that was judged new, and has changed a setting.
+  void addSetting(ChangeRequest request, int number, long snapshot, long nowMillis) {
+    fences.add(request);
+    if (request.key() != null) {
+      keys.addSetting(request.key(), moment(snapshot, nowMillis), number);
+    }
+  }
+
+  /// Refuses every later copy of a request, unless its key has a verdict already.
+  ///
+  /// @return that verdict, or [Verdict#NEW]
+  Verdict refuse(IdempotencyKey key, Reason reason, long snapshot, long nowMillis) {
+    require(KeyTable.REMEMBERED.contains(reason), "such a refusal is not remembered");
+    Verdict earlier = keys.judge(key, 1, nowMillis);
+    if (earlier.equals(Verdict.NEW)) {
+      fences.add(new ChangeRequest(key, null, List.of(), null, null));
+      keys.addRefusal(key, moment(snapshot, nowMillis), reason);
+    }
+    return earlier;
+  }
+
+  private KeyTable.Moment moment(long snapshot, long nowMillis) {
+    return new KeyTable.Moment(snapshot, nowMillis, fences.mark());
+  }
+
   /// Returns what writes the tables as they are now, whatever changes meanwhile.
   Consumer<WireWriter> capture() {
     var others = new WireWriter();
     loads.write(others);
     erasures.write(others);
+    fences.write(others);
     return keys.capture().andThen(out -> out.writeRaw(others.toBytes()));
   }
 
-  static RequestTables read(WireReader in) {
-    return new RequestTables(KeyTable.read(in), LoadTable.read(in), ErasureTable.read(in));
+  /// @param hasFences false for what releases before 0.6.0 wrote
+  static RequestTables read(WireReader in, boolean hasFences) {
+    return new RequestTables(
+        KeyTable.read(in, hasFences),
+        LoadTable.read(in),
+        ErasureTable.read(in),
+        hasFences ? FenceTable.read(in) : new FenceTable());
   }
 }

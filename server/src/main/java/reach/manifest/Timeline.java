@@ -51,14 +51,24 @@ record Timeline(long timeMillis, long horizon, List<Sample> marks, List<ActiveSp
     return new Timeline(timeMillis, snapshot, List.of(), List.of(spec));
   }
 
-  Timeline with(ActiveSpec spec) {
-    if (specs.size() >= MAX_SPECS) {
+  /// @param mayRollBack whether a spec that is kept already may come back past [#MAX_SPECS]. At
+  ///   twice that many, the oldest spec's pins expire to make room.
+  Timeline with(ActiveSpec spec, boolean mayRollBack) {
+    boolean rollsBack = mayRollBack && specs.stream().anyMatch(s -> s.spec().equals(spec.spec()));
+    if (specs.size() >= MAX_SPECS && !rollsBack) {
       throw new Refusal(
           Reason.OVERLOADED,
-          MAX_SPECS + " sketch specs can still be pinned; wait for one to expire");
+          MAX_SPECS
+              + " sketch specs can still be pinned; wait for one to expire, or roll back to one of them");
     }
     var more = new ArrayList<>(specs);
     more.add(spec);
-    return new Timeline(timeMillis, horizon, marks, List.copyOf(more));
+    if (more.size() <= 2 * MAX_SPECS) {
+      return new Timeline(timeMillis, horizon, marks, List.copyOf(more));
+    }
+    more.removeFirst();
+    long oldest = Math.max(horizon, more.getFirst().sinceSnapshot());
+    var later = marks.stream().filter(mark -> mark.snapshot() >= oldest).toList();
+    return new Timeline(timeMillis, oldest, later, List.copyOf(more));
   }
 }

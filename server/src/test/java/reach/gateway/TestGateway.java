@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
@@ -36,6 +37,7 @@ import reach.backup.JobStatus;
 import reach.backup.Order;
 import reach.base.Deadline;
 import reach.base.Json;
+import reach.base.Reason;
 import reach.base.Refusal;
 import reach.change.Change;
 import reach.change.SliceFormat;
@@ -95,6 +97,8 @@ final class TestGateway implements AutoCloseable, Queries {
   volatile Runnable beforeTokenIsAdded = () -> {};
   volatile Runnable beforeAnswer = () -> {};
   volatile Runnable beforeAppend = () -> {};
+  volatile Runnable beforeTotal = () -> {};
+  final RoaringBitmap empty = new RoaringBitmap();
 
   private final AtomicLong nonces = new AtomicLong();
   private final HttpClient client =
@@ -282,10 +286,12 @@ final class TestGateway implements AutoCloseable, Queries {
     return new SegmentList(7, 1, List.of(new SegmentList.Entry("a", 120)));
   }
 
-  /// Every segment has [#segmentSize] pairs.
+  /// Every segment has [#segmentSize] pairs, unless it is [#empty].
   @Override
   public SizeQuery.Total total(RoaringBitmap segments, Deadline deadline) {
-    return new SizeQuery.Total(segments, segments.getLongCardinality() * segmentSize);
+    beforeTotal.run();
+    RoaringBitmap present = RoaringBitmap.andNot(segments, empty);
+    return new SizeQuery.Total(present, present.getLongCardinality() * segmentSize);
   }
 
   @Override
@@ -301,10 +307,14 @@ final class TestGateway implements AutoCloseable, Queries {
     beforeAnswer.run();
   }
 
-  private Saved append(BlockParts parts, ChangeRequest request, Deadline deadline) {
+  private Saved append(
+      BlockParts parts, ChangeRequest request, BooleanSupplier senderHasGone, Deadline deadline) {
     leftToAppend = deadline.remaining();
     beforeAppend.run();
     deadline.check("the log");
+    if (senderHasGone.getAsBoolean()) {
+      throw new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
+    }
     var id = new BlockId(machine.progress().timeMillis(), nonces.incrementAndGet());
     var commit = new Command.Commit(new Block(id, 0, 1, List.of("n0")), List.of(request));
     Outcome outcome =

@@ -69,7 +69,9 @@ final class CommandFuzzTest {
 
   private static List<JsonNode> goldenCommands() throws IOException {
     List<JsonNode> commands = new ArrayList<>();
-    for (String file : List.of("commands-v1.jsonl", "requests-v2.jsonl", "history-v1.jsonl")) {
+    for (String file :
+        List.of(
+            "commands-v1.jsonl", "requests-v2.jsonl", "requests-v3.jsonl", "history-v1.jsonl")) {
       Files.readAllLines(GOLDEN.resolve(file))
           .forEach(line -> commands.add(Json.MAPPER.readTree(line)));
     }

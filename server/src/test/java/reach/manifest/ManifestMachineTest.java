@@ -76,7 +76,7 @@ class ManifestMachineTest {
   @Test
   void aBlockThatAnOlderReleaseCommittedOnADrainingNodeKeepsItsSnapshot() {
     apply(new Command.SetDraining(0, "n2", true));
-    machine.apply(Versioned.write(new Envelope(0, commit(1, 11), null)));
+    machine.apply(Versioned.write(new Envelope(0, commit(1, 11), null, null)));
     assertThat(machine.progress().snapshot()).isEqualTo(1);
   }
 
@@ -211,8 +211,11 @@ class ManifestMachineTest {
     restored.restore(goldenCheckpoint());
     assertThat(restored.state()).usingRecursiveComparison().isEqualTo(machine.state());
     replay("requests-v2.jsonl");
+    restored.restore(HexFormat.of().parseHex(golden("checkpoint-v2.hex").replace("\n", "")));
+    assertThat(restored.save()).isEqualTo(machine.save());
+    replay("requests-v3.jsonl");
     assertThat(HexFormat.of().formatHex(machine.save()))
-        .isEqualTo(golden("checkpoint-v2.hex").replace("\n", ""));
+        .isEqualTo(golden("checkpoint-v3.hex").replace("\n", ""));
     restored.restore(machine.save());
     assertThat(restored.save()).isEqualTo(machine.save());
   }

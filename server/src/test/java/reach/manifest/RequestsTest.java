@@ -87,7 +87,8 @@ class RequestsTest {
   void aFullTableRefusesRatherThanForgetAKeyUnderTenMinutesOld() {
     var keys = new KeyTable();
     LongStream.range(0, KeyTable.MAX_KEYS)
-        .forEach(name -> keys.add(new IdempotencyKey(0, name, 0), name + 1, 0));
+        .forEach(
+            name -> keys.add(new IdempotencyKey(0, name, 0), new KeyTable.Moment(name + 1, 0, 0)));
     var first = new IdempotencyKey(0, 0, 0);
     var next = new IdempotencyKey(1, 0, 0);
     long tenMinutes = Duration.ofMinutes(10).toMillis();
@@ -95,7 +96,7 @@ class RequestsTest {
     assertThat(keys.judge(next, 1, tenMinutes).refused()).isEqualTo(Reason.OVERLOADED);
     assertThat(keys.judge(first, 1, tenMinutes)).isEqualTo(Verdict.replay(1));
     assertThat(keys.judge(next, 1, KeyTable.LEAST_MILLIS)).isEqualTo(Verdict.NEW);
-    keys.add(next, KeyTable.MAX_KEYS + 1, KeyTable.LEAST_MILLIS);
+    keys.add(next, new KeyTable.Moment(KeyTable.MAX_KEYS + 1, KeyTable.LEAST_MILLIS, 0));
     assertThat(keys.judge(first, 1, KeyTable.LEAST_MILLIS)).isEqualTo(Verdict.NEW);
     assertThat(keys.judge(new IdempotencyKey(0, 1, 0), 1, KeyTable.LEAST_MILLIS))
         .isEqualTo(Verdict.replay(2));

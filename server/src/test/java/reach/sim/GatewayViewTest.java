@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import reach.base.Deadline;
@@ -67,6 +68,34 @@ class GatewayViewTest {
   @Test
   void concurrentBatchesShareABlock() {
     play(cluster -> assertThat(flood(cluster, 200, FakeStore.slice(1))).containsOnly(1L, 2L));
+  }
+
+  @Test
+  void aBatchWhoseSenderGoesWhileItsBlockIsStoredIsLeftOutOfTheCommit() {
+    play(
+        cluster -> {
+          SimNode gateway = cluster.nodes.getFirst();
+          var outcomes = new ArrayList<>();
+          for (int batch = 0; batch < 3; batch++) {
+            var looks = new AtomicInteger(batch == 1 ? 0 : -100);
+            gateway.process.spawn(
+                () -> {
+                  try {
+                    var parts = BlockParts.of(new byte[][] {FakeStore.slice(1)});
+                    gateway.writer.append(
+                        parts,
+                        ChangeRequest.PLAIN,
+                        () -> looks.incrementAndGet() > 1,
+                        soon(gateway));
+                    outcomes.add("saved");
+                  } catch (Refusal refusal) {
+                    outcomes.add(refusal.reason());
+                  }
+                });
+          }
+          cluster.await("every outcome", () -> outcomes.size() == 3);
+          assertThat(outcomes).containsExactlyInAnyOrder("saved", "saved", Reason.UNAVAILABLE);
+        });
   }
 
   @Test

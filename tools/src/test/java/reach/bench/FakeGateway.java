@@ -37,6 +37,7 @@ final class FakeGateway implements AutoCloseable {
     this.bug = bug;
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/v1/snapshot", http -> reply(http, 200, Map.of("snapshot", snapshot)));
+    server.createContext("/v1/fence", http -> reply(http, 200, Map.of("mark", snapshot)));
     server.createContext("/v1/batches", this::ingest);
     server.createContext("/v1/plans", this::plan);
     server.start();

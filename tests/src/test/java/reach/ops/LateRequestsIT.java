@@ -1,0 +1,146 @@
+package reach.ops;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import reach.base.Json;
+import reach.faults.TestPorts;
+
+/// A proxy holds a change until its sender has gone and a later change is acknowledged. The senders
+/// are the `load` command, and the Kafka consumer over a stand-in for Kafka's library.
+class LateRequestsIT extends WithCluster {
+  private final List<Process> senders = new ArrayList<>();
+  private URI gateway;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    up("--nodes", 1, "--port", TestPorts.reserve()).succeeded();
+    gateway = folder().blueprint().urls().getFirst();
+    ingest("s");
+  }
+
+  @AfterEach
+  void stopSenders() {
+    senders.forEach(Process::destroyForcibly);
+  }
+
+  @Test
+  void aKilledLoadUndoesNoLaterOne() throws Exception {
+    Path pairs = Files.writeString(temp.resolve("pairs.csv"), "segment,household\ns,late\n");
+    for (boolean removes : List.of(false, true)) {
+      try (var proxy = new HoldingProxy(gateway)) {
+        var load =
+            new ProcessBuilder(
+                Outcome.LAUNCHER.toString(),
+                "load",
+                "--url",
+                proxy.url().toString(),
+                "--dir",
+                dir().toString(),
+                pairs.toString());
+        if (removes) {
+          load.command().add("--remove");
+        }
+        Process first = launch(load);
+        await().atMost(WAIT).until(proxy::holds);
+        first.destroyForcibly().waitFor();
+        (removes ? run("load", pairs) : run("load", "--remove", pairs)).succeeded();
+
+        assertThat(proxy.release()).isEqualTo(412);
+        assertThat(count("s")).isEqualTo(removes ? 3 : 2);
+      }
+    }
+  }
+
+  @Test
+  void aConsumerThatLostItsPartitionUndoesNothingOfItsSuccessors() throws Exception {
+    try (var proxy = new HoldingProxy(gateway)) {
+      publish(Stream.of(message("s", "late", "add")));
+      Process slow = consumer(proxy.url());
+      await().atMost(WAIT).until(proxy::holds);
+      publish(Stream.of(message("s", "late", "remove")));
+      consumer(gateway);
+      awaitOffset(2);
+
+      assertThat(proxy.release()).isEqualTo(412);
+      await().atMost(WAIT).until(() -> !slow.isAlive());
+      assertThat(count("s")).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void theConsumerDropsOnlyMessagesThatAreBadThemselves() throws Exception {
+    List<String> ids = IntStream.range(0, 2_500).mapToObj(n -> new UUID(-1, n).toString()).toList();
+    String spaced = "v/a\u3000b\u00a0c\u200cd";
+    publish(
+        Stream.of(
+            message("odd", ids.getFirst().toUpperCase(Locale.ROOT), "add"),
+            "[".repeat(100_000),
+            "{\"segment\": \"good\", \"household\": \"\\ud800\", \"op\": \"add\"}",
+            message("good", "two\nlines", "add"),
+            message("good", "long".repeat(100), "add"),
+            message("good", "1234.0", "add"),
+            message("good", "h", "neither"),
+            message(spaced, "h", "add")));
+    publish(ids.stream().map(id -> message("good", id, "add")));
+    consumer(gateway);
+    awaitOffset(2_508);
+
+    assertThat(count("good")).isEqualTo(2_500);
+    assertThat(count("good", "odd")).isEqualTo(2_500);
+    assertThat(count(spaced)).isEqualTo(1);
+  }
+
+  private static String message(String segment, String household, String op) {
+    return Json.MAPPER.writeValueAsString(
+        Map.of("segment", segment, "household", household, "op", op));
+  }
+
+  private void publish(Stream<String> messages) throws IOException {
+    Files.write(temp.resolve("topic"), messages.toList(), CREATE, APPEND);
+  }
+
+  private void awaitOffset(int offset) {
+    await().atMost(WAIT).until(() -> Files.readString(temp.resolve("offset")).equals("" + offset));
+  }
+
+  /// Starts one, in a group that has committed nothing yet.
+  private Process consumer(URI url) throws Exception {
+    assumeTrue(Outcome.ofProcess(temp, "sh", "-c", "command -v python3").exit() == 0);
+    Files.writeString(temp.resolve("offset"), "0");
+    Path folder = Files.createTempDirectory(temp, "consumer");
+    Files.write(folder.resolve("cluster.json"), Json.write(Map.of("urls", List.of(url))));
+    Files.copy(dir().resolve("token"), folder.resolve("token"));
+    Path program = Outcome.LAUNCHER.resolveSibling("docs/examples/kafka_consumer.py");
+    var python =
+        new ProcessBuilder(
+            "python3", "-B", program.toString(), folder.toString(), temp.toString(), "changes");
+    python
+        .environment()
+        .put("PYTHONPATH", Path.of(getClass().getResource("kafka").toURI()).toString());
+    return launch(python);
+  }
+
+  private Process launch(ProcessBuilder sender) throws IOException {
+    Path log = temp.resolve("sender-" + senders.size() + ".log");
+    senders.add(sender.redirectErrorStream(true).redirectOutput(log.toFile()).start());
+    return senders.getLast();
+  }
+}

@@ -1,0 +1,44 @@
+"""Stands in for Kafka's library. The broker is a folder: `topic` has a message on each line, `offset`
+is the group's, and `owner` names the consumer that joined last. Only that one can commit."""
+
+import collections
+import os
+import pathlib
+import time
+
+TopicPartition = collections.namedtuple("TopicPartition", "topic partition offset")
+
+
+class KafkaException(Exception):
+    pass
+
+
+class Message:
+    def __init__(self, value, offset):
+        self.value, self.offset = lambda: value, lambda: offset
+        self.topic, self.partition, self.error = lambda: "changes", lambda: 0, lambda: None
+
+
+class Consumer:
+    def __init__(self, settings):
+        self.folder = pathlib.Path(settings["bootstrap.servers"])
+
+    def subscribe(self, topics, on_assign=lambda consumer, partitions: None):
+        (self.folder / "owner").write_text(str(os.getpid()))
+        self.position = int((self.folder / "offset").read_text())
+        on_assign(self, [TopicPartition(topics[0], 0, self.position)])
+
+    def consume(self, num_messages, timeout):
+        time.sleep(timeout / 10)
+        lines = (self.folder / "topic").read_bytes().split(b"\n")[:-1]
+        messages = [Message(lines[at], at) for at in range(self.position, len(lines))][:num_messages]
+        self.position += len(messages)
+        return messages
+
+    def commit(self, asynchronous, offsets=None):
+        if (self.folder / "owner").read_text() != str(os.getpid()):
+            raise KafkaException("this consumer is no member of the group")
+        (self.folder / "offset").write_text(str(offsets[0].offset if offsets else self.position))
+
+    def close(self):
+        raise SystemExit
