@@ -44,18 +44,18 @@ export function showUnmatched(texts) {
 export function showPlan(answer, k, isPinned) {
   const rows = rowsOf(answer);
   const { target_households: target, largest_reach: largestReach } = answer.comparison;
-  // Two estimates can cross when a plan reaches nearly everyone.
-  const share = Math.min(100, (100 * answer.reach) / Math.max(1, target));
+  const about = answer.exact ? "" : "about ";
+  const share = (100 * answer.reach) / Math.max(1, target);
   const why = answer.pool_exhausted ? ": the pool has no more" : ": more would add under 0.5%";
   fill({
     "plan-title": count(rows.length, "segment") + (rows.length < k ? why : ""),
     reach: number(answer.reach),
     "reach-note": answer.exact ? "Counted exactly" : `${number(answer.reach_low)} to ${number(answer.reach_high)}`,
     "share-reached": `${share.toFixed(1)}%`,
-    "share-note": `of ${count(target, "household")}`,
+    "share-note": `of ${about}${count(target, "household")}`,
     "lift-title": `Against the ${number(k)} largest`,
     lift: lift(answer.reach, largestReach),
-    "lift-note": `They reach ${number(largestReach)}`,
+    "lift-note": `They reach ${about}${number(largestReach)}`,
     snapshot: answer.snapshot,
     "snapshot-note": isPinned ? "Pinned by the link" : "The newest when it ran",
     "band-note": answer.exact ? "" : "The band is the total’s 99.9% margin, scaled along the curve.",

@@ -10,6 +10,7 @@ import reach.sketch.SketchSpec;
 /// @param leastCap rows this long are never capped
 /// @param cheapPairs reading this many pairs costs about as much as a round to the shards
 /// @param heldPairs the most pairs that a shortlist holds, where a household counts as several
+/// @param maxCovered the sampled households that picks may cover and still be held at once
 /// @param pageWeight the heaviest sketch that is fetched at once, unless it is one row or column
 /// @param leaders how many of a huge pool's largest segments have their sizes noted
 /// @param hugePool a pool with more segments than this is not sent to the shards
@@ -19,6 +20,7 @@ public record Budgets(
     int leastCap,
     int cheapPairs,
     int heldPairs,
+    int maxCovered,
     int pageWeight,
     int leaders,
     int hugePool) {
@@ -34,8 +36,14 @@ public record Budgets(
         Math.max(1_024, spec.degreeCap()),
         Math.max(600_000, spec.sketchPairs()),
         16_000_000,
+        1_800_000,
         3_000_000,
         30_000,
         200_000);
+  }
+
+  /// The longest column that a plan with these budgets will hold.
+  int maxColumn() {
+    return (int) Math.min(MAX_COLUMN, maxCovered * 10L / 9);
   }
 }

@@ -57,7 +57,7 @@ final class Calibration {
     double budget = 8.0 * context.budgets.cheapPairs();
     double factor = Math.min(MAX_FACTOR, Math.min(budget / (double) inTarget, 6 * budget / stored));
     double rate = factor * sample.rate();
-    if (race.unlike == 0 || (factor < MIN_FACTOR && rate < 1)) {
+    if (race.unlike.isEmpty() || (factor < MIN_FACTOR && rate < 1)) {
       return false;
     }
     // The end of the circle is furthest from the households that will count the picks.
@@ -86,16 +86,22 @@ final class Calibration {
       steps++;
     }
     List<Race> races = races(plan, steps);
-    return IntStream.range(1, steps).filter(step -> races.get(step).unlike >= CROWD).findFirst();
+    return IntStream.range(1, steps)
+        .filter(step -> races.get(step).unlike.size() >= CROWD)
+        .findFirst();
   }
 
-  /// The listed segments that may truly lead at one step, and how many are no copy of its pick.
-  private static final class Race {
+  /// The listed segments that may truly lead at one step, and those that are no copy of its pick.
+  static final class Race {
     final IntArrayList places = new IntArrayList();
-    int unlike;
+    final IntArrayList unlike = new IntArrayList();
   }
 
-  private static List<Race> races(Plan plan, int steps) {
+  /// The races at a plan's first steps.
+  static List<Race> races(Plan plan, int steps) {
+    if (steps == 0) {
+      return List.of();
+    }
     List<Race> races = Stream.generate(Race::new).limit(steps).toList();
     double[] least = new double[steps];
     int[] stepOf = new int[plan.sample().index.size()];
@@ -117,7 +123,9 @@ final class Calibration {
         for (int step = 0; step < steps; open -= taken[step++]) {
           if (open * column.weight() > least[step]) {
             races.get(step).places.add(place);
-            races.get(step).unlike += taken[step] < SAME_START * open ? 1 : 0;
+            if (taken[step] < SAME_START * open) {
+              races.get(step).unlike.add(place);
+            }
           }
         }
       }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
 import reach.question.Segments;
+import reach.sketch.SketchSpec;
 
 /// The segments that a plan may pick, and what it noted of their sizes while the size table stood
 /// still: every size, or for a *huge* pool those of the largest segments and a bound on the rest.
@@ -31,6 +32,7 @@ final class Candidates {
   private final int[] largest;
   private final Int2IntOpenHashMap largestSizes = new Int2IntOpenHashMap();
   private final long pairs;
+  private final long pairsIfFew;
 
   /// @param pool only segments that have a pair, as the names of others may be newer than the
   ///   snapshot
@@ -55,6 +57,27 @@ final class Candidates {
     largest = sizes.largest(pool, found, ranked, byName);
     Arrays.stream(largest).forEach(segment -> largestSizes.put(segment, sizes.sizeOf(segment)));
     pairs = huge ? sizes.pairs() : Arrays.stream(leaderSizes).asLongStream().sum();
+    pairsIfFew = huge ? sumIfFew(sizes, pool) : pairs;
+  }
+
+  private static long sumIfFew(SizeTable sizes, RoaringBitmap pool) {
+    long sum = pool.getLongCardinality();
+    for (var each = pool.getIntIterator(); each.hasNext() && sum <= SketchSpec.MAX_SKETCH_PAIRS; ) {
+      sum += sizes.sizeOf(each.next()) - 1;
+    }
+    return sum > SketchSpec.MAX_SKETCH_PAIRS ? Long.MAX_VALUE : sum;
+  }
+
+  /// The sum of the pool's sizes. It may be overstated if no spec would call the pool small.
+  long pairsIfFew() {
+    return pairsIfFew;
+  }
+
+  /// The whole pool as a filter, however many segments it has.
+  Segments asFilter() {
+    RoaringBitmap packed = pool.clone();
+    packed.runOptimize();
+    return new Segments.Pool(packed);
   }
 
   boolean contains(int segment) {
@@ -116,9 +139,7 @@ final class Candidates {
         || pairsAtMost() > (double) pairs / 4) {
       return Optional.empty();
     }
-    RoaringBitmap packed = pool.clone();
-    packed.runOptimize();
-    return Optional.of(new Segments.Pool(packed));
+    return Optional.of(asFilter());
   }
 
   /// The most that the pool's sizes can add up to.

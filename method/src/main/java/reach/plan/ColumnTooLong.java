@@ -1,7 +1,7 @@
 package reach.plan;
 
-/// A segment alone covers far more of a sample than any plan needs, so the plan starts again with
-/// that segment in view and a lower threshold.
+/// One segment, or the included ones together, cover far more of a sample than any plan needs. So
+/// the plan starts again with that segment in view and a lower threshold.
 final class ColumnTooLong extends RuntimeException {
   private static final long serialVersionUID = 1;
 
@@ -11,7 +11,7 @@ final class ColumnTooLong extends RuntimeException {
   final double rate;
 
   ColumnTooLong(int segment, double rate) {
-    super("a column is over " + Budgets.MAX_COLUMN + " households", null, false, false);
+    super("a column is too long to hold", null, false, false);
     this.segment = segment;
     this.rate = rate;
   }

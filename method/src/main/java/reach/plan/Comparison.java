@@ -3,6 +3,7 @@ package reach.plan;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,15 +20,16 @@ final class Comparison implements Sample.Reader {
   private static final double NEAR_DEVIATIONS = 0.25;
 
   /// @param near the segments that beat a pick or nearly did
-  /// @param rivals how many did beat one
+  /// @param rivals those that did beat one, in no order
   /// @param excess the sum of the largest leads that the plan has room for, as a share of its reach
-  record Result(Ranking near, int rivals, double excess) {}
+  record Result(Ranking near, IntList rivals, double excess) {}
 
   private final Context context;
   private final Sample sample;
   private final Steps steps;
   private final Ranking near;
   private final FloatArrayList excesses = new FloatArrayList();
+  private final IntArrayList rivals = new IntArrayList();
   private final IntArrayList tooLong = new IntArrayList();
 
   /// Near columns are held up to this many pairs in all, which often spares reading them again.
@@ -43,7 +45,8 @@ final class Comparison implements Sample.Reader {
     this.sample = sample;
     this.steps = steps;
     near = context.ranking();
-    holdUpTo = sample.heldPairs() + 2L * context.budgets.cheapPairs();
+    Budgets budgets = context.budgets;
+    holdUpTo = sample.heldPairs() + Math.min(2L * budgets.cheapPairs(), budgets.heldPairs() / 12);
   }
 
   /// A guess at what comparing these segments costs, in pairs.
@@ -70,7 +73,7 @@ final class Comparison implements Sample.Reader {
     for (int i = Math.max(0, leads.length - plan.slots()); i < leads.length; i++) {
       excess += Math.ceil(leads[i]);
     }
-    return new Result(comparison.near, leads.length, excess / Math.max(1, plan.value()));
+    return new Result(comparison.near, comparison.rivals, excess / Math.max(1, plan.value()));
   }
 
   /// In a target, sizes say little of lengths. If the columns are long and the picks leave most
@@ -109,12 +112,14 @@ final class Comparison implements Sample.Reader {
         steps.lead(columns.entries(), columns.start(column), columns.end(column), labels, weight);
     if (lead.deviations() > -nearDeviations) {
       near.add(segment, lead.deviations(), minHash(current, column));
-      if (sample.heldPairs() < holdUpTo && near.size() < context.budgets.cheapPairs() / 16) {
+      if (sample.heldPairs() + columns.length(column) <= holdUpTo
+          && near.size() < context.budgets.cheapPairs() / 16) {
         sample.hold(segment, current, column, weight);
       }
     }
     if (lead.excess() > 0) {
       excesses.add(lead.excess());
+      rivals.add(segment);
     }
     return true;
   }

@@ -1,6 +1,7 @@
 package reach.plan;
 
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /// Sampled households by label, and what they say of all households.
 ///
@@ -89,6 +90,28 @@ record Counts(long[] known, long[] sampled, double rate) {
         }
       }
     }
+  }
+
+  /// With more labels, whose households are all known.
+  Counts followedBy(long[] exact) {
+    return new Counts(
+        LongStream.concat(Arrays.stream(known), Arrays.stream(exact)).toArray(),
+        Arrays.copyOf(sampled, sampled.length + exact.length),
+        rate);
+  }
+
+  /// [#gainsWithin], all lowered in proportion if their sum is over `most`.
+  long[] gainsWithin(long[] sizes, long most) {
+    long[] gains = gainsWithin(sizes);
+    long sum = Arrays.stream(gains).sum();
+    long excess = sum - most;
+    for (int label = 0; excess > 0; label++) {
+      long share = Math.round((double) excess * gains[label] / sum);
+      sum -= gains[label];
+      excess -= share;
+      gains[label] -= share;
+    }
+    return gains;
   }
 
   private long scaled(long count) {

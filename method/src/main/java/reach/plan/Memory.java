@@ -27,6 +27,11 @@ final class Memory {
     this.limit = limit;
   }
 
+  /// Ends a query that is no longer wanted.
+  void checkpoint() {
+    limit.checkpoint();
+  }
+
   /// Replaces what is held for one purpose. It may end a query that is no longer wanted.
   @SuppressWarnings("EnumOrdinal") // Only an index into this object's own array.
   void hold(Use use, long bytes) {

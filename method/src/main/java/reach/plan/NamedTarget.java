@@ -64,6 +64,11 @@ record NamedTarget(Named allOf, List<Named> alternatives, Named noneOf) {
         .toArray();
   }
 
+  /// Whether it has exactly [#maxHouseholds], as it names at most one segment.
+  boolean hasKnownSize() {
+    return lists().mapToInt(list -> list.numbers().length).sum() <= 1;
+  }
+
   /// The most households that the target can have.
   double maxHouseholds(SizeTable sizes) {
     long most = sizes.population() - sizesOf(noneOf, sizes).max().orElse(0);
@@ -71,6 +76,12 @@ record NamedTarget(Named allOf, List<Named> alternatives, Named noneOf) {
       most = Math.min(most, sizesOf(anyOf, sizes).map(NamedTarget::atMost).sum());
     }
     return (double) sizesOf(allOf, sizes).map(NamedTarget::atMost).reduce(most, Math::min);
+  }
+
+  /// The most of the target's households that some segments can reach.
+  long maxReach(Named segments, SizeTable sizes) {
+    return Math.min(
+        (long) maxHouseholds(sizes), sizesOf(segments, sizes).map(NamedTarget::atMost).sum());
   }
 
   private static LongStream sizesOf(Named segments, SizeTable sizes) {

@@ -7,13 +7,14 @@ import reach.sketch.Greedy;
 
 /// Reads shortlists and runs greedy on them, for one plan.
 ///
-/// Heavily overlapping picks can outgrow a shortlist. The plan is then made in *stages*: as many
-/// picks as fit are checked and fixed, which takes their households out of every later column.
+/// Picks can outgrow a shortlist, by their pairs or by their households, and leave no room for
+/// their rivals. The plan is then made in *stages*: as many picks as fit are checked and fixed,
+/// which takes their households out of every later column.
 final class Picker {
   private static final int LISTED_PER_PICK = 8;
 
-  /// The picks may cover this many sampled households, which bounds a plan's memory.
-  private static final double MAX_COVERED = 1_800_000;
+  /// Made in stages, a plan may cover this many times [Budgets#maxCovered].
+  private static final int STAGED_COVERED = 4;
 
   /// Picks are near-equal if the last adds this share of their mean.
   private static final double NEAR_EQUAL = 0.5;
@@ -37,12 +38,19 @@ final class Picker {
 
   private final double maxRate;
 
+  /// The sampled households that the picks may cover.
+  private double maxCovered;
+
+  /// What the last picks that outgrew their list covered, before they were cut down to a stage.
+  private long outgrown;
+
   /// @param maxRate no sample may be larger than this
   Picker(Context context, double maxRate) {
     this.maxRate = maxRate;
     this.context = context;
     problem = context.problem;
     width = firstWidth(problem.k());
+    maxCovered = context.budgets.maxCovered();
   }
 
   static int firstWidth(int k) {
@@ -72,15 +80,31 @@ final class Picker {
     makeRoomFor(sample);
     Shortlist list = Shortlist.read(sample, SegmentLists.join(lists), context.budgets.heldPairs());
     List<Greedy.Pick> steps = list.greedy(slots, problem.byName());
-    int fitting = 0;
-    for (long pairs = 0; fitting < steps.size(); fitting++) {
-      pairs += list.column(steps.get(fitting).column()).households().length;
-      if (list.isCutShort() && fitting > 0 && pairs > context.budgets.heldPairs() / 4) {
-        deferred = SegmentLists.join(list.wanted, SegmentLists.first(deferred, width));
-        return new Plan(list, fitting, steps.subList(0, fitting));
+    int fitting = list.isCutShort() ? leavingRoom(list, steps) : steps.size();
+    if (fitting == steps.size()) {
+      return new Plan(list, slots, steps);
+    }
+    outgrown = new Plan(list, slots, steps).covered();
+    deferred = SegmentLists.join(list.wanted, SegmentLists.first(deferred, width));
+    return new Plan(list, fitting, steps.subList(0, fitting));
+  }
+
+  /// How many of the first steps leave a shortlist room for their rivals. Where households fill it,
+  /// the rivals may bring as many again, so such a stage takes only half of what is allowed.
+  private int leavingRoom(Shortlist list, List<Greedy.Pick> steps) {
+    long held = context.budgets.heldPairs();
+    long covered = steps.stream().mapToLong(step -> step.households().length).sum();
+    long mostHouseholds = covered > held / 8 ? held / 16 : covered;
+    long pairs = 0;
+    long households = 0;
+    for (int step = 0; step < steps.size(); step++) {
+      pairs += list.column(steps.get(step).column()).households().length;
+      households += steps.get(step).households().length;
+      if (step > 0 && (pairs > held / 4 || households > mostHouseholds)) {
+        return step;
       }
     }
-    return new Plan(list, slots, steps);
+    return steps.size();
   }
 
   /// Frees the last sample, or this one if it has many households that no held column needs.
@@ -106,8 +130,12 @@ final class Picker {
   /// Fixes a plan's first steps, settles the race for the next, and picks again from there.
   Plan calibratedFrom(Plan plan, int step) {
     int[] fixed = SegmentLists.first(plan.picks(), plan.sample().fixed.length + step);
-    Sample sample = sampleAfter(plan, plan.sample().threshold, fixed);
-    return calibrated(pick(sample, plan.list().segments()));
+    return calibrated(startingWith(plan, fixed));
+  }
+
+  /// Picks again after some first picks, which it fixes.
+  Plan startingWith(Plan plan, int[] fixed) {
+    return pick(sampleAfter(plan, plan.sample().threshold, fixed), plan.list().segments());
   }
 
   /// The plan after swaps, if its picks are near-equal and the swaps gain more than noise would.
@@ -138,13 +166,41 @@ final class Picker {
         plan.slots(),
         plan.picks(),
         rivals.choose(width, 2 * problem.k()).segments(),
+        Detours.racers(context, plan),
         contenders(plan, closeDeviations + (plan.hasSpareSlots() ? 0.5 : 0), width));
   }
 
   /// Picks again on a larger sample, among the listed segments that chance may have held back.
   Plan deepen(Plan plan, double factor) {
     int[] contenders = contenders(plan, 1.5, width);
-    return pick(deeper(plan, factor, problem.include()), plan.picks(), contenders);
+    return pick(
+        deeper(plan, factor, problem.include()),
+        plan.picks(),
+        contenders,
+        Detours.racers(context, plan));
+  }
+
+  /// By how much a stage's sample could shrink, for the whole plan to cover `aim` households.
+  double excessOver(Plan stage, double aim) {
+    return (double) Math.max(outgrown, stage.covered()) / aim;
+  }
+
+  /// Picks again on a smaller sample, among some segments and all that the plan wanted.
+  Plan shrink(Plan plan, double factor, int[] first) {
+    Threshold lower = Threshold.atLeast(plan.sample().rate() / factor);
+    int[] later = isStage(plan) ? deferred : new int[0];
+    outgrown = 0;
+    return pick(
+        sampleAfter(plan, lower, problem.include()),
+        first,
+        plan.picks(),
+        plan.list().wanted,
+        later);
+  }
+
+  /// Lets samples grow until the plan needs several stages, which take far longer.
+  void allowStagedSamples() {
+    maxCovered = (double) STAGED_COVERED * context.budgets.maxCovered();
   }
 
   /// Keeps the picks, and fills spare slots from a larger sample.
@@ -178,8 +234,8 @@ final class Picker {
   /// fifth.
   private double room(Plan plan) {
     long longest = Arrays.stream(plan.covers()).max().orElse(0);
-    double byCovered = MAX_COVERED / (double) (plan.covered() + 1);
-    double byLongest = 0.7 * Budgets.MAX_COLUMN / (double) (longest + 1);
+    double byCovered = maxCovered / (double) (plan.covered() + 1);
+    double byLongest = 0.7 * context.budgets.maxColumn() / (double) (longest + 1);
     return Math.min(maxRate / plan.sample().rate(), Math.min(byCovered, byLongest));
   }
 
@@ -194,6 +250,11 @@ final class Picker {
   private Sample sampleAfter(Plan plan, Threshold threshold, int[] fixed) {
     Sample last = plan.sample();
     double households = (last.households() + 1) * threshold.rate() / last.rate();
-    return new Sample(context, threshold, fixed, households);
+    Sample sample = new Sample(context, threshold, fixed, households);
+    long covered = Arrays.stream(plan.covers()).limit(fixed.length).sum();
+    double most = Math.min(context.budgets.heldPairs() / 16, context.budgets.maxColumn() / 2);
+    return (double) covered * threshold.rate() / last.rate() > most
+        ? sample.withFixedCounted()
+        : sample;
   }
 }

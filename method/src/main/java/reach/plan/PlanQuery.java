@@ -115,22 +115,23 @@ public final class PlanQuery implements Query<PlanAnswer> {
     Context context = new Context(problem, chosen, source, memory, circle);
     ReachCounter counter = new ReachCounter(source, problem.audience(), circle);
     Outcome plan = Planner.plan(context, counter);
-    if (request.exact()) {
-      plan = exactly(plan, problem, counter);
-    }
-    Counts counts = plan.counts();
     int[] picks = plan.picks();
+    Counts counts =
+        request.exact() && !plan.counts().exact()
+            ? counter.exactly(new Segments.Ranked(picks))
+            : plan.counts();
     long[] sizes = context.sizes(picks);
-    long[] gains = counts.gainsWithin(sizes);
+    long most = Math.min((long) problem.targetBound(), Arrays.stream(sizes).sum());
+    long[] gains = counts.gainsWithin(sizes, most);
     long reach = Arrays.stream(gains).sum();
     PlanAnswer.Comparison comparison =
-        request.compare() ? compare(problem, counter, picks, reach) : null;
+        request.compare() ? compare(context, counter, picks, reach, counts.exact()) : null;
     Shards.Usage usage = setting.shards().usage();
     return new PlanAnswer(
         setting.snapshot(),
         reach,
         Math.min(reach, counts.low()),
-        counts.high(),
+        Math.min(most, counts.high()),
         counts.exact(),
         IntStream.range(0, gains.length)
             .mapToObj(i -> new PlanAnswer.Pick(names.name(picks[i]), gains[i], sizes[i]))
@@ -148,33 +149,23 @@ public final class PlanQuery implements Query<PlanAnswer> {
         /* cluster= */ null);
   }
 
-  /// An exact comparison has no margin, so there the largest segments win by any lead at all.
-  private Outcome exactly(Outcome plan, Problem problem, ReachCounter counter) {
-    int[] picks = plan.picks();
-    Counts counts =
-        plan.counts().exact() ? plan.counts() : counter.exactly(new Segments.Ranked(picks));
-    if (request.compare()) {
-      Counts largest = counter.exactly(new Segments.Ranked(problem.largest()));
-      if (largest.reach() > counts.reach()) {
-        return new Outcome(problem.largest(), largest, plan.households(), plan.pairs());
-      }
-    }
-    return new Outcome(picks, counts, plan.households(), plan.pairs());
-  }
-
+  /// An answer has one flag, so the comparison is exact whenever the reach is.
   private PlanAnswer.Comparison compare(
-      Problem problem, ReachCounter counter, int[] picks, long reach) {
-    Segments everyone = new Segments.All();
-    Segments largest = new Segments.Ranked(problem.largest());
-    if (request.exact()) {
-      return new PlanAnswer.Comparison(
-          counter.exactly(everyone).reach(), counter.exactly(largest).reach());
+      Context context, ReachCounter counter, int[] picks, long reach, boolean exact) {
+    Problem problem = context.problem;
+    long households = (long) problem.targetBound();
+    if (!target.hasKnownSize() || problem.population() >= Integer.MAX_VALUE) {
+      Segments all = new Segments.All();
+      Counts counts = exact ? counter.exactly(all) : counter.count(all, (double) reach);
+      households = Math.clamp(counts.reach(), reach, households);
     }
-    // Estimates can cross. But a plan cannot reach more than its target, and [Baseline] has already
-    // compared it with the largest segments more closely than this count does.
-    boolean same = RoaringBitmap.bitmapOf(picks).equals(RoaringBitmap.bitmapOf(problem.largest()));
-    return new PlanAnswer.Comparison(
-        Math.max(reach, counter.count(everyone, (double) reach).reach()),
-        same ? reach : Math.min(reach, counter.count(largest, 0.7 * (double) reach).reach()));
+    int[] largest = problem.largest();
+    if (RoaringBitmap.bitmapOf(picks).equals(RoaringBitmap.bitmapOf(largest))) {
+      return new PlanAnswer.Comparison(households, reach);
+    }
+    Segments theirs = new Segments.Ranked(largest);
+    Counts counts = exact ? counter.exactly(theirs) : counter.count(theirs, 0.7 * (double) reach);
+    long most = Math.min(households, Arrays.stream(context.sizes(largest)).sum());
+    return new PlanAnswer.Comparison(households, Math.min(most, counts.reach()));
   }
 }

@@ -14,7 +14,8 @@ import reach.sketch.Arc;
 /// The screen bounds what was lost by leaving segments off the shortlist. The count shows the
 /// *overfit*, the share by which the picking sample overstates the picks' reach. A segment that
 /// chance made look better than the best one adds that much overfit, so this bounds what the steps
-/// themselves lost. [Calibration] and [Picker#polish] guard against what a wrong step costs later.
+/// themselves lost. [Calibration], [Detours] and [Picker#polish] guard against what a wrong step
+/// costs later.
 final class Planner {
   /// The pilot, which sets the threshold, has this share of the picking sample.
   private static final double PILOT_SHARE = 1 / 16.0;
@@ -22,7 +23,11 @@ final class Planner {
   /// A sample is thin if the picks cover less than this share of the aim.
   private static final double THIN = 0.6;
 
-  private static final double MAX_AIM = 1_000_000;
+  /// The picks aim for at most this part of [Budgets#maxCovered].
+  private static final double MAX_AIM = 5 / 9.0;
+
+  /// A sample that needs stages shrinks if the picks cover this many times the aim.
+  private static final double OVERSIZED = 1.8;
 
   /// The sample grows while the overfit is larger than this.
   private static final double MAX_OVERFIT = 0.023;
@@ -56,14 +61,20 @@ final class Planner {
   /// Whether the plan may be so poor that a cheap look would better it.
   private boolean rough = true;
 
+  /// Whether a check has called for a sample that is larger than the aim.
+  private boolean grown;
+
   private Planner(Context context, ReachCounter counter, double maxRate) {
     this.context = context;
     this.counter = counter;
     problem = context.problem;
     picker = new Picker(context, maxRate);
-    baseline = new Baseline(problem, counter);
+    baseline = new Baseline(context, counter);
     double wanted = context.budgets.coveredPerPick() * problem.k();
-    aim = Math.clamp(wanted, context.budgets.leastCovered(), MAX_AIM);
+    aim =
+        Math.min(
+            Math.max(wanted, context.budgets.leastCovered()),
+            MAX_AIM * context.budgets.maxCovered());
   }
 
   static Outcome plan(Context context, ReachCounter counter) {
@@ -72,6 +83,10 @@ final class Planner {
       double guess = ReachCounter.guess(problem.includeSizes(), problem.guessHouseholds());
       Counts counts = counter.count(new Segments.Ranked(problem.include()), guess);
       return new Outcome(problem.include(), counts, 0, 0);
+    }
+    Optional<Outcome> small = SmallPool.plan(context, counter);
+    if (small.isPresent()) {
+      return small.get();
     }
     int[] known = new int[0];
     double maxRate = Double.POSITIVE_INFINITY;
@@ -89,13 +104,6 @@ final class Planner {
   /// @param known segments to put on the first shortlist, whatever their size
   private Outcome run(int[] known, double maxRate) {
     Candidates pool = problem.pool();
-    long pairs = pool.filterPairs() + Arrays.stream(problem.includeSizes()).asLongStream().sum();
-    if (!pool.isHuge() && pairs <= context.budgets.cheapPairs() && known.length == 0) {
-      int[] all = pool.largerThan(0).orElseThrow();
-      Plan whole = picker.pick(firstSample(Threshold.WHOLE), pool.largest(), all);
-      baseline.observe(whole.list());
-      return finish(count(whole));
-    }
     boolean widePool = pool.largest().length >= picker.width();
     boolean tiny = widePool && WholeTarget.suits(context, problem.targetBound());
     Optional<Outcome> exact = tiny ? wholeTarget(problem.guessHouseholds()) : Optional.empty();
@@ -107,7 +115,11 @@ final class Planner {
     Plan pilot = picker.pick(firstSample(Threshold.atLeast(rate > 0.22 ? 1 : rate)), largest);
     baseline.observe(pilot.list());
     double households = (pilot.sample().households() + 3) / pilot.sample().rate();
-    if (widePool && !tiny && WholeTarget.suits(context, households)) {
+    boolean sawAll = !widePool && pilot.sample().threshold.isWhole() && !pilot.list().isCutShort();
+    if (!tiny
+        && !sawAll
+        && ((widePool && WholeTarget.suits(context, households))
+            || WholeTarget.mayBeSmall(context, pilot, households))) {
       exact = wholeTarget(households);
     }
     if (exact.isPresent()) {
@@ -116,7 +128,7 @@ final class Planner {
     // When little is left uncovered, little can be lost.
     double uncovered = 1 - (double) pilot.covered() / (pilot.sample().households() + 1);
     aim *= Math.clamp(14 * uncovered, 0.3, 1);
-    return check(isThin(pilot) ? firstPlan(pilot, largest) : pilot);
+    return check(isThin(pilot) && !isOversized(pilot) ? firstPlan(pilot, largest) : pilot);
   }
 
   private Sample firstSample(Threshold threshold) {
@@ -141,15 +153,31 @@ final class Planner {
     return picker.pick(sample, list);
   }
 
+  /// The plan on a sample that is no larger than it needs. The first threshold is a guess, and
+  /// segments that a screen finds can hold far more of a local target than the largest do.
+  private Plan fitted(Plan first) {
+    Plan plan = first;
+    while (isOversized(plan)) {
+      plan = picker.shrink(plan, picker.excessOver(plan, aim), new int[0]);
+    }
+    return plan;
+  }
+
+  private boolean isOversized(Plan plan) {
+    return !grown && picker.isStage(plan) && picker.excessOver(plan, aim) > OVERSIZED;
+  }
+
   /// Improves a plan until it passes both the screen and the test for overfit.
   private Outcome check(Plan first) {
-    Plan plan = first;
-    Screen screen = new Screen(context, first);
+    Plan plan = fitted(first);
+    Screen screen = new Screen(context, plan);
     @Nullable Counted counted = null;
+    // A plan that has passed, while another path is tried.
+    @Nullable Counted passed = null;
     boolean triedWhole = false;
     for (int turn = 0; turn < MAX_TURNS; turn++) {
       context.memory.hold(Memory.Use.LAST_SAMPLE, 0);
-      Screened screened = screenOnce(screen, picker.calibrated(plan));
+      Screened screened = screenOnce(screen, picker.calibrated(fitted(plan)));
       plan = screened.plan;
       boolean settled = screened.missed <= plan.tolerance();
       if (turn > 0 && !settled && !triedWhole && wholeTargetIsCheaper(screen, plan)) {
@@ -158,6 +186,9 @@ final class Planner {
         if (exact.isPresent()) {
           return exact.get();
         }
+      }
+      if (isOversized(plan)) {
+        continue;
       }
       if (rough || picker.isStage(plan)) {
         plan = settled ? picker.nextStage(plan) : plan;
@@ -174,22 +205,42 @@ final class Planner {
         return finish(counted);
       }
       double overfit = counted.overfit();
+      if (overfit > LAST_OVERFIT && !picker.canDeepen(plan)) {
+        picker.allowStagedSamples();
+      }
       if (overfit > MAX_OVERFIT && picker.canDeepen(plan)) {
+        grown = true;
         double factor = 1.3 * StrictMath.pow(overfit / MAX_OVERFIT, 1.5);
         plan = picker.deepen(plan, Math.clamp(factor, 2, 16));
       } else if (overfit > LAST_OVERFIT) {
+        if (passed != null) {
+          break;
+        }
         throw Unchecked.because("the largest sample allowed is too small to choose on");
       } else if (settled && picker.canDeepen(plan) && isUnfilled(plan)) {
+        grown = true;
         plan = picker.fill(plan);
       } else if (settled) {
+        if (passed != null && passed.counts.reach() >= counted.counts.reach()) {
+          break;
+        }
+        passed = counted;
+        Optional<int[]> detour = Detours.better(context, plan, counted.plan.covered());
+        if (detour.isPresent()) {
+          plan = picker.startingWith(plan, detour.get());
+          continue;
+        }
         OptionalInt race = Calibration.laterRace(plan);
         plan = race.isPresent() ? picker.calibratedFrom(plan, race.getAsInt()) : plan;
         // Greedy's first try fits the sample's noise best, so a second that covers more took a
         // better path.
         if ((double) plan.covered() <= BETTER_PATH * (double) counted.plan.covered()) {
-          return finish(counted);
+          break;
         }
       }
+    }
+    if (passed != null) {
+      return finish(passed);
     }
     throw Unchecked.because("%d screens kept finding better segments".formatted(MAX_TURNS));
   }
@@ -214,10 +265,11 @@ final class Planner {
     double gained = result.excess();
     double missed = (gained + UNSEEN) / found.chance();
     double unscreened = 0;
-    boolean crowded = result.rivals() > picker.width();
+    boolean crowded = result.rivals().size() > picker.width();
     boolean cheap = before.list().pairs() < context.budgets.cheapPairs();
     if (gained > 0 && (cheap || (gained > plan.tolerance() / 4 && missed > plan.tolerance()))) {
-      plan = picker.calibrated(picker.admit(before, result.near()));
+      Plan admitted = picker.admit(before, result.near());
+      plan = picker.calibrated(admitted);
       gained = plan.improvementOn(before);
       // New picks can have new rivals, so even a screen that saw everything may leave as much
       // again.
@@ -236,6 +288,15 @@ final class Planner {
           filled
               ? (result.excess() + UNSEEN) / found.chance() - gained
               : plan.unscreenedAfter(before);
+      if (plan.slots() < before.slots()) {
+        unscreened = 1;
+      } else if (admitted.list().cutOffAny(result.rivals())) {
+        // What greedy gained says nothing of the rivals that it never saw.
+        unscreened = Math.max(unscreened, (result.excess() + UNSEEN) / found.chance());
+        if (gained == 0 && unscreened > plan.tolerance()) {
+          return new Screened(picker.shrink(plan, 2, result.near().best(1)), 1);
+        }
+      }
     }
     rough = gained > FAR_FROM_SETTLED;
     if (rough) {
@@ -261,7 +322,7 @@ final class Planner {
   private Optional<Outcome> wholeTarget(double households) {
     Optional<Outcome> outcome = WholeTarget.plan(context, households);
     context.memory.hold(Memory.Use.SCREEN, 0);
-    return outcome.map(exact -> baseline.better(exact, context.circle));
+    return outcome.map(baseline::betterThanExact);
   }
 
   /// No plan can reach more than the sum of the largest sizes.
@@ -312,8 +373,8 @@ final class Planner {
   private Outcome finish(Counted counted) {
     Plan plan = counted.plan;
     int households = (int) Math.min(Integer.MAX_VALUE, plan.sample().households());
-    return baseline.better(
-        new Outcome(plan.picks(), counted.counts, households, (int) plan.list().pairs()),
-        plan.sample().arc);
+    Outcome outcome =
+        new Outcome(plan.picks(), counted.counts, households, (int) plan.list().pairs());
+    return baseline.better(outcome, plan.sample().arc);
   }
 }

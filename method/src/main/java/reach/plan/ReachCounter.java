@@ -14,6 +14,11 @@ record ReachCounter(Source source, Audience audience, Arc circle) {
   /// Past this share of the households, counting all of them costs little more.
   private static final double MAX_RATE = 0.5;
 
+  /// A smaller reach is never estimated.
+  private static final int ALWAYS_EXACT = 114_000;
+
+  private static final double MAX_ERROR = 0.02;
+
   /// A first guess at the reach of segments with these sizes. A poor one costs only time.
   static double guess(int[] sizes, double population) {
     double overlapping = (double) Arrays.stream(sizes).asLongStream().sum() / 3;
@@ -44,7 +49,10 @@ record ReachCounter(Source source, Audience audience, Arc circle) {
       long[] sampled = source.count(audience, segments, arc);
       Counts counts = new Counts(known, sampled, arc.equals(rest) ? 1 : arc.rate() / rest.rate());
       if (counts.asPreciseAs(precision)) {
-        return counts;
+        if (counts.exact() || (double) counts.reach() > (1 + MAX_ERROR) * ALWAYS_EXACT) {
+          return counts;
+        }
+        return new Counts(known, source.count(audience, segments, rest), 1);
       }
       double found = (double) Arrays.stream(sampled).sum();
       unknown = Math.max(3, found - 3 * Math.sqrt(found)) / counts.rate();

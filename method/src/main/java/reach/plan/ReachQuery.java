@@ -37,6 +37,7 @@ public final class ReachQuery implements Query<ReachAnswer> {
             target.maxHouseholds(sizes),
             ReachCounter.guess(
                 Arrays.stream(numbers).map(sizes::sizeOf).toArray(), (double) sizes.population()));
+    long most = target.maxReach(segments, sizes);
     return setting -> {
       int pageWeight = Budgets.of(setting.spec()).pageWeight();
       Source source = new Source(setting.shards(), new Memory(setting.limit()), pageWeight);
@@ -44,7 +45,11 @@ public final class ReachQuery implements Query<ReachAnswer> {
       Segments all = new Segments.Pool(RoaringBitmap.bitmapOfUnordered(numbers));
       Counts counts = exact ? counter.exactly(all) : counter.count(all, guess);
       return new ReachAnswer(
-          setting.snapshot(), counts.reach(), counts.low(), counts.high(), counts.exact());
+          setting.snapshot(),
+          Math.min(most, counts.reach()),
+          Math.min(most, counts.low()),
+          Math.min(most, counts.high()),
+          counts.exact());
     };
   }
 }

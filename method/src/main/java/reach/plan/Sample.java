@@ -34,7 +34,7 @@ final class Sample {
   interface Reader {
     boolean column(int segment, Columns page, int column, float weight);
 
-    /// Hears of a column that is over [Budgets#MAX_COLUMN].
+    /// Hears of a column that is over [Budgets#maxColumn].
     boolean tooLong(int segment);
   }
 
@@ -77,6 +77,9 @@ final class Sample {
   /// Has the source count the fixed picks and leave out their households, before any read. That
   /// spares their columns when they cover nearly everything.
   Sample withFixedCounted() {
+    if (!audience.equals(context.problem.audience())) {
+      return this;
+    }
     long[] gains = context.source.count(audience, new Segments.Ranked(fixed), arc);
     Arrays.setAll(fixedGains, pick -> Math.toIntExact(gains[pick]));
     fixedCounted = Arrays.stream(fixedGains).sum();
@@ -97,6 +100,11 @@ final class Sample {
   double householdsAtMost() {
     double bound = context.problem.targetBound() * rate();
     return counted ? households : bound + 5 * Math.sqrt(bound * (1 - rate()));
+  }
+
+  /// How many households it is known to have.
+  double householdsAtLeast() {
+    return counted ? households : fixedCovered();
   }
 
   int fixedCovered() {
@@ -156,10 +164,11 @@ final class Sample {
             for (int column = 0; more && column < page.columns().size(); column++) {
               int place = first + column;
               int length = page.columns().length(column);
-              if (length > Budgets.MAX_COLUMN) {
+              if (length > context.budgets.maxColumn()) {
                 more = tooLong(place);
               } else if (place < skipped) {
                 fix(page, column);
+                more = fixedNumbered <= context.budgets.maxColumn() || tooLong(place);
               } else {
                 // With no target, the exact size corrects the sampled one. With a target it must
                 // not even cap it, as that would hold back only segments that lie wholly inside.

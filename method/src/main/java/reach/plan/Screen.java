@@ -1,5 +1,6 @@
 package reach.plan;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.Optional;
@@ -78,7 +79,7 @@ final class Screen {
 
   Found run(Plan plan) {
     if (coversNearlyAll(plan)) {
-      return new Found(new Comparison.Result(context.ranking(), 0, 0), 1);
+      return new Found(new Comparison.Result(context.ranking(), IntList.of(), 0), 1);
     }
     Steps steps = new Steps(plan);
     for (turn++; ; lookFurther()) {

@@ -1,6 +1,7 @@
 package reach.plan;
 
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,9 @@ import reach.sketch.LocalSearch;
 final class Shortlist {
   /// A household takes as much memory as this many pairs.
   static final int HOUSEHOLD_WEIGHT = HouseholdIndex.BYTES_EACH / Sample.BYTES_PER_PAIR;
+
+  /// A weight at which one household outweighs any column.
+  private static final float FORCED = 1e20f;
 
   final Sample sample;
 
@@ -112,6 +116,22 @@ final class Shortlist {
 
   boolean isCutShort() {
     return size() < wanted.length;
+  }
+
+  /// Whether any of these segments was wanted, and found no room.
+  boolean cutOffAny(IntList segments) {
+    IntOpenHashSet cut = new IntOpenHashSet(wanted, size(), wanted.length - size());
+    return segments.intStream().anyMatch(cut::contains);
+  }
+
+  /// The sampled households that greedy covers if it must take the columns at some places.
+  long coveredWith(int[] places, int slots, IntComparator byName) {
+    float[] weights = weights();
+    Arrays.stream(places).forEach(place -> weights[place] = FORCED);
+    return sample.fixedCovered()
+        + Greedy.pick(copy(), weights, sample.index.size(), slots, tieOrder(byName)).stream()
+            .mapToLong(pick -> pick.households().length)
+            .sum();
   }
 
   /// Greedy's picks after the sample's fixed ones.

@@ -11,7 +11,9 @@ import static reach.base.Checks.require;
 /// @param solver the version of the picking method
 public record SketchSpec(
     long seed, int coveredHouseholds, int degreeCap, int sketchPairs, int solver) {
-  public static final int SOLVER_VERSION = 5;
+  public static final int SOLVER_VERSION = 6;
+
+  public static final int MAX_SKETCH_PAIRS = 4_000_000;
 
   /// The spec that every cluster starts with.
   public static final SketchSpec DEFAULT = new SketchSpec(0, 40_000, 12, 600_000, SOLVER_VERSION);
@@ -19,7 +21,7 @@ public record SketchSpec(
   public SketchSpec {
     within("covered_households", coveredHouseholds, 100, 1_000_000);
     within("degree_cap", degreeCap, 1, 4_096);
-    within("sketch_pairs", sketchPairs, 1_000, 4_000_000);
+    within("sketch_pairs", sketchPairs, 1_000, MAX_SKETCH_PAIRS);
   }
 
   /// The same seed and settings, for this build's solver.

@@ -37,7 +37,7 @@ public final class Ask {
 
   /// Budgets so small that even a test's data is sampled, capped, paged and planned in stages.
   public static final Budgets SMALL_BUDGETS =
-      new Budgets(2_500, 20, 64, 15_000, 300_000, 60_000, 1_500, 5_000);
+      new Budgets(2_500, 20, 64, 15_000, 300_000, 1_800_000, 60_000, 1_500, 5_000);
 
   /// The smallest spec, nearly.
   public static SketchSpec tiny(long seed) {

@@ -31,6 +31,37 @@ class BaselineTest {
     }
   }
 
+  /// One pick covers all but a few households, which no sample shows. The largest have those too.
+  @Test
+  void shortPlanIsTheSameWithExactAndCompare() throws IOException {
+    SetSystem data = new SetSystem();
+    int[] most = data.fresh(700_000);
+    Random random = new Random(1);
+    data.add("s/most", most);
+    IntStream.range(0, 30)
+        .forEach(
+            i -> data.add("s/" + i, some(most, 1_000, random), data.fresh(i % 10 == 0 ? 1 : 0)));
+    try (Lab lab = new Lab(data.source(), dir)) {
+      PlanAnswer plain = lab.plan(Ask.plan(25).request(), SketchSpec.DEFAULT);
+      PlanAnswer counted = lab.plan(Ask.plan(25).compared().exact().request(), SketchSpec.DEFAULT);
+      assertThat(Ask.ids(counted)).isEqualTo(Ask.ids(plain)).hasSizeLessThan(5);
+      assertThat(counted.reach()).isGreaterThanOrEqualTo(counted.comparison().largestReach());
+    }
+  }
+
+  @Test
+  void comparisonIsExactWhenTheReachIsSoUnasked() throws IOException {
+    SetSystem data = new SetSystem();
+    data.add("left", data.fresh(300_000)).add("right", data.fresh(300_000));
+    data.add("s/small", IntStream.range(0, 250_000).toArray());
+    try (Lab lab = new Lab(data.source(), dir)) {
+      var request = Ask.plan(2).anyOf("left", "right").compared().request();
+      PlanAnswer answer = lab.plan(request, SketchSpec.DEFAULT);
+      assertThat(answer.exact()).isTrue();
+      assertThat(answer.comparison()).isEqualTo(new PlanAnswer.Comparison(600_000, 250_000));
+    }
+  }
+
   @Test
   void comparisonIsExactWhenThePlanIs() throws IOException {
     SetSystem data = new SetSystem();

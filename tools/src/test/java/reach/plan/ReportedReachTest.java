@@ -8,7 +8,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
+import reach.api.ReachAnswer;
+import reach.api.ReachRequest;
+import reach.api.Target;
+import reach.api.When;
 import reach.study.Lab;
 
 class ReportedReachTest {
@@ -34,6 +39,39 @@ class ReportedReachTest {
       assertThat(estimates.stream().mapToDouble(Lab.Score::error).average().orElseThrow())
           .isBetween(-0.002, 0.002);
     }
+  }
+
+  @Test
+  void noEstimateIsAboveASizeThatIsKnown(@TempDir Path dir) throws IOException {
+    SetSystem data = new SetSystem();
+    int[] target = data.fresh(400_000);
+    data.add("target", target).add("wider", target, data.fresh(300_000));
+    try (Lab lab = new Lab(data.source(), dir)) {
+      for (long seed = 0; seed < 8; seed++) {
+        PlanAnswer plan =
+            lab.plan(Ask.plan(3).allOf("target").compared().request(), Ask.seeded(seed));
+        ReachAnswer count = lab.reach(count("target", Target.EVERYONE), Ask.seeded(seed));
+        assertThat(plan.exact() || count.exact()).isFalse();
+        assertThat(plan.comparison().targetHouseholds()).isEqualTo(400_000);
+        assertThat(List.of(plan.reach(), plan.reachHigh(), count.reach(), count.reachHigh()))
+            .allMatch(reach -> reach <= 400_000);
+      }
+    }
+  }
+
+  @Test
+  void reachUnder114000IsExactWhateverTheGuess(@TempDir Path dir) throws IOException {
+    SetSystem data = new SetSystem();
+    int[] inside = data.fresh(98_000);
+    data.add("target", inside, data.fresh(202_000)).add("auto", inside, data.fresh(17_000));
+    try (Lab lab = new Lab(data.source(), dir)) {
+      Target target = Ask.plan(1).allOf("target").request().target();
+      assertThat(lab.reach(count("auto", target), Ask.seeded(0)).reach()).isEqualTo(98_000);
+    }
+  }
+
+  private static ReachRequest count(String segment, Target target) {
+    return new ReachRequest(List.of(segment), target, false, When.NOW);
   }
 
   /// Segments that fill spare slots may have no household outside the sample that chose them.

@@ -27,7 +27,8 @@ class WarmAnswersTest {
   private static final int TURNS = 60;
 
   /// So small that plans on little data sample it, screen by rows and read in several pages.
-  private static final Budgets SMALL = new Budgets(150, 10, 4, 200, 100_000, 2_000, 30, 60);
+  private static final Budgets SMALL =
+      new Budgets(150, 10, 4, 200, 100_000, 1_800_000, 2_000, 30, 60);
 
   private static final List<Target> TARGETS =
       List.of(

@@ -1,0 +1,89 @@
+package reach.plan;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/// Finds where a near tie at a large step may have led a plan astray.
+///
+/// Exact greedy can turn on a few households, which no sample shows. But a sample does show where
+/// each choice leads. So the plan is finished from each segment in such a race, and the best path
+/// is kept. Whichever of them exact greedy takes, it then reaches little more.
+final class Detours {
+  /// A step is large if it has this share of the reach.
+  private static final double LARGE_STEP = 0.03;
+
+  /// A path must cover this many times the plan's households, which noise alone seldom gives.
+  private static final double WORTH_TAKING = 1.015;
+
+  /// Each try runs greedy on the whole shortlist. Together they may pass this many times over the
+  /// pairs that a shortlist can hold.
+  private static final int PASSES = 3;
+
+  private static final int MIN_TRIES = 8;
+  private static final int MAX_TRIES = 200;
+
+  /// A listed segment that may truly lead at a step.
+  ///
+  /// @param rank among those at its step
+  private record Turn(int step, int place, int rank) {}
+
+  private Detours() {}
+
+  /// The segments that [#better] would try, which a later shortlist should keep.
+  static int[] racers(Context context, Plan plan) {
+    return turns(context, plan).stream().mapToInt(turn -> plan.list().wanted[turn.place]).toArray();
+  }
+
+  /// The first picks of the best other path, if it covers clearly more sampled households.
+  static Optional<int[]> better(Context context, Plan plan, long covered) {
+    Optional<Turn> best = Optional.empty();
+    double most = WORTH_TAKING * (double) covered;
+    for (Turn turn : turns(context, plan)) {
+      context.memory.checkpoint();
+      int[] places =
+          IntStream.rangeClosed(0, turn.step)
+              .map(step -> step < turn.step ? plan.steps().get(step).column() : turn.place)
+              .toArray();
+      double found =
+          (double) plan.list().coveredWith(places, plan.slots(), context.problem.byName());
+      if (found > most) {
+        most = found;
+        best = Optional.of(turn);
+      }
+    }
+    return best.map(
+        turn ->
+            SegmentLists.join(
+                SegmentLists.first(plan.picks(), plan.sample().fixed.length + turn.step),
+                new int[] {plan.list().wanted[turn.place]}));
+  }
+
+  /// If they are too many, every step has an equal share of the tries.
+  private static List<Turn> turns(Context context, Plan plan) {
+    if (plan.sample().threshold.isWhole() || plan.hasSpareSlots()) {
+      return List.of();
+    }
+    double large = LARGE_STEP * plan.value();
+    int steps = (int) plan.steps().stream().takeWhile(step -> step.gain() >= large).count();
+    List<Calibration.Race> races = Calibration.races(plan, Math.min(steps, plan.slots() - 1));
+    List<Turn> turns = new ArrayList<>();
+    for (int step = 0; step < races.size(); step++) {
+      int[] places = races.get(step).unlike.toIntArray();
+      // A list's order may follow the segments' numbers, which must decide nothing.
+      int[] wanted = plan.list().wanted;
+      IntArrays.quickSort(places, (a, b) -> context.problem.byName().compare(wanted[a], wanted[b]));
+      for (int rank = 0; rank < places.length; rank++) {
+        turns.add(new Turn(step, places[rank], rank));
+      }
+    }
+    long affordable = (long) PASSES * context.budgets.heldPairs() / (plan.list().pairs() + 1);
+    return turns.stream()
+        .sorted(Comparator.comparingInt(Turn::rank))
+        .limit(Math.clamp(affordable, MIN_TRIES, MAX_TRIES))
+        .toList();
+  }
+}
