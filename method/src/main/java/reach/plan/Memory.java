@@ -7,6 +7,8 @@ final class Memory {
   enum Use {
     /// The round under way. Pages keep this under [#MAX_REPLY_BYTES].
     REPLIES,
+    /// The sets of candidates and of barred segments.
+    POOL,
     /// The picking sample, with its shortlist.
     SAMPLE,
     /// The shortlist before it, while the new one is read.
@@ -42,8 +44,11 @@ final class Memory {
     limit.checkpoint();
     held[use.ordinal()] = rounded;
     long total = Arrays.stream(held).sum();
-    // Replies depend on the sharding, so they are kept from deciding whether a plan is refused.
-    if (total - held[Use.REPLIES.ordinal()] > WorkLimit.MAX_BYTES - MAX_REPLY_BYTES) {
+    // Replies depend on the sharding, and the pool's sets on the segments' numbers. So both are
+    // kept
+    // from deciding whether a plan is refused.
+    if (total - held[Use.REPLIES.ordinal()] - held[Use.POOL.ordinal()]
+        > WorkLimit.MAX_BYTES - MAX_REPLY_BYTES) {
       throw Unchecked.because("it would need over %d MiB".formatted(WorkLimit.MAX_BYTES >> 20));
     }
     limit.holdBytes(Math.min(total, WorkLimit.MAX_BYTES));

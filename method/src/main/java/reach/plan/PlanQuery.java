@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
@@ -19,6 +20,7 @@ public final class PlanQuery implements Query<PlanAnswer> {
 
   private final PlanRequest request;
   private final Names names;
+  private final NameOrder byName;
   private final Function<SketchSpec, Budgets> budgets;
   private final Named listed;
   private final Prefixes listedPrefixes;
@@ -31,8 +33,20 @@ public final class PlanQuery implements Query<PlanAnswer> {
     this(request, names, Budgets::of);
   }
 
+  /// With the limit of the run that it is made for, which also covers its survey.
+  public static PlanQuery within(WorkLimit limit, PlanRequest request, Names names) {
+    limit.holdBytes(SizeTable.surveyBytes(names.size()));
+    return new PlanQuery(request, names.checkedBy(limit::checkpoint), Budgets::of, limit);
+  }
+
   /// With other budgets, such as small ones that make a study of little data sample it.
   public PlanQuery(PlanRequest request, Names names, Function<SketchSpec, Budgets> budgets) {
+    this(request, names, budgets, WorkLimit.NONE);
+  }
+
+  private PlanQuery(
+      PlanRequest request, Names names, Function<SketchSpec, Budgets> budgets, WorkLimit limit) {
+    byName = new NameOrder(names, limit);
     this.request = request;
     this.names = names;
     this.budgets = budgets;
@@ -89,7 +103,7 @@ public final class PlanQuery implements Query<PlanAnswer> {
             open,
             Math.max(MIN_RANKED, Picker.firstWidth(request.k())),
             budgets.apply(SketchSpec.DEFAULT),
-            names::compare);
+            byName);
     Problem problem =
         new Problem(
             request.k(),
@@ -100,16 +114,22 @@ public final class PlanQuery implements Query<PlanAnswer> {
             Math.max(1, sizes.population()),
             target.maxHouseholds(sizes),
             target.guessHouseholds(sizes),
-            names::compare);
+            byName);
     IntPredicate present = segment -> offered.contains(segment) || barred.contains(segment);
-    return setting -> answer(problem, present, mostPicks, setting);
+    long setBytes =
+        listedPrefixes.bytes()
+            + excludedPrefixes.bytes()
+            + Stream.of(offered, barred, open).mapToLong(RoaringBitmap::getLongSizeInBytes).sum();
+    return setting -> answer(problem, present, mostPicks, setBytes, setting);
   }
 
   /// @param mostPicks how many a plan has once it has taken every candidate
+  /// @param setBytes what the survey's sets of segments take
   private PlanAnswer answer(
-      Problem problem, IntPredicate present, long mostPicks, Setting setting) {
+      Problem problem, IntPredicate present, long mostPicks, long setBytes, Setting setting) {
     Budgets chosen = budgets.apply(setting.spec());
     Memory memory = new Memory(setting.limit());
+    memory.hold(Memory.Use.POOL, setBytes);
     Source source = new Source(setting.shards(), memory, chosen.pageWeight());
     Arc circle = Arc.whole(setting.spec().seed());
     Context context = new Context(problem, chosen, source, memory, circle);

@@ -1,5 +1,6 @@
 package reach.plan;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -15,11 +16,16 @@ final class Prefixes {
   private final RoaringBitmap found;
 
   Prefixes(List<String> prefixes, Names names) {
-    this.prefixes = Set.copyOf(prefixes);
+    // Short strings have close hashes, on which the probing of Set.copyOf takes seconds.
+    this.prefixes = new HashSet<>(prefixes);
     this.names = names;
     lengths = prefixes.stream().mapToInt(String::length).distinct().toArray();
     looked = names.size();
     found = prefixes.isEmpty() ? new RoaringBitmap() : names.withPrefixes(prefixes);
+  }
+
+  long bytes() {
+    return found.getLongSizeInBytes();
   }
 
   /// A new set that has every match with a number below `limit`.

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparator;
-import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntIterators;
 import java.util.Arrays;
@@ -73,21 +72,9 @@ final class Ranking {
   }
 
   private int[] bestOf(IntIterator places, int count) {
-    IntHeapPriorityQueue worstFirst = new IntHeapPriorityQueue((a, b) -> compare(b, a));
-    while (places.hasNext() && count > 0) {
-      int place = places.nextInt();
-      if (worstFirst.size() < count) {
-        worstFirst.enqueue(place);
-      } else if (compare(place, worstFirst.firstInt()) < 0) {
-        worstFirst.dequeueInt();
-        worstFirst.enqueue(place);
-      }
-    }
-    int[] best = new int[worstFirst.size()];
-    for (int i = best.length - 1; i >= 0; i--) {
-      best[i] = worstFirst.dequeueInt();
-    }
-    return best;
+    Best best = new Best(count, this::compare);
+    places.forEachRemaining((int place) -> best.offer(place));
+    return best.take();
   }
 
   private int compare(int left, int right) {

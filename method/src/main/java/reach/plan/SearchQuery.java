@@ -11,9 +11,12 @@ public final class SearchQuery implements Query<SegmentList> {
   private final Prefixes prefix;
   private final int limit;
   private final Names names;
+  private final NameOrder byName;
 
-  public SearchQuery(String prefix, int limit, Names names) {
-    this.prefix = new Prefixes(List.of(prefix), names);
+  public SearchQuery(String prefix, int limit, Names names, WorkLimit work) {
+    work.holdBytes(SizeTable.surveyBytes(names.size()));
+    this.prefix = new Prefixes(List.of(prefix), names.checkedBy(work::checkpoint));
+    byName = new NameOrder(names, work);
     this.limit = limit;
     this.names = names;
   }
@@ -27,7 +30,7 @@ public final class SearchQuery implements Query<SegmentList> {
   public Job<SegmentList> survey(SizeTable sizes) {
     RoaringBitmap pool = sizes.present(prefix.matches(sizes.limit()));
     long matches = pool.getLongCardinality();
-    int[] largest = sizes.largest(pool, sizes.leaders(pool, limit), limit, names::compare);
+    int[] largest = sizes.largest(pool, sizes.leaders(pool, limit), limit, byName);
     int[] largestSizes = Arrays.stream(largest).map(sizes::sizeOf).toArray();
     return setting ->
         new SegmentList(

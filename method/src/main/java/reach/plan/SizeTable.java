@@ -18,6 +18,7 @@ public final class SizeTable {
   private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
   private static final int BLOCK_BITS = 6;
   private static final int DIGIT_BITS = 11;
+  private static final int SETS_IN_A_SURVEY = 5;
 
   private int[][] pages = new int[0][];
 
@@ -133,6 +134,11 @@ public final class SizeTable {
     return Integer.BYTES * (pages.length << PAGE_BITS);
   }
 
+  /// The most that a survey holds in sets of segments, each with a bit for every name.
+  public static long surveyBytes(int names) {
+    return SETS_IN_A_SURVEY * (long) names / Byte.SIZE;
+  }
+
   /// The sum of all sizes.
   public long pairs() {
     return pairs;
@@ -192,20 +198,24 @@ public final class SizeTable {
   ///
   /// @param leaders of the pool, for `count` or more
   public int[] largest(RoaringBitmap pool, Leaders leaders, int count, IntComparator byName) {
-    Ranking ranking = new Ranking(byName);
+    IntComparator bestFirst =
+        (a, b) ->
+            sizeOf(a) == sizeOf(b) ? byName.compare(a, b) : Integer.compare(sizeOf(b), sizeOf(a));
+    // Millions may tie for the last places, so only the best so far are kept.
+    Best best = new Best(count, bestFirst);
     int[] sizes = leaders.sizes;
     if (sizes.length < count && leaders.cutoff > 0) {
       long[] blocks = BitSetUtil.toLongArray(pool);
-      forEachAbove(blocks, () -> leaders.cutoff - 1, (s, size) -> ranking.add(s, size, 0));
+      forEachAbove(blocks, () -> leaders.cutoff - 1, (segment, _) -> best.offer(segment));
     } else {
       int least = sizeAtRank(sizes, sizes.length, count);
       for (int i = 0; i < sizes.length; i++) {
         if (sizes[i] >= least) {
-          ranking.add(leaders.segments[i], sizes[i], 0);
+          best.offer(leaders.segments[i]);
         }
       }
     }
-    return ranking.best(count);
+    return best.take();
   }
 
   /// Visits the segments in a bitmap that are larger than a size, which may rise as it goes.

@@ -2,8 +2,11 @@ package reach.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
 import reach.question.Tally;
@@ -34,6 +37,19 @@ class SizeTableTest {
         assertThat(Arrays.mismatch(found.segments(), expected)).isEqualTo(-1);
       }
     }
+  }
+
+  /// Bytes are counted, since a heap that is large enough would hide them.
+  @Test
+  void millionsOfTiedSegmentsAreRankedInLittleMemory() {
+    IntStream.range(0, SEGMENTS).forEach(segment -> table.add(segment, segment == 9 ? 2 : 1));
+    RoaringBitmap pool = RoaringBitmap.bitmapOfRange(0, SEGMENTS);
+    SizeTable.Leaders leaders = table.leaders(pool, 3);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    int[] largest = table.largest(pool, leaders, 3, (a, b) -> Integer.compare(b, a));
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(2L * SEGMENTS);
+    assertThat(largest).containsExactly(9, SEGMENTS - 1, SEGMENTS - 2);
   }
 
   private void resizeAll(int most) {

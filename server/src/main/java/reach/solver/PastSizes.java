@@ -56,7 +56,8 @@ final class PastSizes {
     if (asked.numbers().getLongCardinality() <= FEW_SEGMENTS) {
       return countAfresh(asked, snapshot, deadline);
     }
-    limit.holdBytes(standing.read((table, _) -> table.bytes()));
+    limit.holdBytes(
+        standing.read((table, _) -> table.bytes() + SizeTable.surveyBytes(table.limit())));
     return countAll(snapshot, deadline);
   }
 

@@ -84,7 +84,7 @@ public final class Solver implements Queries, AutoCloseable {
         scheduler.plans,
         request.when(),
         deadline,
-        limit -> new PlanQuery(request, names.checkedBy(limit::checkpoint)));
+        limit -> PlanQuery.within(limit, request, names));
   }
 
   @Override
@@ -98,7 +98,7 @@ public final class Solver implements Queries, AutoCloseable {
         scheduler.searches,
         When.NOW,
         deadline,
-        work -> new SearchQuery(prefix, limit, names.checkedBy(work::checkpoint)));
+        work -> new SearchQuery(prefix, limit, names, work));
   }
 
   @Override

@@ -51,6 +51,11 @@ public interface SnapshotReader extends AutoCloseable {
   /// @param after 0, which gives the sizes, or else no older than the horizon
   Tally sums(long after);
 
+  /// The same, but it calls `checkpoint` as it goes, and ends if that throws.
+  default Tally sums(long after, Runnable checkpoint) {
+    return sums(after);
+  }
+
   /// How many numbers a bucket has given out, from its first on. It does not change while this is
   /// open. Some of them may have no live pair.
   int numbersIn(int bucket);

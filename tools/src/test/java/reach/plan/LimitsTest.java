@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
+import reach.base.Deadline;
 import reach.base.Reason;
 import reach.change.PairBatch;
 import reach.names.FixedNames;
@@ -63,6 +66,33 @@ class LimitsTest {
     assertThatThrownBy(() -> memory.hold(Memory.Use.SCREEN, 200 << 20))
         .hasFieldOrPropertyWithValue("reason", Reason.TOO_LARGE)
         .hasMessageContaining("512 MiB");
+  }
+
+  @Test
+  void surveyReservesItsSetsAndCanBeEndedAmongTies() {
+    SizeTable sizes = new SizeTable();
+    IntStream.range(0, SEGMENTS).forEach(segment -> sizes.add(segment, 1));
+    WorkLimit late =
+        new WorkLimit() {
+          @Override
+          public void holdBytes(long total) {
+            reservedBytes = total;
+          }
+
+          @Override
+          public void checkpoint() {
+            Deadline.after(Duration.ZERO).check("the query to end");
+          }
+        };
+    for (Supplier<Query<?>> query :
+        List.<Supplier<Query<?>>>of(
+            () -> new SearchQuery("s/", 3, NAMES, late),
+            () -> PlanQuery.within(late, Ask.plan(3).request(), NAMES))) {
+      reservedBytes = 0;
+      assertThatThrownBy(() -> query.get().survey(sizes))
+          .hasFieldOrPropertyWithValue("reason", Reason.UNAVAILABLE);
+      assertThat(reservedBytes).isGreaterThan(SEGMENTS / Byte.SIZE);
+    }
   }
 
   @Test

@@ -110,14 +110,20 @@ final class ViewReader implements SnapshotReader {
 
   @Override
   public Tally sums(long after) {
-    return after == 0 ? allSizes() : sumsOf(history.between(after, snapshot));
+    return sums(after, () -> {});
   }
 
-  private Tally allSizes() {
+  @Override
+  public Tally sums(long after, Runnable checkpoint) {
+    return after == 0 ? allSizes(checkpoint) : sumsOf(history.between(after, snapshot), checkpoint);
+  }
+
+  private Tally allSizes(Runnable checkpoint) {
     var tally = new Tally.Builder();
     Counts sizes = layers.counts(TreeName.LISTS);
     SizeTable table = tables.sizes();
     for (int page = table.nextUsedPage(0); page >= 0; page = table.nextUsedPage(page + 1)) {
+      checkpoint.run();
       for (int i = 0; i < 1 << SizeTable.PAGE_BITS; i++) {
         int segment = page << SizeTable.PAGE_BITS | i;
         tally.add(segment, sizes.of(segment));
@@ -128,12 +134,19 @@ final class ViewReader implements SnapshotReader {
 
   /// The change in the population, and in the size of each segment that has a record.
   static Tally sumsOf(List<? extends Layer> layers) {
+    return sumsOf(layers, () -> {});
+  }
+
+  private static Tally sumsOf(List<? extends Layer> layers, Runnable checkpoint) {
     RecordSource source =
         Merge.SUM.of(
             layers.stream().map(Layer::scanLists).toList(),
             layers.stream().mapToLong(Layer::records).toArray());
     var tally = new Tally.Builder();
-    while (source.has(1)) {
+    for (int segments = 0; source.has(1); segments++) {
+      if (segments % (1 << SizeTable.PAGE_BITS) == 0) {
+        checkpoint.run();
+      }
       int segment = Records.major(source.records[source.at]);
       int sum = 0;
       do {

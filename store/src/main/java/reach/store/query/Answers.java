@@ -35,7 +35,7 @@ public final class Answers {
     return answer(bytes, () -> {});
   }
 
-  /// @param checkpoint runs before each batch is read, and may throw to end the work
+  /// @param checkpoint runs between short stretches of work, and may throw to end the work
   public byte[] answer(byte[] bytes, Runnable checkpoint) {
     Request request = Request.read(bytes);
     try (SnapshotReader reader = store.read(request.snapshot())) {
@@ -47,6 +47,7 @@ public final class Answers {
       List<Sketch> sketches = new ArrayList<>();
       List<Tally> tallies = new ArrayList<>();
       for (Question question : request.questions()) {
+        checkpoint.run();
         switch (question) {
           case Question.ColumnsOf columns -> sketches.add(sketcher.columns(columns));
           case Question.RowsOf rows -> sketches.add(sketcher.rows(rows));

@@ -20,6 +20,7 @@ final class Audiences {
   private static final int FEWEST_CACHED_BUCKETS = 8;
 
   private static final int END_OF_CLAUSE = -1;
+  private static final int CLAUSES_BETWEEN_CHECKS = 256;
 
   /// @param wanted false for the clause that a household must not be in
   private record Clause(ClauseCache.Key key, Costs.Extent extent, boolean wanted) {}
@@ -73,16 +74,22 @@ final class Audiences {
   /// Those of some candidates that meet every clause. The candidates' set is used up.
   private HouseholdSet passing(HouseholdSet candidates, List<Clause> clauses) {
     List<Clause> byRows = new ArrayList<>();
+    // Finding it takes passes over the whole set, so it is kept until the set changes.
+    double costOfRows = Double.NaN;
     for (Clause clause : clauses) {
+      scanner.checkpoint();
       HouseholdSet known = cache.get(clause.key);
       BitSet missing = without(candidates.buckets.chosen(), known);
-      if (known != null && missing.isEmpty()) {
-        candidates.retain(known, clause.wanted);
-      } else if (clause.extent.costIn(missing) < Costs.ofRows(scanner, candidates, 1)) {
-        candidates.retain(read(clause, known, missing), clause.wanted);
-      } else {
-        byRows.add(clause);
+      if (known == null || !missing.isEmpty()) {
+        costOfRows = Double.isNaN(costOfRows) ? Costs.ofRows(scanner, candidates, 1) : costOfRows;
+        if (clause.extent.costIn(missing) >= costOfRows) {
+          byRows.add(clause);
+          continue;
+        }
+        known = read(clause, known, missing);
       }
+      candidates.retain(known, clause.wanted);
+      costOfRows = Double.NaN;
     }
     return byRows.isEmpty() ? candidates : passingByRows(candidates, byRows);
   }
@@ -95,6 +102,7 @@ final class Audiences {
   }
 
   private Clause clause(int[] segments, boolean wanted) {
+    scanner.checkpoint();
     int[] sorted = segments.clone();
     Arrays.sort(sorted);
     int distinct = 1;
@@ -147,7 +155,11 @@ final class Audiences {
     scanner.rows(
         candidates,
         (household, row, count) -> {
-          for (Clause clause : clauses) {
+          for (int i = 0; i < clauses.size(); i++) {
+            if (i % CLAUSES_BETWEEN_CHECKS == CLAUSES_BETWEEN_CHECKS - 1) {
+              scanner.checkpoint();
+            }
+            Clause clause = clauses.get(i);
             if (meet(clause.key.segments(), row, count) != clause.wanted) {
               return;
             }

@@ -43,6 +43,11 @@ final class Scanner {
     this.reader = reader;
   }
 
+  /// Throws if the work is no longer wanted. Every loop that can be long calls it.
+  void checkpoint() {
+    checkpoint.run();
+  }
+
   long scannedPairs() {
     return scannedPairs;
   }
@@ -178,6 +183,7 @@ final class Scanner {
   void dropEmpty(HouseholdSet households) {
     households.forEachBatch(
         numbers -> {
+          checkpoint();
           int[] degrees = reader.degrees(numbers);
           for (int i = 0; i < numbers.length; i++) {
             if (degrees[i] == 0) {

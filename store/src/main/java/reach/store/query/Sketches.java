@@ -86,6 +86,7 @@ final class Sketches {
     long[] weight = {0};
     members.forEachBatch(
         numbers -> {
+          scanner.checkpoint();
           int[] found = reader.degrees(numbers);
           for (int i = 0; i < numbers.length; i++) {
             weight[0] += found[i] == 0 ? 0 : Sketch.weightOf(found[i] <= cap ? found[i] : 0, 1);

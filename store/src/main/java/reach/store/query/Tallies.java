@@ -87,7 +87,7 @@ final class Tallies {
     long since = question.since();
     require(since >= 0 && since <= reader.snapshot(), "growth must be since an earlier snapshot");
     return switch (question.segments()) {
-      case Segments.All() -> reader.sums(since);
+      case Segments.All() -> reader.sums(since, scanner::checkpoint);
       case Segments.Ranked(int[] numbers) -> growth(since, numbers, true);
       case Segments.Pool pool -> growth(since, pool.numbers().toArray(), false);
     };
@@ -98,7 +98,7 @@ final class Tallies {
     int[] sums = since == 0 ? reader.sizes(segments) : new int[segments.length];
     long households = reader.population();
     if (since > 0) {
-      Tally all = reader.sums(since);
+      Tally all = reader.sums(since, scanner::checkpoint);
       households = all.households();
       RowFilter filter = RowFilter.of(new Segments.Ranked(segments));
       int[] one = new int[1];

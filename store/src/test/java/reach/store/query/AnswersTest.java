@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +24,7 @@ import reach.question.Question;
 import reach.question.Request;
 import reach.question.Segments;
 import reach.sketch.Arc;
+import reach.sketch.Households;
 import reach.store.PairModel;
 import reach.store.Scenario;
 import reach.store.Store;
@@ -41,6 +45,39 @@ class AnswersTest {
           .hasFieldOrPropertyWithValue("reason", Reason.UNAVAILABLE);
       assertThat(store.answer(request, Deadline.after(Duration.ofMinutes(1))))
           .isEqualTo(store.answer(request));
+    }
+  }
+
+  /// Once no candidate is left, no clause reads a list or a row.
+  @Test
+  void workOnManyClausesCanBeEndedAtEachOne() throws IOException {
+    int[] areas = IntStream.range(0, 5_000).toArray();
+    var audience = new Audience(areas, List.of(), new int[0]);
+    assertThat(checkpointsOf(new Question.Count(audience, new Segments.All(), Arc.whole(1))))
+        .isGreaterThan(areas.length);
+  }
+
+  @Test
+  void workThatReadsNoPairsCanBeEndedToo() throws IOException {
+    Segments all = new Segments.All();
+    Arc whole = Arc.whole(1);
+    for (Question question :
+        List.of(
+            new Question.Count(Audience.EVERYONE, all, whole),
+            new Question.RowsOf(Audience.EVERYONE, whole, Households.NONE, all, 0, 0),
+            new Question.Growth(0, all),
+            new Question.Growth(1, all))) {
+      assertThat(checkpointsOf(question)).as("%s", question).isGreaterThan(1);
+    }
+  }
+
+  private int checkpointsOf(Question question) throws IOException {
+    try (Store store = LsmStore.open(Files.createTempDirectory(dir, "store"), "test/0")) {
+      new Scenario(1, 100, 5_000).changingModel(8, 100).feed(store, 8);
+      var checkpoints = new AtomicInteger();
+      new Answers(store, "test/0")
+          .answer(new Request(8, List.of(question)).toBytes(), checkpoints::incrementAndGet);
+      return checkpoints.get();
     }
   }
 
