@@ -68,8 +68,10 @@ class Copier:
                 raise kafka.KafkaException(partition.error)
 
     def save(self, messages):
+        self.save_rows(list(rows_of(messages)), messages)
+
+    def save_rows(self, rows, messages):
         """Leaves out a row only for a fault of its own, so one bad message costs no other."""
-        rows = list(rows_of(messages))
         cases = cases_of(rows)
         while rows:
             try:
@@ -78,9 +80,16 @@ class Copier:
                 details = [bad["detail"] for bad in refusal.bad_rows] or [str(refusal)]
                 # The words are looked for after any quoted ID, which may hold them too.
                 if any("in another case" in detail.rsplit('"')[-1] for detail in details):
-                    if not cases:
+                    lengths = {len(row[1]) for row in rows}
+                    if cases:
+                        self.recase = cases.pop(0)
+                    elif len(lengths) > 1:
+                        # Reach keeps one case for each length, and takes one in each batch.
+                        for length in lengths:
+                            self.save_rows([row for row in rows if len(row[1]) == length], messages)
+                        return
+                    else:
                         raise
-                    self.recase = cases.pop(0)
                 elif refusal.bad_rows:
                     for bad in reversed(refusal.bad_rows):
                         skip(rows.pop(bad["line"] - 2), bad["detail"])  # Line 1 is the header.

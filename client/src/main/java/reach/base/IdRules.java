@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -75,20 +76,33 @@ public final class IdRules {
   private static final int LONGEST_NULL_WORD = "undefined".length();
   private static final int LONGEST_DATE = "25-Dec".length();
 
-  /// The hexadecimal digits of MD5 or a UUID. Other digests have more.
-  private static final int SHORTEST_DIGEST = 32;
-
-  private static final byte LOWER_CASE = 1;
-  private static final byte UPPER_CASE = 2;
+  private static final byte LOWER_CASE = DigestCases.LOWER;
+  private static final byte UPPER_CASE = DigestCases.UPPER;
   private static final byte NOT_HEXADECIMAL = 4;
   private static final byte[] HEXADECIMAL_CASE = hexadecimalCases();
 
   /// The case of the first digest among the households, or 0 until there is one.
   private volatile int digestCase;
 
+  /// Those of the digests that have passed; see [DigestCases#bits].
+  private final AtomicLong digests = new AtomicLong();
+
+  private final boolean allowsPadding;
+
+  public IdRules() {
+    this(false);
+  }
+
+  /// @param allowsPadding whether spaces around an ID are meant
+  public IdRules(boolean allowsPadding) {
+    this.allowsPadding = allowsPadding;
+  }
+
   /// What is wrong with a segment's ID, which is valid UTF-8 and not empty.
   public @Nullable Artifact inSegment(byte[] bytes, int from, int length) {
-    return isOrdinary(bytes, from, length) ? null : in(new String(bytes, from, length, UTF_8));
+    Artifact found =
+        isOrdinary(bytes, from, length) ? null : in(new String(bytes, from, length, UTF_8));
+    return found == Artifact.PADDING && allowsPadding ? null : found;
   }
 
   /// The same for a household's ID. Hashed emails and device IDs must also keep to one case.
@@ -97,15 +111,34 @@ public final class IdRules {
     if (letterCase == 0) {
       return inSegment(bytes, from, length);
     }
-    return letterCase == digestCase || isFirstCase(letterCase) ? null : Artifact.MIXED_CASE;
+    if (letterCase != digestCase && !isFirstCase(letterCase)) {
+      return Artifact.MIXED_CASE;
+    }
+    long bits = DigestCases.bitsOf(length, letterCase);
+    if ((digests.get() & bits) == 0) {
+      digests.updateAndGet(known -> known | bits);
+    }
+    return null;
+  }
+
+  /// How the digests and UUIDs were written that have passed [#inHousehold].
+  public DigestCases digestCases() {
+    return new DigestCases(digests.get());
   }
 
   /// A digest or UUID in lower case, and any other ID as it is.
   public static String foldDigest(String id) {
+    return isDigest(id) ? id.toLowerCase(Locale.ROOT) : id;
+  }
+
+  /// The same, in upper case.
+  public static String raiseDigest(String id) {
+    return isDigest(id) ? id.toUpperCase(Locale.ROOT) : id;
+  }
+
+  private static boolean isDigest(String id) {
     byte[] bytes = id.getBytes(UTF_8);
-    return (digestCase(bytes, 0, bytes.length) & UPPER_CASE) == 0
-        ? id
-        : id.toLowerCase(Locale.ROOT);
+    return digestCase(bytes, 0, bytes.length) != 0;
   }
 
   /// The rules themselves, which are too slow to run on every ID.
@@ -127,7 +160,7 @@ public final class IdRules {
 
   /// The cases of the letters in a digest or UUID. It is 0 for any other ID.
   private static int digestCase(byte[] bytes, int from, int length) {
-    if (length < SHORTEST_DIGEST) {
+    if (length < DigestCases.SHORTEST) {
       return 0;
     }
     int cases = 0;

@@ -123,9 +123,13 @@ public final class ReachClient implements AutoCloseable {
 
   private Receipt batch(
       StringJoiner query, byte[] csv, Duration timeout, Set<BatchOption> options, String key) {
-    options.stream().sorted().forEach(option -> query.add(option.parameter() + "=true"));
-    var call = new Call("POST", "/v1/batches" + query, Call.CSV, csv, timeout);
+    var call = new Call("POST", "/v1/batches" + with(options, query), Call.CSV, csv, timeout);
     return WireForm.read(failover.change(call.withKey(key), true), Receipt.class);
+  }
+
+  private static String with(Set<BatchOption> options, StringJoiner query) {
+    options.stream().sorted().forEach(option -> query.add(option.parameter() + "=true"));
+    return query.toString();
   }
 
   /// Begins to replace segments: [#stage] their new pairs, and then [#commit] or [#abandon].
@@ -165,8 +169,16 @@ public final class ReachClient implements AutoCloseable {
   }
 
   /// Takes up to 100,000 households out of every later snapshot for good, and then off the disks.
+  /// It refuses an ID that a tool seems to have changed, and erases a digest or UUID in either
+  /// case.
   public Erasure erase(List<String> households) {
-    return change("POST", "/v1/erasures", Map.of("households", households), Erasure.class);
+    return erase(households, Set.of());
+  }
+
+  /// @param options say that IDs which look like a mistake are meant
+  public Erasure erase(List<String> households, Set<BatchOption> options) {
+    String query = with(options, new StringJoiner("&", "?", "").setEmptyValue(""));
+    return change("POST", "/v1/erasures" + query, Map.of("households", households), Erasure.class);
   }
 
   /// Whether no disk of the cluster holds the pairs of this erasure, or of an earlier one.

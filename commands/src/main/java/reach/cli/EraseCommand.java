@@ -92,7 +92,7 @@ public final class EraseCommand implements Callable<Integer> {
   private long erase(ReachClient client, List<String> households) {
     for (int done = 0; done < households.size(); done += IdLimits.PER_LIST) {
       int end = Math.min(households.size(), done + IdLimits.PER_LIST);
-      last = client.erase(households.subList(done, end));
+      last = client.erase(households.subList(done, end), files.waivedRules());
       erased.addAndGet(end - done);
     }
     return requireNonNull(last).snapshot();

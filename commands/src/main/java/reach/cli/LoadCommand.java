@@ -7,7 +7,7 @@ import java.io.Console;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -124,8 +124,7 @@ public final class LoadCommand implements Callable<Integer> {
       }
       try (ReachClient client = connection.open()) {
         Duration timeout = Duration.ofSeconds(retrySeconds);
-        // The loader has applied the gateway's rules on IDs, less those that an option waives.
-        Set<BatchOption> meant = EnumSet.of(BatchOption.VERBATIM_IDS);
+        Set<BatchOption> meant = new HashSet<>(options.waivedRules());
         if (manySegments) {
           meant.add(BatchOption.MANY_SEGMENTS);
         }

@@ -8,9 +8,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import reach.api.BatchOption;
 
 /// Reads lists of households as a load would, so that an ID which a tool has changed is refused and
 /// does not silently match nobody. Use it as a picocli `@Mixin`.
@@ -51,6 +53,16 @@ public final class HouseholdFiles {
 
   /// @param save takes the households of one batch at a time, and returns a snapshot
   public LoadReport read(List<Path> paths, InputStream stdin, ToLongFunction<List<String>> save) {
+    return new Loader(paths, stdin, options())
+        .load(csv -> save.applyAsLong(householdsIn(csv)), 1, Progress.NONE);
+  }
+
+  /// See [ReadOptions#waivedRules].
+  public Set<BatchOption> waivedRules() {
+    return options().waivedRules();
+  }
+
+  private ReadOptions options() {
     var options = new ReadOptions();
     options.segment = "households";
     options.householdColumn = householdColumn;
@@ -64,8 +76,7 @@ public final class HouseholdFiles {
     options.foldCase = foldCase;
     options.verbatimIds = verbatimIds;
     options.ignoreStatistics = ignoreStatistics;
-    return new Loader(paths, stdin, options)
-        .load(csv -> save.applyAsLong(householdsIn(csv)), 1, Progress.NONE);
+    return options;
   }
 
   private static List<String> householdsIn(byte[] csv) {

@@ -12,16 +12,17 @@ final class Ids {
   /// What a decoder leaves in place of bytes that are not text.
   private static final char REPLACEMENT = '\uFFFD';
 
-  private final IdRules rules = new IdRules();
+  private final IdRules rules;
   private final boolean trim;
-  private final boolean keepSpaces;
   private final boolean foldCase;
+  private final boolean upperCase;
   private final boolean verbatim;
 
   Ids(ReadOptions options) {
     trim = Boolean.TRUE.equals(options.trim);
-    keepSpaces = Boolean.FALSE.equals(options.trim);
+    rules = new IdRules(Boolean.FALSE.equals(options.trim));
     foldCase = options.foldCase;
+    upperCase = options.upperCase;
     verbatim = options.verbatimIds;
   }
 
@@ -36,7 +37,7 @@ final class Ids {
 
   byte[] household(String written) {
     String bare = trim ? unpadded(written) : written;
-    String id = foldCase ? IdRules.foldDigest(bare) : bare;
+    String id = foldCase ? IdRules.foldDigest(bare) : upperCase ? IdRules.raiseDigest(bare) : bare;
     byte[] bytes = encoded(id, "household");
     if (!verbatim) {
       refuse(rules.inHousehold(bytes, 0, bytes.length), "household", id);
@@ -85,7 +86,7 @@ final class Ids {
   }
 
   private void refuse(@Nullable Artifact artifact, String role, String id) {
-    if (artifact == null || (artifact == Artifact.PADDING && keepSpaces)) {
+    if (artifact == null) {
       return;
     }
     String remedy =

@@ -5,8 +5,10 @@ import static reach.base.Checks.require;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import reach.api.BatchOption;
 
 /// What the user has said about the inputs. Whatever is null is read from each input.
 public final class ReadOptions {
@@ -94,6 +96,11 @@ public final class ReadOptions {
   boolean foldCase;
 
   @Option(
+      names = "--upper-case",
+      description = "The same in upper case, for a cluster that has them so.")
+  boolean upperCase;
+
+  @Option(
       names = "--verbatim-ids",
       description = "Take IDs as written, even ones such as 1234.0, NULL or [a].")
   boolean verbatimIds;
@@ -120,6 +127,7 @@ public final class ReadOptions {
   /// Refuses options that make no sense.
   void check() {
     require(!remove || opColumn == null, "give --remove or --op-column, not both");
+    require(!foldCase || !upperCase, "give --fold-case or --upper-case, not both");
     Character between = delimiter();
     require(
         between == null || "\"\r\n".indexOf(between) < 0,
@@ -129,6 +137,14 @@ public final class ReadOptions {
         !namesSegment() || (segmentColumn == null && listSeparator == null),
         "--segment and --segment-from-name are for files with no column of segments");
     var _ = listSeparator();
+  }
+
+  /// The rules on IDs that the user has waived, which a gateway must waive too.
+  public Set<BatchOption> waivedRules() {
+    if (verbatimIds) {
+      return Set.of(BatchOption.VERBATIM_IDS);
+    }
+    return Boolean.FALSE.equals(trim) ? Set.of(BatchOption.PADDED_IDS) : Set.of();
   }
 
   /// Whether any row may remove its pair.

@@ -84,16 +84,16 @@ final class BatchCsv {
 
   private boolean inQuotes;
 
-  private BatchCsv(InputStream in, boolean verbatim) {
+  private BatchCsv(InputStream in, @Nullable IdRules rules) {
     this.in = in;
-    this.rules = verbatim ? null : new IdRules();
+    this.rules = rules;
   }
 
   /// Reads to the end of the stream, and returns the number of rows. A refusal lists the bad rows.
   ///
-  /// @param verbatim whether to take IDs that break [IdRules]
-  static int read(InputStream in, boolean verbatim, Sink sink) throws IOException {
-    var csv = new BatchCsv(in, verbatim);
+  /// @param rules null to take every ID as written
+  static int read(InputStream in, @Nullable IdRules rules, Sink sink) throws IOException {
+    var csv = new BatchCsv(in, rules);
     int rows = csv.readAll(sink);
     if (!csv.badRows.isEmpty()) {
       throw csv.refusal();

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -334,9 +335,14 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
       } catch (IOException e) {
         boolean crowded =
             endPoint().getIdleTimeout() <= JettySettings.CROWDED_IDLE_TIMEOUT.toMillis();
-        throw upload.isAbandoned() || crowded
-            ? new Refusal(Reason.OVERLOADED, "the upload was too slow while others waited for room")
-            : new Refusal(Reason.MALFORMED, "the upload stalled or was cut off before its end");
+        if (upload.isAbandoned() || crowded) {
+          throw new Refusal(
+              Reason.OVERLOADED, "the upload was too slow while others waited for room");
+        }
+        // A stall is the network's fault, so the same request may succeed.
+        throw e.getCause() instanceof TimeoutException
+            ? new Refusal(Reason.UNAVAILABLE, "the upload stalled before its end; send it again")
+            : new Refusal(Reason.MALFORMED, "the upload was cut off before its end");
       } finally {
         lag.endTransfer(Math.max(0, count));
       }

@@ -18,6 +18,7 @@ import org.roaringbitmap.RoaringBitmap;
 import reach.admission.AdmissionQueue;
 import reach.api.BatchOption;
 import reach.base.Deadline;
+import reach.base.IdRules;
 import reach.base.Refusal;
 import reach.change.Change;
 import reach.change.PairBatch;
@@ -57,6 +58,7 @@ final class Ingest {
   private final Backend backend;
   private final Sharding sharding;
   private final ChangeIds loads;
+  private final CaseGuard cases;
   private final Path scratch;
   private final Counter acknowledged;
 
@@ -72,6 +74,7 @@ final class Ingest {
     this.backend = backend;
     sharding = config.sharding();
     loads = ChangeIds.ofLoads(cluster);
+    cases = new CaseGuard(backend.manifest(), cluster);
     scratch = config.scratch();
     acknowledged = meters.counter("reach.ingest.pairs");
   }
@@ -112,8 +115,8 @@ final class Ingest {
   private Sliced read(
       Exchange exchange, int expectedRows, Idempotency idempotency, AtomicInteger rows)
       throws IOException {
-    boolean verbatim = isOn(BatchOption.VERBATIM_IDS, exchange);
-    boolean manySegments = isOn(BatchOption.MANY_SEGMENTS, exchange);
+    IdRules rules = BatchOptions.idRules(exchange);
+    boolean manySegments = BatchOptions.isOn(BatchOption.MANY_SEGMENTS, exchange);
     var turn = new Turn(exchange.reservation());
     long load = loadOf(exchange);
     Runnable checkOpColumn =
@@ -131,13 +134,17 @@ final class Ingest {
             exchange.read(
                 Limits.BATCH_BYTES,
                 turn::over,
-                csv -> BatchCsv.read(idempotency.digesting(csv), verbatim, guard)));
+                csv -> BatchCsv.read(idempotency.digesting(csv), rules, guard)));
       } finally {
         turn.give();
       }
       Deadline deadline = exchange.deadline();
       if (!manySegments) {
         guard.check(() -> backend.dictionary().sync(deadline));
+      }
+      if (rules != null) {
+        boolean adds = List.of(batch.kinds()).contains(ChangeRequest.Kind.ADDS);
+        cases.check(rules.digestCases(), adds, deadline);
       }
       PairBatch pairs = batch.finish(deadline);
       return load == LIVE
@@ -167,14 +174,6 @@ final class Ingest {
         new BlockParts(shared, pairs.slices(sharding, load)),
         idempotency.request(
             new ChangeRequest.Stage(load, LoadContents.of(pairs.size(), segments))));
-  }
-
-  private static boolean isOn(BatchOption option, Exchange exchange) {
-    String value = exchange.context().queryParam(option.parameter());
-    require(
-        value == null || value.matches("(?i)true|false"),
-        option.parameter() + " must be true or false");
-    return Boolean.parseBoolean(value);
   }
 
   /// One upload's use of the parsers' cores. It holds one only while it has something to parse, and

@@ -36,6 +36,12 @@ public sealed interface Command {
   /// Changes nothing. The outcome's number is the snapshot through which erasures are purged.
   record ReadPurged() implements Command {}
 
+  /// Refuses digests in another case than the cluster's. The outcome's number has the cluster's.
+  ///
+  /// @param bits see [reach.base.DigestCases]
+  /// @param adds whether they are about to be added, and so settle the case of a new length
+  record MatchCases(long bits, boolean adds) implements Command {}
+
   /// Makes a snapshot with no new pairs, from which on the spec governs.
   record ActivateSpec(int number, SketchSpec spec) implements Command {}
 

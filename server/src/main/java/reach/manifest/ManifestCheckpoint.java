@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import reach.base.DigestCases;
 import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -31,7 +32,8 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
       Timeline timeline,
       long epoch,
       TreeMap<String, Long> boots,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable History history) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable History history,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCases digestCases) {}
 
   /// Returns what encodes the log and the tables as they are now, whatever changes meanwhile.
   Supplier<byte[]> capture() {

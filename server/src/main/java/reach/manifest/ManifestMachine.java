@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reach.base.DigestCases;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.StateMachine;
@@ -47,6 +48,10 @@ public final class ManifestMachine implements StateMachine {
   private RequestTables requests = new RequestTables();
   private TreeMap<String, Long> boots = new TreeMap<>();
   private long epoch;
+
+  /// Null until a digest or UUID has been added.
+  private @Nullable DigestCases digestCases;
+
   private volatile @Nullable History history;
 
   public ManifestMachine(NodeConfig config) {
@@ -173,6 +178,12 @@ public final class ManifestMachine implements StateMachine {
         expectEpoch(decidedOn);
         require(through <= log.snapshot(), "cannot purge past the newest snapshot");
         requests.erasures().markPurged(through);
+      }
+      case Command.MatchCases(long bits, boolean adds) -> {
+        DigestCases known = digestCases == null ? DigestCases.NONE : digestCases;
+        DigestCases all = known.with(new DigestCases(bits));
+        digestCases = adds ? all : digestCases;
+        return Result.of((adds ? all : known).bits());
       }
       case Command.ReadPurged() -> {
         return Result.of(requests.erasures().purgedThrough());
@@ -377,7 +388,7 @@ public final class ManifestMachine implements StateMachine {
   public synchronized Supplier<byte[]> capture() {
     var fields =
         new ManifestCheckpoint.Fields(
-            layout.view(), timeline, epoch, new TreeMap<>(boots), history);
+            layout.view(), timeline, epoch, new TreeMap<>(boots), history, digestCases);
     return new ManifestCheckpoint(fields, log, requests).capture();
   }
 
@@ -391,6 +402,7 @@ public final class ManifestMachine implements StateMachine {
     epoch = saved.fields().epoch();
     boots = saved.fields().boots();
     history = saved.fields().history();
+    digestCases = saved.fields().digestCases();
     checkInvariants();
   }
 }

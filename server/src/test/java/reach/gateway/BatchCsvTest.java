@@ -165,7 +165,7 @@ class BatchCsvTest {
     int rows =
         BatchCsv.read(
             new ByteArrayInputStream(csv),
-            true,
+            null,
             (bytes, segment, segmentLength, household, householdLength, _) -> {
               ids.add(new String(bytes, segment, segmentLength, UTF_8));
               ids.add(new String(bytes, household, householdLength, UTF_8));

@@ -4,8 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
+import java.net.http.HttpResponse;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reach.base.Json;
 import reach.change.Change;
 import reach.change.SliceFormat;
 import reach.manifest.Command;
@@ -16,14 +24,50 @@ import reach.sketch.Sharding;
 
 class ErasuresTest extends WithGateway {
   private String erase(String household) {
-    return json(server.post("/v1/erasures", "{\"households\": [\"" + household + "\"]}"), 200)
-        .get("erasure")
-        .asString();
+    return json(post("", household), 200).get("erasure").asString();
+  }
+
+  private HttpResponse<String> post(String query, String... households) {
+    return server.post(
+        "/v1/erasures" + query, Json.MAPPER.writeValueAsString(Map.of("households", households)));
+  }
+
+  private List<Long> erased() {
+    return server.changes().stream()
+        .flatMap(change -> Arrays.stream(((Change.Erase) change).households().positions()).boxed())
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1234.0", " h-1", "h-2\r", "\uFEFFh-3", "'h-4'", "NULL"})
+  void anIdThatAToolHasChangedIsRefusedUnlessItIsMeant(String changed) {
+    assertThat(problem(post("", "h-0", changed), 400)).contains("households[1]", "verbatim_ids");
+    server.assertNothingSaved();
+    json(post("?padded_ids=true", changed), changed.startsWith(" ") ? 200 : 400);
+    json(post("?verbatim_ids=true", changed), 200);
+    assertThat(erased()).containsOnly(Household.of(changed).position());
+  }
+
+  @Test
+  void aDigestIsErasedInBothCasesUnlessItIsMeantAsWritten() {
+    json(post("?verbatim_ids=true", "C".repeat(32)), 200);
+    json(post("", "a".repeat(32), "B".repeat(64), "h-Ab"), 200);
+    assertThat(erased())
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.of(
+                    "C".repeat(32),
+                    "a".repeat(32),
+                    "A".repeat(32),
+                    "b".repeat(64),
+                    "B".repeat(64),
+                    "h-Ab")
+                .map(id -> Household.of(id).position())
+                .toList());
   }
 
   @Test
   void aHouseholdGoesAsWrittenToItsOwnGroupAlone() {
-    erase(" 1.0");
+    json(post("?verbatim_ids=true", " 1.0"), 200);
 
     Household household = Household.of(" 1.0");
     byte[] slice =

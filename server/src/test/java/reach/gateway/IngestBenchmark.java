@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import reach.base.Deadline;
+import reach.base.IdRules;
 import reach.names.Dictionary;
 import reach.names.MemoryCatalog;
 import reach.sketch.Sharding;
@@ -30,13 +31,15 @@ final class IngestBenchmark {
       for (int pass = 0; pass < 5; pass++) {
         long start = System.nanoTime();
         for (byte[] csv : batches) {
-          BatchCsv.read(new ByteArrayInputStream(csv), false, (_, _, _, _, _, _) -> {});
+          BatchCsv.read(new ByteArrayInputStream(csv), new IdRules(), (_, _, _, _, _, _) -> {});
         }
         long parsed = System.nanoTime();
         for (byte[] csv : batches) {
           try (var batch = new Batch(dictionary, dir, 0, _ -> {}, () -> {})) {
             BatchCsv.read(
-                new ByteArrayInputStream(csv), false, new SwapGuard(dictionary.names(), batch));
+                new ByteArrayInputStream(csv),
+                new IdRules(),
+                new SwapGuard(dictionary.names(), batch));
             batch.finish(Deadline.after(Duration.ofMinutes(1))).slices(new Sharding(600, 200));
           }
         }

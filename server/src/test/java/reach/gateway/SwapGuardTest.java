@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
+import reach.base.IdRules;
 import reach.base.Refusal;
 import reach.plan.Names;
 
@@ -47,7 +48,7 @@ class SwapGuardTest {
             .mapToObj(row)
             .collect(Collectors.joining("\n", "segment,household\n", ""));
     var guard = new SwapGuard(new KnownNames(segments), (_, _, _, _, _, _) -> {});
-    BatchCsv.read(new ByteArrayInputStream(csv.getBytes(UTF_8)), false, guard);
+    BatchCsv.read(new ByteArrayInputStream(csv.getBytes(UTF_8)), new IdRules(), guard);
     try {
       guard.check(() -> {});
       return "";

@@ -1,0 +1,51 @@
+package reach.base;
+
+/// The case in which households that are digests or UUIDs are written, for each length. IDs of two
+/// lengths cannot name one household, so an email's digest and a device's UUID may differ in case.
+///
+/// @param bits two for every four characters beyond [#SHORTEST]: [#LOWER], [#UPPER], both, or
+///   neither for a length that has not been seen. This is a stored format.
+public record DigestCases(long bits) {
+  public static final DigestCases NONE = new DigestCases(0);
+
+  /// The hexadecimal digits of MD5 or a UUID. Other digests have more.
+  static final int SHORTEST = 32;
+
+  static final int LOWER = 1;
+  static final int UPPER = 2;
+
+  private static final int BOTH = LOWER | UPPER;
+  private static final long EACH_LENGTH = 0x5555_5555_5555_5555L;
+
+  static long bitsOf(int length, int letterCase) {
+    return (long) letterCase << Math.min(Long.SIZE - 2, (length - SHORTEST) / 4 * 2);
+  }
+
+  /// Whether it has each of the other's lengths, in the same case.
+  public boolean includes(DigestCases other) {
+    return (bits & other.lengths()) == other.bits;
+  }
+
+  /// Adds the lengths that are new, and refuses one that is known in another case.
+  public DigestCases with(DigestCases later) {
+    long differing = (bits ^ later.bits) & lengths() & later.lengths();
+    if (differing != 0) {
+      int kept = (int) (bits >>> (Long.numberOfTrailingZeros(differing) & ~1)) & BOTH;
+      throw new Refusal(
+          Reason.MALFORMED,
+          "the households are digests or UUIDs in another case than the cluster's, so each would count twice; "
+              + switch (kept) {
+                case LOWER -> "put them in lower case, as `reach load --fold-case` does";
+                case UPPER -> "put them in upper case, as `reach load --upper-case` does";
+                default -> "write them in mixed case like the earlier ones";
+              }
+              + ", or keep them apart with verbatim_ids=true or --verbatim-ids");
+    }
+    return new DigestCases(bits | later.bits);
+  }
+
+  /// Both bits of each length that has a case.
+  private long lengths() {
+    return ((bits | bits >>> 1) & EACH_LENGTH) * BOTH;
+  }
+}

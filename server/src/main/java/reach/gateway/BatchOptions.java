@@ -1,0 +1,26 @@
+package reach.gateway;
+
+import static reach.base.Checks.require;
+
+import org.jspecify.annotations.Nullable;
+import reach.api.BatchOption;
+import reach.base.IdRules;
+
+/// Reads the query parameters by which a request says that a likely mistake is meant.
+final class BatchOptions {
+  private BatchOptions() {}
+
+  static boolean isOn(BatchOption option, Exchange exchange) {
+    String value = exchange.context().queryParam(option.parameter());
+    require(
+        value == null || value.matches("(?i)true|false"),
+        option.parameter() + " must be true or false");
+    return Boolean.parseBoolean(value);
+  }
+
+  /// Null if the IDs are to be taken as written.
+  static @Nullable IdRules idRules(Exchange exchange) {
+    var rules = new IdRules(isOn(BatchOption.PADDED_IDS, exchange));
+    return isOn(BatchOption.VERBATIM_IDS, exchange) ? null : rules;
+  }
+}

@@ -1,0 +1,86 @@
+package reach.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reach.gateway.TestGateway.json;
+import static reach.gateway.TestGateway.problem;
+
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class DigestCaseTest extends WithGateway {
+  private static final String DIGEST = "b36a83".repeat(10) + "9551";
+  private static final String DEVICE = "123e4567-e89b-12d3-a456-426614174000";
+
+  @Test
+  void aLaterBatchInTheOtherCaseIsRefused() {
+    json(add(server, "", DIGEST), 200);
+    assertThat(problem(add(server, "", upper(DIGEST)), 400))
+        .contains("in another case", "--fold-case");
+    problem(add(server, "?padded_ids=true", upper(DIGEST)), 400);
+    problem(remove(upper(DIGEST)), 400);
+    assertThat(server.saved()).hasSize(1);
+    json(add(server, "", DIGEST), 200);
+    json(add(server, "?verbatim_ids=true", upper(DIGEST)), 200);
+  }
+
+  @Test
+  void eachLengthHasACaseOfItsOwn() {
+    json(add(server, "", DIGEST), 200);
+    json(add(server, "", upper(DEVICE)), 200);
+    json(add(server, "", "A".repeat(256)), 200);
+    assertThat(problem(add(server, "", DEVICE), 400)).contains("--upper-case");
+    problem(add(server, "", "a".repeat(256)), 400);
+    json(add(server, "", DIGEST), 200);
+  }
+
+  @Test
+  void neitherARemovalNorARefusedBatchSettlesTheCase() {
+    json(remove(DIGEST), 200);
+    problem(add(server, "", DIGEST + "\ns,NULL"), 400);
+    json(add(server, "", upper(DIGEST)), 200);
+    problem(remove(DIGEST), 400);
+  }
+
+  @Test
+  void anotherGatewayLearnsTheCaseFromTheCatalogsCheckpoint(@TempDir Path other)
+      throws IOException {
+    json(add(server, "", upper(DIGEST)), 200);
+    try (var second = new TestGateway(other)) {
+      second.machine.restore(server.machine.capture().get());
+      problem(add(second, "", DIGEST), 400);
+    }
+  }
+
+  /// Pairs from an earlier release or from a backup are like these.
+  @Test
+  @ExpectedToFail(
+      value =
+          "only fingerprints are stored, so the case of digests that were not checked is unknown",
+      withExceptions = AssertionError.class)
+  void digestsThatWereStoredUncheckedSettleTheCaseToo() {
+    json(add(server, "?verbatim_ids=true", upper(DIGEST)), 200);
+    problem(add(server, "", DIGEST), 400);
+  }
+
+  private static HttpResponse<String> add(TestGateway gateway, String query, String household) {
+    return gateway.post("/v1/batches" + query, "segment,household\ns," + household + "\n");
+  }
+
+  private HttpResponse<String> remove(String household) {
+    return server.send(
+        server
+            .batch(BodyPublishers.ofString("segment,household,op\ns," + household + ",remove\n"))
+            .header("Idempotency-Key", UUID.randomUUID().toString()));
+  }
+
+  private static String upper(String id) {
+    return id.toUpperCase(Locale.ROOT);
+  }
+}
