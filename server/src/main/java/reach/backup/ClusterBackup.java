@@ -81,17 +81,20 @@ final class ClusterBackup {
   }
 
   private Result saveNewest() {
-    ManifestReader.Head head = job.insist(node.manifest()::head);
+    var _ = job.insist(node.manifest()::head);
     Restore restore = node.manifest().layout().view().restore();
     Restore.requireWhole(restore);
     String cluster = clusterName();
-    // Names are committed before the blocks that use them, so this brings all that are needed.
-    node.syncNames(job);
     var start = new Succession(archive, cluster);
     if (!takeOver) {
       start.requireNotSuperseded();
     }
+    // Read after the lists, so that only a roll-back can put it behind one of them.
+    ManifestReader.Head head = job.insist(node.manifest()::head);
     long snapshot = head.snapshot();
+    long abandoned = start.abandonedSeries(snapshot);
+    // Names are committed before the blocks that use them, so this brings all that are needed.
+    node.syncNames(job);
     Optional<Backup> previous = start.previous();
     List<Backup.Group> saved = blamingPrunes(() -> saveGroups(snapshot, previous));
     job.report("saving the segments' names");
@@ -100,6 +103,8 @@ final class ClusterBackup {
     List<Chunk> names = blamingPrunes(() -> saveNames(writer));
 
     var _ = job.insist(node.manifest()::head);
+    // A restore may have begun in a cluster that was empty.
+    Restore.requireWhole(node.manifest().layout().view().restore());
     if (!clusterName().equals(cluster)) {
       throw new Refusal(Reason.SNAPSHOT_EXPIRED, "the catalog lost commits during the backup");
     }
@@ -118,9 +123,9 @@ final class ClusterBackup {
             end.formerClusters());
     if (!takeOver) {
       end.requireNotSuperseded();
-      end.requireFilled(backup.pairs(), restore == null ? "" : restore.backup());
+      end.requireFilled(backup.pairs(), restore == null ? "" : restore.backup(), abandoned);
     }
-    readBackOwn(List.of(), archive.finish(backup, generation));
+    readBackOwn(List.of(), archive.finish(backup, generation, abandoned));
     LOG.info("Backed up {} to {}", backup.id(), location.place());
     return new Result(
         snapshot, cluster, backup.pairs(), backup.bytes(), sentBytes.get() + writer.sentBytes());

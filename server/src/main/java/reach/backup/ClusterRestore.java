@@ -77,7 +77,8 @@ final class ClusterRestore {
         LOG.info("Restored {} from {}", backup.id(), location.place());
       }
     } catch (Refusal refusal) {
-      // A gateway that stood in for this one may have got there first.
+      // A gateway that stood in for this one may have got there first, unheard of here.
+      var _ = job.insist(manifest::head);
       if (!state().whole()) {
         throw refusal;
       }

@@ -1,10 +1,14 @@
 package reach.backup;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import reach.base.Deadline;
 import reach.base.Json;
+import reach.cluster.Member;
 import reach.cluster.Role;
+import reach.manifest.Layout;
 import reach.manifest.ManifestClient;
 import reach.names.Dictionary;
 import reach.runtime.Hedger;
@@ -48,7 +52,7 @@ public final class Coordinator {
 
   public static Coordinator start(Context node) {
     node.jobs()
-        .serve(
+        .serveWatched(
             METHOD,
             Order.class,
             (order, job) ->
@@ -65,7 +69,16 @@ public final class Coordinator {
     String id = order.kind() + " " + order.id() + " " + order.location().place();
     byte[] poll = Versioned.write(new Jobs.Poll(id, Json.write(order)));
     var call = new Hedger.Call(METHOD, poll, Timing.ATTEMPT_TIMEOUT, deadline);
-    return Versioned.read(
-        node.host().hedger().callOne(node.manifest().gateways(), call), JobStatus.class);
+    return Versioned.read(node.host().hedger().callOne(gateways(), call), JobStatus.class);
+  }
+
+  /// A gateway that is drained of its data still serves, but is likelier to have gone.
+  private List<Member> gateways() {
+    Layout layout = node.manifest().layout();
+    return Stream.concat(
+            layout.ring(Role.GATEWAY).stream(),
+            layout.members().stream().filter(member -> member.has(Role.GATEWAY)))
+        .distinct()
+        .toList();
   }
 }

@@ -17,7 +17,11 @@ final class Job {
   /// Giving up may lose hours of work, so it outlasts a restart of the whole cluster.
   private static final Duration PATIENCE = Duration.ofMinutes(5);
 
+  /// Longer than one attempt to reach S3 may take.
+  static final Duration STALL = Duration.ofMinutes(3);
+
   private final Scheduler scheduler;
+  private volatile Deadline nextStep;
   private volatile Deadline lease;
   private volatile boolean stopped;
   private volatile String progress = "starting";
@@ -25,6 +29,7 @@ final class Job {
   Job(Scheduler scheduler) {
     this.scheduler = scheduler;
     lease = scheduler.after(LEASE);
+    nextStep = scheduler.after(STALL);
   }
 
   /// Refuses once the work should stop. The work calls it between steps.
@@ -32,6 +37,12 @@ final class Job {
     if (isAbandoned()) {
       throw new Refusal(Reason.UNAVAILABLE, "the work was given up");
     }
+    nextStep = scheduler.after(STALL);
+  }
+
+  /// Whether one step has taken far too long, as on a mount that hangs.
+  boolean hasStalled() {
+    return nextStep.passed();
   }
 
   /// Repeats a step that may be done twice, while its refusals may pass.

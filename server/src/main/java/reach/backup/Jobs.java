@@ -28,6 +28,10 @@ public final class Jobs implements AutoCloseable {
   /// How long a poll waits for its job to end.
   static final Duration HOLD = Timing.CHECK_PERIOD;
 
+  static final String STALLED =
+      "nothing has moved for %d minutes, so the place or a disk may hang"
+          .formatted(Job.STALL.toMinutes());
+
   interface Work<I> {
     Object run(I input, Job job) throws IOException;
   }
@@ -46,10 +50,16 @@ public final class Jobs implements AutoCloseable {
   }
 
   <I> void serve(String method, Class<I> type, Work<I> work) {
-    host.serve(method, Poll.class, poll -> poll(method, poll, type, work));
+    host.serve(method, Poll.class, poll -> poll(method, poll, type, work, false));
   }
 
-  private <I> JobStatus poll(String method, Poll poll, Class<I> type, Work<I> work) {
+  /// For work in short steps, which is given up once it [stalls][Job#hasStalled].
+  <I> void serveWatched(String method, Class<I> type, Work<I> work) {
+    host.serve(method, Poll.class, poll -> poll(method, poll, type, work, true));
+  }
+
+  private <I> JobStatus poll(
+      String method, Poll poll, Class<I> type, Work<I> work, boolean watched) {
     byte[] input = poll.input();
     String key = method + " " + poll.id();
     Started known =
@@ -65,6 +75,10 @@ public final class Jobs implements AutoCloseable {
       return new JobStatus(host.name() + " has restarted or given up", null, Reason.UNAVAILABLE);
     }
     known.job().renew();
+    if (watched && known.job().hasStalled() && !known.end().isDone()) {
+      known.job().stop();
+      return new JobStatus(STALLED, null, Reason.UNAVAILABLE);
+    }
     return host.scheduler().await(known.end(), HOLD)
         ? known.end().resultNow()
         : new JobStatus(known.job().progress(), null, null);

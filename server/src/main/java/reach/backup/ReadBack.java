@@ -31,7 +31,7 @@ final class ReadBack {
   private ReadBack() {}
 
   static void serve(Jobs jobs, Role role) {
-    jobs.serve(method(role), Request.class, ReadBack::read);
+    jobs.serveWatched(method(role), Request.class, ReadBack::read);
   }
 
   /// A node may serve it in both of its roles.

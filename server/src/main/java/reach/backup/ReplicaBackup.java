@@ -50,13 +50,15 @@ public final class ReplicaBackup {
   /// Sending takes a core and the disk's time, so a node sends one replica at a time.
   private final Semaphore sending = new Semaphore(1);
 
+  private volatile @Nullable Job sender;
+
   private ReplicaBackup(Host host, ShardNode shards) {
     this.host = host;
     this.shards = shards;
   }
 
   public static void serve(Host host, Jobs jobs, ShardNode shards) {
-    jobs.serve(METHOD, Request.class, new ReplicaBackup(host, shards)::save);
+    jobs.serveWatched(METHOD, Request.class, new ReplicaBackup(host, shards)::save);
     ReadBack.serve(jobs, Role.SHARD);
   }
 
@@ -73,11 +75,17 @@ public final class ReplicaBackup {
       SavedStore saved;
       while (!sending.tryAcquire()) {
         check(job, checkpoint);
+        Job ahead = sender;
+        if (ahead != null && ahead.hasStalled()) {
+          throw new Refusal(Reason.UNAVAILABLE, Jobs.STALLED);
+        }
         host.scheduler().pause(Timing.RETRY_PERIOD);
       }
+      sender = job;
       try {
         saved = SavedStore.send(checkpoint, identity, writer, () -> check(job, checkpoint));
       } finally {
+        sender = null;
         sending.release();
       }
       Tally sizes = pinned.sizes();

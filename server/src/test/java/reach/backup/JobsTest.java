@@ -123,6 +123,24 @@ class JobsTest {
   }
 
   @Test
+  void aJobThatTakesNoStepIsGivenUp() {
+    var mount = new CompletableFuture<Integer>();
+    jobs.serveWatched("work", Integer.class, (_, _) -> mount.join());
+    Duration step = Job.LEASE.dividedBy(2);
+    Runnable betweenPolls =
+        () -> {
+          if (skippedNanos.addAndGet(step.toNanos()) > Job.STALL.plus(Job.LEASE).toNanos()) {
+            mount.complete(42);
+          }
+        };
+    assertThatThrownBy(() -> call(betweenPolls))
+        .hasMessageContaining("may hang")
+        .isInstanceOfSatisfying(
+            Refusal.class, stalled -> assertThat(stalled.reason().retryable()).isTrue());
+    mount.complete(42);
+  }
+
+  @Test
   void aFailureKeepsItsReasonAndNamesItsNode() {
     jobs.serve(
         "work",

@@ -52,10 +52,12 @@ public final class Archive implements AutoCloseable {
 
   /// Makes a backup exist. All that it names must have been saved in this generation, or be
   /// reusable in it. [Pruning] explains the steps.
-  public ListName finish(Backup backup, Generation generation) {
+  ///
+  /// @param abandoned from [Succession#abandonedSeries]
+  public ListName finish(Backup backup, Generation generation, long abandoned) {
     generation.requireOpen(this);
     List<ListName> earlier = lists();
-    ListName list = ListName.next(earlier, backup);
+    ListName list = ListName.next(earlier, backup, abandoned);
     byte[] content = backup.toBytes();
     put(Copy.SPARE.path(list), content);
     put(Copy.PENDING.path(list), content);

@@ -26,19 +26,19 @@ public record LaterErasures(Archive archive, ListName restored, boolean skipUnre
         .toList();
   }
 
-  /// Hands over the newest later backup of each cluster, since a cluster never forgets an erasure.
+  /// Hands over the newest later backup of each series, since no erasure is forgotten within one.
   /// If that one is skipped, the one before it stands in.
   ///
   /// @param use refuses as `CONFLICT` if it cannot read a backup's erasures
   public void forEach(Consumer<Backup> use) {
-    Set<String> clusters = new HashSet<>();
+    Set<Long> series = new HashSet<>();
     for (ListName list : laterLists().reversed()) {
-      if (clusters.contains(list.cluster())) {
+      if (series.contains(list.series())) {
         continue;
       }
       try {
         use.accept(archive.readEither(list));
-        clusters.add(list.cluster());
+        series.add(list.series());
       } catch (Refusal cause) {
         if (cause.reason() != Reason.CONFLICT) {
           throw cause;

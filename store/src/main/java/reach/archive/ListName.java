@@ -11,9 +11,9 @@ import java.util.regex.Pattern;
 /// Names a [Backup]'s list as `SERIES-SNAPSHOT-CLUSTER.TURN.DIGEST`, and orders it by age.
 ///
 /// The newest backup is the one with the highest series, and then snapshot. The series rises
-/// whenever another cluster begins to use the place. So no clock decides, and nor does the order in
-/// which overlapping backups finish. The turn orders the backups of one snapshot. The digest keeps
-/// a list from ever replacing a different one.
+/// whenever another cluster begins to use the place, or one is found to have been rolled back. So
+/// no clock decides, and nor does the order in which overlapping backups finish. The turn orders
+/// the backups of one snapshot. The digest keeps a list from ever replacing a different one.
 public record ListName(long series, long snapshot, String cluster, long turn, String digest)
     implements Comparable<ListName> {
   private static final String FORM = "(\\d{6})-(\\d{19})-([\\w-]+)\\.(\\d{6,18})\\.([0-9a-f]{16})";
@@ -66,12 +66,15 @@ public record ListName(long series, long snapshot, String cluster, long turn, St
   }
 
   /// A new list's name, in a place that has these lists, oldest first.
-  static ListName next(List<ListName> lists, Backup backup) {
-    long series =
+  ///
+  /// @param abandoned a series that it must come after, or 0
+  static ListName next(List<ListName> lists, Backup backup, long abandoned) {
+    long following =
         lists.stream()
             .reduce((_, later) -> later)
             .map(newest -> newest.series() + (newest.cluster().equals(backup.cluster()) ? 0 : 1))
             .orElse(1L);
+    long series = Math.max(following, abandoned + 1);
     String digest = Chunk.sha256Of(backup.toBytes()).substring(0, 16);
     long turn =
         lists.stream()

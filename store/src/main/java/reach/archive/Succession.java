@@ -49,6 +49,17 @@ public final class Succession {
         previous.stream().flatMap(backup -> backup.formerClusters().stream()));
   }
 
+  /// The newest backup's series if the cluster has been rolled back to before that backup, or 0.
+  ///
+  /// @param snapshot the cluster's newest, read after this object was made
+  public long abandonedSeries(long snapshot) {
+    if (lists.isEmpty()) {
+      return 0;
+    }
+    ListName newest = lists.getLast();
+    return newest.cluster().equals(cluster) && newest.snapshot() > snapshot ? newest.series() : 0;
+  }
+
   /// Refuses if another cluster has used the place since this one did.
   public void requireNotSuperseded() {
     if (users().anyMatch(cluster::equals) && !lists.getLast().cluster().equals(cluster)) {
@@ -62,11 +73,13 @@ public final class Succession {
   /// whose size cannot be read.
   ///
   /// @param restoredFrom the [Backup#id] that the cluster was restored from, or empty
-  public void requireFilled(long pairs, String restoredFrom) {
+  /// @param abandoned from [#abandonedSeries], whose backups an empty cluster may not hide either
+  public void requireFilled(long pairs, String restoredFrom, long abandoned) {
     for (ListName list : lists.reversed()) {
       boolean own =
           list.cluster().equals(cluster)
-              || (pairs > 0 && Backup.isOf(restoredFrom, list.cluster()));
+              ? pairs > 0 || list.series() != abandoned
+              : pairs > 0 && Backup.isOf(restoredFrom, list.cluster());
       long held;
       try {
         held = archive.readEither(list).pairs();

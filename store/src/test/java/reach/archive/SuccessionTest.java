@@ -37,11 +37,12 @@ class SuccessionTest {
             List.of(),
             List.of(new Backup.Group("n0", store, pairs, 0, List.of())),
             new Succession(archive, cluster).formerClusters()),
-        generation);
+        generation,
+        new Succession(archive, cluster).abandonedSeries(snapshot));
   }
 
   private void requireFilled(String cluster, long pairs) {
-    new Succession(archive, cluster).requireFilled(pairs, "");
+    new Succession(archive, cluster).requireFilled(pairs, "", 0);
   }
 
   private void damage(ListName list, ListName.Copy copy) throws IOException {
@@ -56,7 +57,7 @@ class SuccessionTest {
     assertThatThrownBy(() -> requireFilled("new", 99)).hasMessageContaining("--take-over");
     requireFilled("new", 100);
     requireFilled("old", 0);
-    new Succession(archive, "new").requireFilled(1, archive.find(null).id());
+    new Succession(archive, "new").requireFilled(1, archive.find(null).id(), 0);
   }
 
   @Test
@@ -89,6 +90,19 @@ class SuccessionTest {
       new Succession(archive, "new").requireNotSuperseded();
       var _ = new Pruning(archive).run(1);
     }
+  }
+
+  @Test
+  void aClusterThatIsRolledBackHasTheNewestBackupThoughItsSnapshotsAreLower() {
+    ListName first = backUp("a", 11, 1_000);
+    backUp("a", 21, 1_000);
+    var rolledBack = new Succession(archive, "a");
+    assertThatThrownBy(() -> rolledBack.requireFilled(0, "", rolledBack.abandonedSeries(0)))
+        .hasMessageContaining("cluster is empty");
+    backUp("a", 3, 10);
+    backUp("a", 4, 10);
+    assertThat(erasuresAfter(first, false)).containsExactly(4L, 21L);
+    assertThat(new Pruning(archive).run(2).kept()).containsExactly(3L, 4L);
   }
 
   private List<Long> erasuresAfter(ListName restored, boolean skipUnreadable) {

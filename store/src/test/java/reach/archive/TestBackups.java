@@ -80,7 +80,7 @@ final class TestBackups {
       Chunk store = new SavedStore("a/0", List.of(new SavedStore.File("f", chunks))).save(writer);
       Chunk names = writer.save("names".getBytes(UTF_8));
       var group = new Backup.Group("n0", store, 0, 0, List.of());
-      archive.finish(list("a", snapshot, List.of(names), List.of(group)), generation);
+      archive.finish(list("a", snapshot, List.of(names), List.of(group)), generation, 0);
     } catch (Refusal refusal) {
       generation.requireOpen(archive);
       throw refusal;

@@ -52,7 +52,7 @@ class S3PlaceIT {
                     .client()
                     .putObject(put -> put.bucket(S3Server.BUCKET).key(key), RequestBody.empty()));
     try (Archive archive = open("/many/")) {
-      archive.finish(backup(5_000), Generation.join(archive));
+      archive.finish(backup(5_000), Generation.join(archive), 0);
       assertThat(archive.find(null)).isEqualTo(backup(5_000));
     }
   }
@@ -95,9 +95,9 @@ class S3PlaceIT {
     try (Archive longer = open("/week12");
         Archive shorter = open("/week1");
         Archive root = open("")) {
-      longer.finish(backup(1), Generation.join(longer));
+      longer.finish(backup(1), Generation.join(longer), 0);
       assertThatThrownBy(() -> shorter.find(null)).hasMessageContaining("there is no backup");
-      root.finish(backup(2), Generation.join(root));
+      root.finish(backup(2), Generation.join(root), 0);
       assertThat(root.find(null).snapshot()).isEqualTo(2);
       assertThat(longer.find(null).snapshot()).isEqualTo(1);
     }

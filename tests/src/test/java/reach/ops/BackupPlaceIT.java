@@ -74,6 +74,16 @@ class BackupPlaceIT extends WithCluster {
     assertThat(count("a")).isOne();
   }
 
+  @Test
+  void aDrainedGatewayStillBacksUp() throws Exception {
+    up("--port", TestPorts.reserve(), "--nodes", 4, "--groups", 1).succeeded();
+    ingest("a");
+    run("drain", "n0").succeeded();
+    // The only other gateway.
+    kill(1);
+    assertThat(run("backup", "--to", temp.resolve("place")).succeeded()).contains("2 pairs");
+  }
+
   private void startAfresh() throws Exception {
     kill(0);
     SafeFiles.deleteTree(dir());

@@ -1,0 +1,15 @@
+# A rolled-back cluster's backup was pruned at once
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** Every node's folder was put back from a stopped copy. The next `backup && prune --keep 2` deleted the backup just made, and a restore gave the abandoned data.
+
+**Cause.** A cluster keeps its name through a roll-back, and the backups of one name were ordered by snapshot.
+
+**Fix.** A backup reads the place's lists and then the catalog's snapshot. If the newest list is the cluster's own and is later, only a roll-back explains it, and the backup begins a new series. A slow backup that is merely overtaken read the lists earlier, and keeps its place.
+
+**The same mistake elsewhere.** A restore took the erasures of each cluster's newest backup, as if a name never forgot one. It goes by series. A cluster that is rolled back to empty may not hide its own backups.
+
+**Cost.** One more read of the catalog.
+
+**Test.** `SuccessionTest.aClusterThatIsRolledBackHasTheNewestBackupThoughItsSnapshotsAreLower`.
