@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -13,6 +14,8 @@ import reach.archive.Archive;
 import reach.archive.Backup;
 import reach.archive.Location;
 import reach.client.ReachClient;
+import reach.cluster.Member;
+import reach.cluster.Role;
 import reach.faults.TestPorts;
 import reach.io.SafeFiles;
 
@@ -78,9 +81,11 @@ class BackupPlaceIT extends WithCluster {
   void aDrainedGatewayStillBacksUp() throws Exception {
     up("--port", TestPorts.reserve(), "--nodes", 4, "--groups", 1).succeeded();
     ingest("a");
-    run("drain", "n0").succeeded();
-    // The only other gateway.
-    kill(1);
+    List<Member> members = folder().blueprint().members();
+    List<Member> gateways = members.stream().filter(node -> node.has(Role.GATEWAY)).toList();
+    assertThat(gateways).hasSize(2);
+    run("drain", gateways.getFirst().name()).succeeded();
+    kill(members.indexOf(gateways.getLast()));
     assertThat(run("backup", "--to", temp.resolve("place")).succeeded()).contains("2 pairs");
   }
 
