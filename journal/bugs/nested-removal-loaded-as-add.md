@@ -7,8 +7,7 @@
 **Cause.** `OtherColumns` saw only top-level names and text.
 
 **Fix.** It holds nested names and words to the same rules. The same mistake was in Parquet's structs, lists and maps, in flattened names such as `meta.op`, and
-in cells that hold JSON as text, and all are covered. `--ignore-column` takes the column or the field's path. In Parquet, a column of long text is read only if
-its type or its greatest value shows JSON.
+in cells that hold JSON as text, and all are covered. `--ignore-column` takes the column or the field's path.
 
 **Cost.** Nested values are parsed where they were skipped, and a file with a harmless nested `action` needs `--ignore-column`.
 

@@ -3,13 +3,17 @@ package reach.load;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,7 +38,10 @@ final class Folder {
           "_delta_log|\\.hoodie|.*\\.metadata\\.json|_spark_metadata|delete_delta_\\d.*");
 
   /// As Beam and Hugging Face name their parts: `pairs-00001-of-00004.csv`.
-  private static final Pattern COUNTED_PART = Pattern.compile("(.*?)\\d+-of-(\\d{1,9})(\\D.*)?");
+  private static final Pattern COUNTED_PART = Pattern.compile("(.*?)(\\d+)-of-(\\d{1,9})(\\D.*)?");
+
+  private static final Pattern NUMBER = Pattern.compile("\\d+");
+  private static final int SORTED_DIGITS = 20;
 
   private Folder() {}
 
@@ -42,7 +49,11 @@ final class Folder {
       throws IOException {
     List<Path> entries;
     try (Stream<Path> tree = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
-      entries = tree.sorted().toList();
+      entries =
+          tree.map(entry -> Map.entry(sortKey(entry), entry))
+              .sorted(Map.Entry.<String, Path>comparingByKey().thenComparing(Map.Entry::getValue))
+              .map(Map.Entry::getValue)
+              .toList();
     }
     refuseTable(folder, entries);
     List<Path> files = entries.stream().filter(entry -> !Files.isDirectory(entry)).toList();
@@ -53,7 +64,8 @@ final class Folder {
       if (PartManifests.isManifest(file)) {
         continue;
       }
-      if (manifests.lists(file) || DATA_FILE.matcher(name(file)).matches()) {
+      if (manifests.lists(file)
+          || (DATA_FILE.matcher(name(file)).matches() && !StrayFile.isNotData(file))) {
         manifests.checkListed(file);
         parts.add(file);
       } else if (StrayFile.mayHoldPairs(file, options)) {
@@ -85,14 +97,30 @@ final class Folder {
     return inputs;
   }
 
+  /// Puts `hour=9` before `hour=10`, since the last row for a pair wins.
+  private static String sortKey(Path path) {
+    return NUMBER
+        .matcher(path.toString())
+        .replaceAll(
+            number ->
+                "0".repeat(Math.max(0, SORTED_DIGITS - number.group().length())) + number.group());
+  }
+
   private static void refuseTable(Path folder, List<Path> entries) throws IOException {
     List<Path> suspects = new ArrayList<>(entries);
     // The folder may be one partition of a table.
-    for (Path at = folder.toRealPath(); at != null && name(at).contains("="); at = at.getParent()) {
-      Stream.of("_delta_log", ".hoodie")
+    Path at = folder.toRealPath();
+    for (; name(at).contains("="); at = Objects.requireNonNull(at.getParent())) {
+      Stream.of("_delta_log", ".hoodie", "_spark_metadata")
           .map(at::resolveSibling)
           .filter(Files::exists)
           .forEach(suspects::add);
+    }
+    // Iceberg keeps its log beside its folder of data.
+    if (name(at).equals("data") && Files.isDirectory(at.resolveSibling("metadata"))) {
+      try (Stream<Path> log = Files.list(at.resolveSibling("metadata"))) {
+        log.filter(file -> name(file).endsWith(".metadata.json")).forEach(suspects::add);
+      }
     }
     for (Path entry : suspects) {
       if (TABLE_LOG.matcher(name(entry)).matches()) {
@@ -111,20 +139,23 @@ final class Folder {
 
   private static void checkCounts(List<Path> parts) {
     record Series(String pattern, int count) {}
-    Map<Series, Integer> found = new HashMap<>();
+    Map<Series, Set<BigInteger>> found = new HashMap<>();
     for (Path part : parts) {
       Matcher name = COUNTED_PART.matcher(name(part));
       if (name.matches()) {
-        String pattern = part.resolveSibling(name.group(1) + "*-of-" + name.group(2)).toString();
-        found.merge(new Series(pattern, Integer.parseInt(name.group(2))), 1, Integer::sum);
+        String pattern = part.resolveSibling(name.group(1) + "*-of-" + name.group(3)).toString();
+        found
+            .computeIfAbsent(
+                new Series(pattern, Integer.parseInt(name.group(3))), _ -> new HashSet<>())
+            .add(new BigInteger(name.group(2)));
       }
     }
     found.forEach(
-        (series, count) -> {
-          if (count < series.count) {
+        (series, numbers) -> {
+          if (numbers.size() < series.count) {
             throw Inputs.refusal(
                 "%s has only %d of its parts; copy the others, or name the files to load"
-                    .formatted(series.pattern, count));
+                    .formatted(series.pattern, numbers.size()));
           }
         });
   }

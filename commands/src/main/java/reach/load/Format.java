@@ -15,12 +15,13 @@ import reach.io.Gzip;
 /// What an input is, going by its first bytes: a pipe has no name, and names are often wrong.
 enum Format {
   EMPTY("(efbbbf)?(0d|0a)*$"),
-  PARQUET("50415231"),
+  /// `PAR1`, unless text goes on from it.
+  PARQUET("50415231(?![2-7]|0[9ad])"),
   GZIP("1f8b"),
   /// A frame, or the skippable one that `pzstd` starts with.
   ZSTD("28b52ffd|5.2a4d18"),
   /// `ustar` follows the first file's name and owner.
-  TAR(".{514}7573746172(00|20)"),
+  TAR(".{514}7573746172(00|202000)"),
   /// Zip and so Excel, old Excel, bzip2, xz, LZ4 and Avro.
   UNSUPPORTED("504b0304|d0cf11e0|425a683.31|fd377a58|04224d18|4f626a01"),
   /// `{"`, with any spaces.

@@ -124,7 +124,7 @@ final class OtherColumns {
   }
 
   /// Whether text may be an object or a list, as exports write a nested value into one cell.
-  static boolean isStructured(String text) {
+  private static boolean isStructured(String text) {
     return text.startsWith("{") || text.startsWith("[");
   }
 

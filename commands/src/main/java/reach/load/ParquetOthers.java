@@ -1,88 +1,72 @@
 package reach.load;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.RowGroup;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongConsumer;
 import org.apache.parquet.format.Type;
 
-/// Shows [OtherColumns] the names and words in a Parquet file's other columns, at any depth.
-final class ParquetOthers {
-  private static final int SHORT_TEXT_BYTES = 16;
-  private static final int CHUNK_OVERHEAD_BYTES = 4096;
+/// Shows [OtherColumns] the names and text in a Parquet file's other columns, at any depth. It
+/// reads one leaf at a time, so a wide file needs no more memory than a narrow one.
+///
+/// @param atRow is told each row's number before its values are checked
+record ParquetOthers(ParquetFile file, OtherColumns others, LongConsumer atRow) {
+  private static final Set<ParquetType> TEXTS =
+      Set.of(ParquetType.BARE, ParquetType.TEXT, ParquetType.JSON);
 
-  /// @param holdsNames whether it has the keys of a map
-  private record Watched(String path, ParquetColumn reader, boolean holdsNames) {}
-
-  private final ParquetFile file;
-  private final OtherColumns others;
-  private final List<Watched> watched = new ArrayList<>();
-
-  ParquetOthers(ParquetFile file, List<ParquetField> fields, OtherColumns others) {
-    this.file = file;
-    this.others = others;
+  void check(List<ParquetField> fields) throws IOException {
     for (int column = 0; column < fields.size(); column++) {
       if (others.isWatched(column)) {
-        watch(fields.get(column), fields.get(column).name());
-      }
-    }
-  }
-
-  void checkNextRow() throws IOException {
-    for (Watched leaf : watched) {
-      for (String value : leaf.reader.next()) {
-        if (leaf.holdsNames) {
-          var _ = others.checkField(leaf.path, value);
-        } else {
-          others.checkValue(leaf.path, value);
-        }
+        check(fields.get(column), fields.get(column).name());
       }
     }
   }
 
   /// A path leaves out the nodes that only give a list or a map its form.
-  private void watch(ParquetField field, String path) {
+  private void check(ParquetField field, String path) throws IOException {
     if (field.isLeaf()) {
       read(field, path, false);
     }
     for (ParquetField child : field.children()) {
       if (field.isMap() && child.repeats() && !child.isLeaf()) {
         read(child.children().getFirst(), path, true);
-        child.children().stream().skip(1).forEach(value -> watch(value, path));
+        for (ParquetField value : child.children().subList(1, child.children().size())) {
+          check(value, path);
+        }
       } else if (field.isList() || (field.repeats() && child.name().matches("element|item"))) {
-        watch(child, path);
+        check(child, path);
       } else {
-        others.checkField(path, child.name()).ifPresent(inner -> watch(child, inner));
+        Optional<String> inner = others.checkField(path, child.name());
+        if (inner.isPresent()) {
+          check(child, inner.get());
+        }
       }
     }
   }
 
-  /// Only a leaf that could hold words such as `remove`, or JSON, is read.
-  private void read(ParquetField leaf, String path, boolean holdsNames) {
-    if (!leaf.isLeaf() || leaf.element().type != Type.BYTE_ARRAY) {
+  private void read(ParquetField leaf, String path, boolean holdsNames) throws IOException {
+    if (!leaf.isLeaf()
+        || leaf.element().type != Type.BYTE_ARRAY
+        || !TEXTS.contains(ParquetType.of(leaf.element()))
+        || isEncrypted(leaf)) {
       return;
     }
-    boolean mayMatter =
-        switch (ParquetType.of(leaf.element())) {
-          case JSON -> true;
-          case BARE, TEXT ->
-              holdsNames || file.groups().stream().allMatch(group -> mayMatter(leaf, group));
-          case UNSIGNED, DECIMAL, UUID_BYTES, OTHER -> false;
-        };
-    if (mayMatter) {
-      watched.add(new Watched(path, ParquetColumn.ofText(file, leaf), holdsNames));
+    ParquetColumn column = ParquetColumn.ofText(file, leaf);
+    for (long row = 1, rows = file.rows(); row <= rows; row++) {
+      atRow.accept(row);
+      for (String value : column.next()) {
+        if (holdsNames) {
+          var _ = others.checkField(path, value);
+        } else {
+          others.checkValue(path, value);
+        }
+      }
     }
   }
 
-  private static boolean mayMatter(ParquetField leaf, RowGroup group) {
-    ColumnMetaData chunk = group.columns.get(leaf.column()).meta_data;
-    if (chunk == null) {
-      return false;
-    }
-    byte[] greatest = chunk.isSetStatistics() ? chunk.statistics.getMax_value() : null;
-    return chunk.total_uncompressed_size
-            <= SHORT_TEXT_BYTES * chunk.num_values + CHUNK_OVERHEAD_BYTES
-        || (greatest != null && OtherColumns.isStructured(ParquetType.text(greatest)));
+  private boolean isEncrypted(ParquetField leaf) {
+    return file.groups().stream()
+        .anyMatch(group -> group.columns.get(leaf.column()).isSetCrypto_metadata());
   }
 }

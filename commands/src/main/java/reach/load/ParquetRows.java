@@ -47,13 +47,12 @@ final class ParquetRows {
     if (ops != null && ops.isList()) {
       throw BadInput.opNotText();
     }
-    var others = new ParquetOthers(file, fields, columns.others());
+    new ParquetOthers(file, columns.others(), row -> sink.atRow(rowsBefore + row)).check(fields);
     var lists = new SegmentLists(options);
     long rows = file.rows();
     double bytesPerRow = (double) (file.footerStart() - file.start()) / Math.max(1, rows);
     for (long row = 1; row <= rows; row++) {
       sink.atRow(rowsBefore + row);
-      others.checkNextRow();
       List<String> cell = next(segments, columns.segment());
       if (segments != null && segments.isList()) {
         cell = segments.isText() ? lists.checked(cell) : cell;

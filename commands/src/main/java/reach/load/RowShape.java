@@ -28,12 +28,13 @@ final class RowShape {
     endsInList = header.columns().listed() && header.columns().segment() == named - 1;
   }
 
-  /// Whether the row's list goes on over the delimiter, as in `007,a,b,c`.
+  /// Whether the row's list goes on over the delimiter, as in `007,a,b,c`. A spreadsheet pads the
+  /// header above such rows with empty cells.
   boolean runsOn(CsvRecord row) {
     return endsInList
         && row.getFieldCount() > named
         && lists.maySeparate(header.delimiter())
-        && filled(row.getFields()) > header.names().size();
+        && filled(row.getFields()) > named;
   }
 
   void check(CsvRecord row) {

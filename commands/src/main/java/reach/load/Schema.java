@@ -25,11 +25,19 @@ final class Schema {
       Pattern.compile(
           "(?i)(\\.snappy|\\.gz|\\.zstd)?(" + Folder.FORMAT + ")?(" + Folder.PACKING + ")?$");
 
+  /// fastparquet names its files like this, and does not escape a `/` in a partition's value.
+  private static final Pattern UNESCAPED =
+      Pattern.compile(
+          "(?<![^/])([^/=]+)=([^/]*(?:/[^/=]+)+)(?=/(?:[^/]+=.*/)?part\\.\\d+\\.parquet$)");
+
   private final ReadOptions options;
   private final String householdName;
 
   /// The columns that have one value for the whole input, as in Hive's `segment=cars/`.
   private final Map<String, String> constants = new LinkedHashMap<>();
+
+  /// The partitions whose values may go on in the folders below, with those longer values.
+  private final Map<String, String> doubtful = new LinkedHashMap<>();
 
   Schema(Input input, ReadOptions options) {
     this.options = options;
@@ -37,9 +45,14 @@ final class Schema {
     Path path = input instanceof Input.Stored stored ? stored.path() : null;
     if (path != null && path.getParent() != null) {
       path.getParent().forEach(folder -> addPartition(folder.toString()));
+      UNESCAPED
+          .matcher(path.toString())
+          .results()
+          .forEach(partition -> doubtful.put(partition.group(1), partition.group(2)));
     }
     if (options.namesSegment()) {
       constants.keySet().removeIf(name -> !segments(List.of(name)).isEmpty());
+      doubtful.remove("segment");
       constants.put("segment", options.segment != null ? options.segment : stem(path));
     }
   }
@@ -67,6 +80,16 @@ final class Schema {
     int household = only(households, all, "household");
     if (segment == household) {
       throw new BadInput("one column cannot hold both the segment and the household");
+    }
+    for (int id : List.of(segment, household)) {
+      if (id >= names.size() && doubtful.containsKey(all.get(id))) {
+        throw new BadInput(
+            "its %s could be %s or %s; write a / in a partition as %%2F, as pyarrow does, or give the segment with --segment"
+                .formatted(
+                    all.get(id),
+                    BadInput.quote(constants.getOrDefault(all.get(id), "")),
+                    BadInput.quote(doubtful.getOrDefault(all.get(id), ""))));
+      }
     }
     if (options.namesSegment() && segment < names.size()) {
       throw new BadInput(

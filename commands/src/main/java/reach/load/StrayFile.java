@@ -15,7 +15,7 @@ final class StrayFile {
   /// Documents, scripts, pictures, checksums, markers, and copies that are plainly marked as old.
   private static final Pattern NOT_DATA =
       Pattern.compile(
-          "(?is)readme|licen[cs]e|notice|changelog|makefile|success|done|(md5|sha\\d*)sums"
+          "(?is)(readme|licen[cs]e|(md5|sha\\d*)sums)(\\.txt)?|notice|changelog|makefile|success|done"
               + "|.*\\.(md|rst|html?|pdf|docx?|pptx?|rtf|sql|sh|py|r|ipynb|ya?ml|toml|ini|xml|avsc"
               + "|png|jpe?g|gif|svg|db|crc|md5|sha\\d*(sum)?|sig|asc|bak|old|orig)|.*~");
 
@@ -31,9 +31,13 @@ final class StrayFile {
 
   private StrayFile() {}
 
+  static boolean isNotData(Path file) {
+    return NOT_DATA.matcher(Folder.name(file)).matches();
+  }
+
   static boolean mayHoldPairs(Path file, ReadOptions options) throws IOException {
     String name = Folder.name(file);
-    if (NOT_DATA.matcher(name).matches() || !Files.isRegularFile(file) || Files.size(file) == 0) {
+    if (isNotData(file) || !Files.isRegularFile(file) || Files.size(file) == 0) {
       return false;
     }
     if (LIKE_DATA.matcher(name).matches()) {

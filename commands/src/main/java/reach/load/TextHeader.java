@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /// What the start of delimited text says about the rest.
 ///
@@ -32,9 +33,6 @@ record TextHeader(
       Pattern.compile(
           "(?i)[a-z_ ]*[_ ](id|code|key|name|hash)s?"
               + "|(u|hh|user|device|customer|ma)?ids?|e-?mails?|households?|segments?");
-
-  private static final Pattern WORDS =
-      Pattern.compile("(?i)[\\p{L}_ -]+(md5|sha-?1|sha-?256)?[\\p{L}_ -]*|md5|sha1");
 
   /// A comment, or one cell that has a space or ends in a colon.
   private static final Pattern TITLE = Pattern.compile("#.*|[^{,\t;| ]*( [^,\t;|]*|:)");
@@ -55,8 +53,7 @@ record TextHeader(
             .limit(MOST_TITLE_LINES + 2)
             .toList();
     List<String> rest = lines.stream().dropWhile(TITLE.asMatchPredicate()).toList();
-    boolean tooFew =
-        rest.isEmpty() || (rest.size() == 1 && WORDS.matcher(rest.getFirst()).matches());
+    boolean tooFew = rest.isEmpty() || (rest.size() == 1 && RowLikeness.isWords(rest.getFirst()));
     return tooFew && lines.size() <= MOST_TITLE_LINES + 1 ? 0 : end;
   }
 
@@ -142,33 +139,75 @@ record TextHeader(
         Optional<IdColumns> columns = schema.find(names);
         if (columns.isPresent()) {
           List<CsvRecord> sample = rows.subList(i + 1, rows.size());
-          return Optional.of(new TextHeader(delimiter, line, names, columns.get(), sample));
+          var header = new TextHeader(delimiter, line, names, columns.get(), sample);
+          return isRow(header, rows.subList(0, i)) ? Optional.empty() : Optional.of(header);
         }
       }
       return Optional.empty();
     }
 
+    /// Where one name makes a header, a row such as `h1,household` has it too. Its other cells then
+    /// look like those below, or the word comes again beside other cells, or a line of names is
+    /// above.
+    private boolean isRow(TextHeader header, List<CsvRecord> above) {
+      IdColumns columns = header.columns;
+      List<String> names = header.names;
+      if (columns.isStored(columns.segment())
+          || options.householdColumn != null
+          || names.size() < 2) {
+        return false;
+      }
+      int id = columns.household();
+      return IntStream.range(0, names.size())
+              .anyMatch(column -> RowLikeness.isLike(names.get(column), column, header.sample))
+          || header.sample.stream()
+              .limit(1)
+              .map(CsvRecord::getFields)
+              .anyMatch(next -> next.indexOf(names.get(id)) == id && !next.equals(names))
+          || above.stream()
+              .map(CsvRecord::getFields)
+              .anyMatch(
+                  cells ->
+                      cells.size() == names.size()
+                          && cells.stream().allMatch(RowLikeness::isWords));
+    }
+
     /// Sorting or joining files can put rows above the header, and those are not a title.
     private void refuseRowsAbove(TextHeader header) {
-      List<List<String>> above =
+      List<CsvRecord> above =
           rows(header.delimiter).stream()
               .takeWhile(row -> row.getStartingLineNumber() < header.line)
-              .map(CsvRecord::getFields)
               .toList();
-      if (header.line > 1
-          && above.size() == header.line - 1
-          && above.stream()
-              .allMatch(
-                  cells ->
-                      cells.size() == header.names.size()
-                          && header.idCells(cells).stream()
-                              .allMatch(id -> id.matches("[^#\\s]\\S*(?<!:)")))) {
-        sink.atLine(1);
-        throw new BadInput(
-            ("%s looks like a row, but the header is below it, on line %d; remove a title, or name"
-                    + " the columns with --columns to read every line")
-                .formatted(BadInput.quote(above.getFirst()), header.line));
+      boolean allLookLikeRows =
+          above.size() == header.line - 1
+              && above.stream().allMatch(row -> hasIds(header, row, "[^#\\s]\\S*(?<!:)"));
+      for (CsvRecord row : above) {
+        if (allLookLikeRows || isLikeRowsBelow(header, row)) {
+          sink.atLine(row.getStartingLineNumber());
+          throw new BadInput(
+              ("%s looks like a row, but the header is below it, on line %d; remove a title, or name"
+                      + " the columns with --columns to read every line")
+                  .formatted(BadInput.quote(row.getFields()), header.line));
+        }
       }
+    }
+
+    /// With no row below to compare it with, any household that is not in words counts.
+    private static boolean isLikeRowsBelow(TextHeader header, CsvRecord row) {
+      int column = header.columns.household();
+      if (!header.columns.isStored(column) || !hasIds(header, row, "[^#\\s].*(?<!:)")) {
+        return false;
+      }
+      String household = row.getField(column);
+      return header.sample.isEmpty()
+          ? household.matches("\\S*\\p{L}\\S*") && !RowLikeness.isWords(household)
+          : RowLikeness.isLike(household, column, header.sample);
+    }
+
+    private static boolean hasIds(TextHeader header, CsvRecord row, String form) {
+      int more = row.getFieldCount() - header.names.size();
+      return (more == 0 || (more > 0 && header.columns.listed()))
+          && header.idCells(row.getFields()).stream().allMatch(id -> id.matches(form));
     }
 
     /// Only a list of households can do without a header, as its columns cannot be swapped.
@@ -202,7 +241,7 @@ record TextHeader(
     }
 
     private static boolean isWords(CsvRecord row) {
-      return WORDS.matcher(row.getField(0)).matches();
+      return RowLikeness.isWords(row.getField(0));
     }
 
     private TextHeader supplied(List<String> names) {

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /// Reads delimited text.
 final class TextRows {
@@ -40,6 +41,8 @@ final class TextRows {
   /// Whether the header has spaces around its names, and the user has not said what to do.
   private final boolean padded;
 
+  private boolean ranOn;
+  private @Nullable String quotedList;
   private boolean paddingNeedsNote = true;
   private boolean repeatNeedsNote = true;
 
@@ -102,6 +105,7 @@ final class TextRows {
     }
     if (header.sample().stream().anyMatch(shape::runsOn)) {
       lists.learnRunOn(header.delimiter());
+      ranOn = true;
     }
   }
 
@@ -119,7 +123,9 @@ final class TextRows {
   }
 
   private void checkOtherCells(CsvRecord row) {
-    for (int column = 0; column < Math.min(row.getFieldCount(), columns.stored()); column++) {
+    int cells =
+        shape.runsOn(row) ? columns.segment() : Math.min(row.getFieldCount(), columns.stored());
+    for (int column = 0; column < cells; column++) {
       if (!columns.holdsId(column)) {
         shape.checkQuotes(column, row.getField(column));
         columns.others().check(column, row.getField(column));
@@ -141,14 +147,29 @@ final class TextRows {
   private List<String> segments(CsvRecord row, String list) {
     shape.checkQuotes(columns.segment(), list);
     if (!shape.runsOn(row)) {
-      return lists.split(list);
+      return split(list);
     }
     lists.learnRunOn(header.delimiter());
+    ranOn = true;
     List<String> all = new ArrayList<>();
     for (int column = columns.segment(); column < row.getFieldCount(); column++) {
-      all.addAll(lists.split(row.getField(column)));
+      all.addAll(split(row.getField(column)));
     }
     return all;
+  }
+
+  /// Where lists run on, a cell may have been quoted to keep one segment whole.
+  private List<String> split(String cell) {
+    if (cell.indexOf(header.delimiter()) >= 0 && !BracketList.opens(cell.strip())) {
+      quotedList = cell;
+    }
+    if (ranOn && quotedList != null && options.listSeparator() == null) {
+      throw new BadInput(
+          ("lists run on over the delimiter, so the quoted %s could be one segment or several; give"
+                  + " each pair its own row, or pass the delimiter as --list-separator to split it")
+              .formatted(BadInput.quote(quotedList)));
+    }
+    return lists.split(cell);
   }
 
   private String cell(CsvRecord row, int column) {
@@ -166,7 +187,7 @@ final class TextRows {
       namesHousehold = schema.mayNameHousehold(row.getField(column));
     }
     IdColumns again = namesHousehold ? schema.find(row.getFields()).orElse(null) : null;
-    if (again == null) {
+    if (again == null || saysHouseholdBesideAnId(row, again)) {
       return false;
     }
     if (again.segment() != columns.segment()
@@ -182,6 +203,16 @@ final class TextRows {
       sink.note("skipped rows that repeat the header");
     }
     return true;
+  }
+
+  /// One word is all that shows the header of households alone, and any column may hold that word.
+  private boolean saysHouseholdBesideAnId(CsvRecord row, IdColumns again) {
+    String id = Ids.unpadded(cell(row, columns.household()).replace("\uFEFF", ""));
+    return !again.isStored(again.segment())
+        && again.household() != columns.household()
+        && !id.isEmpty()
+        && !RowLikeness.isWords(id)
+        && !header.names().contains(id);
   }
 
   private String unpad(String id) {

@@ -119,6 +119,41 @@ class LoaderTest {
   }
 
   @Test
+  void secondCopyOfAPartDoesNotStandInForAMissingOne() throws IOException {
+    Files.write(folder.resolve("a-00001-of-00002.csv.gz"), gzip(HEADER + "a,1\n"));
+    Files.writeString(folder.resolve("a-00001-of-00002.csv"), HEADER + "a,1\n");
+    assertThatThrownBy(() -> Loaded.files(folder)).hasMessageContaining("only 1 of its parts");
+  }
+
+  @Test
+  void numbersInPathsAreOrderedByValue() throws IOException {
+    for (String hour : List.of("9,add", "10,remove")) {
+      Path partition = Files.createDirectory(folder.resolve("hour=" + hour.replaceAll(",.*", "")));
+      Files.writeString(
+          partition.resolve("0.csv"), "segment,household,op\na,1," + hour.replaceAll(".*,", ""));
+    }
+    assertThat(Loaded.file(folder, "--op-column=op").saved()).containsExactly("a>1", "-a>1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"metadata/v1.metadata.json", "data/_spark_metadata/0"})
+  void onePartitionOfATableIsRefusedLikeTheTable(String log) throws IOException {
+    Path partition = Files.createDirectories(folder.resolve("data/day=1"));
+    Files.writeString(partition.resolve("part-0.csv"), HEADER + "a,1\n");
+    Files.createDirectories(folder.resolve(log).getParent());
+    Files.createFile(folder.resolve(log));
+    assertThatThrownBy(() -> Loaded.files(partition)).hasMessageContaining("shows a table");
+  }
+
+  @Test
+  void checksumsAndReadmeAreNoSegments() throws IOException {
+    Files.writeString(folder.resolve("cars.txt"), "1\n");
+    Files.writeString(folder.resolve("SHA256SUMS"), "0a1b  cars.txt\n");
+    Files.writeString(folder.resolve("README.txt"), "Export 7\n");
+    assertThat(Loaded.file(folder, "--segment-from-name").saved()).containsExactly("cars>1");
+  }
+
+  @Test
   void partThatUnpacksToNothingIsSkipped() throws IOException {
     Files.write(folder.resolve("part-0.csv.gz"), gzip(""));
     Files.write(folder.resolve("part-1.csv.gz"), gzip(HEADER + "a,1\n"));

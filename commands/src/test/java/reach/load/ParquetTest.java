@@ -271,6 +271,24 @@ class ParquetTest {
   }
 
   @Test
+  void removalAmongLongerWordsIsRefused() throws Exception {
+    String status = "if(i = 4000, 'unsubscribed', 'opted in and confirmed, ' || i) AS status";
+    Path file =
+        write(
+            "SELECT 'a' AS segment, i AS household, %s FROM range(5000) t(i)".formatted(status),
+            "");
+    assertThat(Loaded.files(file).refusal()).contains("row 4001", "--ignore-column \"status\"");
+  }
+
+  @Test
+  void partitionThatMayHaveLostItsSlashesIsRefused() throws Exception {
+    Path below = Files.createDirectories(folder.resolve("segment=acme/auto/1"));
+    Path file = Files.move(write("SELECT 1 AS household", ""), below.resolve("part.0.parquet"));
+    assertThat(Loaded.files(folder).refusal()).contains("acme/auto/1", "%2F");
+    assertThat(Loaded.file(file, "--segment=acme/auto/1").saved()).containsExactly("acme/auto/1>1");
+  }
+
+  @Test
   void partitionsSupplyTheirColumn() throws Exception {
     String query = "FROM (VALUES ('a/b c+', 1, 5), ('d', 2, 6)) t(segment, household, day)";
     Path table = write(query, ", PARTITION_BY (day, segment), OVERWRITE");

@@ -195,6 +195,68 @@ class TextTest {
   }
 
   @Test
+  void listsRunOnUnderAHeaderThatASpreadsheetPadded() {
+    assertThat(Loaded.text("household,segments,,\n007,a,exit,c\n008,b,,\n").saved())
+        .containsExactly("a>007", "exit>007", "c>007", "b>008");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,\"news, local\",b\n", "1,a,b\n2,\"c,d\"\n", "1,\"c,d\"\n2,a,b\n"})
+  void quotedDelimiterAmongListsThatRunOnIsNotGuessedAt(String rows) {
+    String text = "household,segments\n" + rows;
+    assertThat(Loaded.text(text).refusal()).contains("--list-separator");
+    assertThat(Loaded.text(text, "--list-separator=,").saved()).hasSizeGreaterThan(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ID,ID Type\nh1,household\nh2,household\nh9,device\n",
+        "ID,ID Type\nh1,device\n\nh2,household\nh3,device\n",
+        "ID,ID Type\nann,device\nbob,household\ncy,device\n",
+        "ID,ID Type\nh1,device\nh2,household\n",
+        "h1,household\nh2,device\n",
+        "ann,household\nbob,household\ncy,device\n"
+      })
+  void rowThatSaysHouseholdIsNotTakenForTheHeader(String text) {
+    assertThat(Loaded.text(text, "--segment=a").refusal()).containsPattern("--(household-)?column");
+  }
+
+  @Test
+  void anotherColumnMaySayHousehold() {
+    assertThat(Loaded.text("household_id,level\nh1,household\nh2,person\n", "--segment=a").saved())
+        .containsExactly("a>h1", "a>h2");
+    assertThat(
+            Loaded.text("household,level\nh1,x\nlevel,household\nx,h2\n", "--segment=a").refusal())
+        .contains("joined");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "new cars,h1\nnew cars,h2\nsegment,household\nvans,h10\n",
+        "cars,h1\n\nsegment,household\nvans,h2\n",
+        "Export\ncars,0a1b\nsegment,household\nvans,9f3c\n",
+        "new cars,h1\nsegment,household\n"
+      })
+  void rowsAboveTheHeaderAreNoTitle(String text) {
+    assertThat(Loaded.text(text).refusal()).contains("looks like a row");
+  }
+
+  @Test
+  void titleInTwoCellsIsStillSkipped() {
+    assertThat(Loaded.text("Report date,2027-01-06\nMade by,Ann\n\n" + PLAIN).saved())
+        .isEqualTo(PAIRS);
+  }
+
+  @Test
+  void textThatSpellsAnotherFormatsMagicLoads() {
+    String start = "segment,household\n" + "a".repeat(232) + ",1\n";
+    assertThat(Loaded.text(start + "xxNeustar > Auto,2\n").saved()).hasSize(2);
+    assertThat(Loaded.text("PAR1001\nPAR1002\n", "--segment=a").saved()).hasSize(2);
+  }
+
+  @Test
   void listMayRunOnOverManyCells() {
     assertThat(Loaded.text("household,segments\n1" + ",a".repeat(40_000)).saved()).hasSize(40_000);
   }

@@ -1,0 +1,18 @@
+# A row was taken for the header, or for a title
+
+**Found by** an independent test of clients and connectors.
+
+**How it showed.** In a file with `ID,ID Type`, the row `h1,household` became the header. `erase` then erased the word `device` and none of the 500 listed households, and
+`--replace` cut a segment to one. A good file was refused as joined if another column said `household`. Rows that sorting had put above the header were dropped as a title
+if a segment had a space or a line was blank.
+
+**Cause.** Where an option gives the segment, one word makes a header, and nothing else on the line was looked at. The guard on rows above the header gave up unless every
+line passed its test.
+
+**Fix.** `RowLikeness` compares a cell with the rows below, by form and length. A line is no header if its other cells look like data, if the next row has the same word, or
+if a line of names is above it. Any line above the header whose household looks like those below refuses the file. A later row that says `household` beside an ID is a row.
+Refusing every title with two cells was dropped, since `Report date,2027-01-06` is common.
+
+**Cost.** A title such as `Rows,100000` above households of six digits is refused. These are still guesses: a lone row above the header whose household is a plain word passes for a title, with a note.
+
+**Tests.** `TextTest.rowThatSaysHouseholdIsNotTakenForTheHeader`, `anotherColumnMaySayHousehold`, `rowsAboveTheHeaderAreNoTitle` and `titleInTwoCellsIsStillSkipped`.
