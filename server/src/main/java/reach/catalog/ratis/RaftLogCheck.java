@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +42,7 @@ final class RaftLogCheck {
   private List<RaftSegment> broken = List.of();
   private volatile List<RaftSegment> synced = List.of();
   private @Nullable String damage;
+  private boolean mayBeTorn;
   private LogPosition last = LogPosition.NONE;
 
   /// Changes nothing. Refuses as `DAMAGED` if the log and the checkpoint do not belong together.
@@ -92,6 +95,11 @@ final class RaftLogCheck {
     return Optional.ofNullable(damage);
   }
 
+  /// Whether a power cut during one write could explain the damage too.
+  boolean mayBeTorn() {
+    return mayBeTorn;
+  }
+
   /// Copies the segment that is damaged, and all after it, into a folder.
   void copyBrokenTo(Path aside) throws IOException {
     for (RaftSegment segment : broken) {
@@ -110,6 +118,9 @@ final class RaftLogCheck {
     }
     for (Kept keep : kept) {
       Path path = keep.segment().path();
+      if (keep.equals(kept.getLast())) {
+        rewrite(path, keep.bytes());
+      }
       try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
         file.setLength(keep.bytes());
         // Ratis takes what it finds for synced, but a killed process may have only written it.
@@ -122,6 +133,15 @@ final class RaftLogCheck {
     SafeFiles.sync(groupDir);
     SafeFiles.sync(raftDir);
     return term;
+  }
+
+  /// After a failed sync, Linux goes on showing bytes that it never wrote, and the next sync skips
+  /// them. Only a new file is sure to hold what was read.
+  private void rewrite(Path segment, int bytes) throws IOException {
+    // Ratis would take any name that begins with the segment's for a segment.
+    Path fresh = groupDir.resolve("rewritten");
+    SafeFiles.replace(fresh, Arrays.copyOf(Files.readAllBytes(segment), bytes));
+    Files.move(fresh, segment, StandardCopyOption.ATOMIC_MOVE);
   }
 
   /// Returns whether the log has another entry in the place of the checkpoint's last.
@@ -148,6 +168,7 @@ final class RaftLogCheck {
       }
       if (scan.damaged()) {
         breakAt(i, " is damaged after byte " + scan.wholeBytes());
+        mayBeTorn = scan.holed() && i == segments.size() - 1;
       }
     }
     return conflicts;

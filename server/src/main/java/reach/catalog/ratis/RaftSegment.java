@@ -23,13 +23,20 @@ import reach.wire.Checksum;
 /// @param end the last index that the file's name promises, or -1 while it is being written
 record RaftSegment(Path path, long start, long end) {
   private static final byte[] HEADER = "RaftLog1".getBytes(UTF_8);
+  private static final int SECTOR_BYTES = 512;
   private static final Pattern NAME =
       Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
 
   /// @param entries the whole entries at the start of the file
   /// @param wholeBytes where the last of them ends
-  /// @param damaged whether more is wrong than a crash during a write explains
-  record Scan(List<LogPosition> entries, int wholeBytes, boolean damaged) {}
+  /// @param damaged whether more is wrong than a write that was cut short explains
+  /// @param holed whether the damage begins at a sector of zeros in the open segment. A power cut
+  ///   leaves that if the disk took the pages of one write out of order.
+  record Scan(List<LogPosition> entries, int wholeBytes, boolean damaged, boolean holed) {
+    Scan(List<LogPosition> entries, int wholeBytes, boolean damaged) {
+      this(entries, wholeBytes, damaged, false);
+    }
+  }
 
   static Optional<RaftSegment> named(Path path) {
     Matcher name = NAME.matcher(path.getFileName().toString());
@@ -55,7 +62,7 @@ record RaftSegment(Path path, long start, long end) {
     List<LogPosition> entries = new ArrayList<>();
     int at = Arrays.mismatch(HEADER, bytes);
     if (at >= 0 && at < HEADER.length) {
-      return new Scan(entries, 0, !isOpen() || !zerosFrom(bytes, at));
+      return new Scan(entries, 0, !isOpen() || !zerosFrom(bytes, at), hasHole(bytes, at, at));
     }
     at = HEADER.length;
     long claimedEnd = at;
@@ -86,7 +93,20 @@ record RaftSegment(Path path, long start, long end) {
         isOpen()
             ? zerosFrom(bytes, claimedEnd)
             : start + entries.size() - 1 == end && zerosFrom(bytes, at);
-    return new Scan(entries, at, !whole);
+    return new Scan(entries, at, !whole, hasHole(bytes, at, claimedEnd));
+  }
+
+  /// Whether a sector is zeros from where an entry begins or continues in it.
+  private boolean hasHole(byte[] bytes, int entry, long entryEnd) {
+    int from = entry;
+    do {
+      int to = Math.min(bytes.length, (from / SECTOR_BYTES + 1) * SECTOR_BYTES);
+      if (zerosFrom(Arrays.copyOfRange(bytes, from, to), 0)) {
+        return isOpen();
+      }
+      from = to;
+    } while (from < Math.min(entryEnd, bytes.length));
+    return false;
   }
 
   private static boolean checksumHolds(byte[] bytes, int from, int to) {

@@ -31,6 +31,7 @@ import reach.io.SafeFiles;
 ///     names         see [NameLog]
 ///     joined        the voter has caught up on this disk at least once; see [#stamp]
 ///     damaged/      files that failed a check, kept until the voter has caught up
+///     torn/         the same, for a log that a power cut may have left so
 ///     accept-loss   empty; the operator's override of the recovery rules
 public final class VoterDisk implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(VoterDisk.class);
@@ -39,6 +40,7 @@ public final class VoterDisk implements Closeable {
   private static final String NAMES = "names";
   private static final String JOINED = "joined";
   private static final String DAMAGED = "damaged";
+  private static final String TORN = "torn";
   static final String ACCEPT_LOSS = "accept-loss";
 
   /// With less room a voter stays out, so that it cannot win an election and then fail to write.
@@ -66,7 +68,7 @@ public final class VoterDisk implements Closeable {
             checkpoint.map(Checkpoint::lineage).orElse(Lineage.START));
     Optional<String> damage = log.damage();
     if (damage.isPresent()) {
-      log.copyBrokenTo(quarantine(dir, damage.get()));
+      log.copyBrokenTo(quarantine(dir.resolve(log.mayBeTorn() ? TORN : DAMAGED), damage.get()));
     }
     term = log.repair();
     names =
@@ -90,7 +92,7 @@ public final class VoterDisk implements Closeable {
       if (refusal.reason() != Reason.DAMAGED) {
         throw refusal;
       }
-      Path aside = quarantine(dir, refusal.detail());
+      Path aside = quarantine(dir.resolve(DAMAGED), refusal.detail());
       for (String name : new String[] {RAFT, CHECKPOINT, NAMES}) {
         if (Files.exists(dir.resolve(name))) {
           Files.move(dir.resolve(name), aside.resolve(name));
@@ -127,9 +129,12 @@ public final class VoterDisk implements Closeable {
     if (!Files.exists(dir.resolve(JOINED))) {
       return DiskState.BLANK;
     }
+    if (Files.exists(dir.resolve(TORN))) {
+      return DiskState.SUSPECT;
+    }
     // Releases before 0.6.0 left the file empty.
     String written = Files.readString(dir.resolve(JOINED), ISO_8859_1);
-    return written.isEmpty() || written.equals(stamp()) ? DiskState.WHOLE : DiskState.COPIED;
+    return written.isEmpty() || written.equals(stamp()) ? DiskState.WHOLE : DiskState.SUSPECT;
   }
 
   /// What `joined` holds: its own inode and the time of its making, which a copy of the file does
@@ -161,11 +166,13 @@ public final class VoterDisk implements Closeable {
     Files.writeString(joined, stamp(), ISO_8859_1);
     // A file system that keeps no time of making gives this one in its place.
     Files.setLastModifiedTime(joined, emptied);
-    if (acceptsLoss() && Files.exists(dir.resolve(DAMAGED))) {
-      // These files may hold the only copy of what was lost.
-      Files.move(dir.resolve(DAMAGED), Files.createTempDirectory(dir, "lost-").resolve(DAMAGED));
+    for (String aside : List.of(DAMAGED, TORN)) {
+      if (acceptsLoss() && Files.exists(dir.resolve(aside))) {
+        // These files may hold the only copy of what was lost.
+        Files.move(dir.resolve(aside), Files.createTempDirectory(dir, "lost-").resolve(aside));
+      }
+      SafeFiles.deleteTree(dir.resolve(aside));
     }
-    SafeFiles.deleteTree(dir.resolve(DAMAGED));
     Files.deleteIfExists(dir.resolve(ACCEPT_LOSS));
     SafeFiles.sync(dir);
     SafeFiles.sync(dir.resolve(".."));
@@ -246,10 +253,10 @@ public final class VoterDisk implements Closeable {
         : Optional.empty();
   }
 
-  /// Durably marks the disk as damaged, and returns a new folder for the files at fault.
-  private static Path quarantine(Path dir, String cause) throws IOException {
-    Path aside = Files.createTempDirectory(Files.createDirectories(dir.resolve(DAMAGED)), "");
-    SafeFiles.sync(dir);
+  /// Durably marks the disk as damaged or torn, and returns a new folder for the files at fault.
+  private static Path quarantine(Path folder, String cause) throws IOException {
+    Path aside = Files.createTempDirectory(Files.createDirectories(folder), "");
+    SafeFiles.sync(folder.resolve(".."));
     LOG.warn("{}; setting files aside in {} until the other voters restore them", cause, aside);
     return aside;
   }

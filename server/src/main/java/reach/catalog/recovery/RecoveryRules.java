@@ -18,8 +18,8 @@ import reach.catalog.recovery.VoterReport.DiskState;
 ///    later term, in which nothing from before counts.
 /// 4. Those steps allow for one disk that is old without anyone knowing. Unless a majority has kept
 ///    running, any number may be. The voters then move to a new [reach.catalog.Era], and must hold
-///    every entry that the [CommitMarks] name. If a disk is known to have forgotten, or to be a
-///    copy, every node must answer.
+///    every entry that the [CommitMarks] name. If a disk is known to have forgotten, or to be
+///    suspect, every node must answer.
 /// 5. Throughout, a voter whose log is of another [Line] stays out, and counts as a lost disk.
 ///
 /// @param voters how many voters the cluster has

@@ -16,8 +16,9 @@ public record VoterReport(
     CURRENT,
     /// Its disk looks whole, but may be an old one.
     WHOLE,
-    /// Its files look whole, but are copies of those that it wrote, as after a restore.
-    COPIED,
+    /// It may lack nothing, but its files are copies of those that it wrote, or its log ended in
+    /// what was either a torn write or damage.
+    SUSPECT,
     /// It has never caught up on this disk.
     BLANK,
     /// It found damage, and has not caught up since.

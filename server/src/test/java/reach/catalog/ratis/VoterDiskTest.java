@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -95,6 +96,49 @@ final class VoterDiskTest {
     }
     assertThat(reopen()).isEqualTo(DiskState.WHOLE);
     assertThat(log.resolve("log_inprogress_6")).hasBinaryContent(segment(6, 7));
+  }
+
+  @Test
+  void aWriteWhoseLaterPagesAloneReachedTheDiskIsNotTakenForLostEntries() throws IOException {
+    Path open = log.resolve("log_inprogress_6");
+    byte[] before = segment(6, 8);
+    ByteArrayOutputStream entry = new ByteArrayOutputStream();
+    entry.write(before);
+    entry.write(new byte[] {(byte) 0x80, 0x60});
+    entry.write("x".repeat(0x3100).getBytes(UTF_8));
+    for (int page = 0; page < 3; page++) {
+      byte[] torn = entry.toByteArray();
+      Arrays.fill(torn, Math.max(before.length, 4096 * page), 4096 * (page + 1), (byte) 0);
+      Files.write(open, torn);
+
+      assertThat(reopen()).as("without page %d", page).isEqualTo(DiskState.SUSPECT);
+      assertThat(open).hasBinaryContent(before);
+    }
+    Files.write(open, entry.toByteArray());
+    assertThat(reopen()).as("with no page missing").isEqualTo(DiskState.DAMAGED);
+  }
+
+  /// A sync of the same file would skip the pages whose write has failed once.
+  @Test
+  void theOpenSegmentIsWrittenAgainAtEveryStart() throws IOException {
+    Path open = log.resolve("log_inprogress_6");
+    Path earlier = Files.createLink(dir.resolve("earlier"), open);
+
+    assertThat(reopen()).isEqualTo(DiskState.WHOLE);
+
+    assertThat(open).hasBinaryContent(segment(6, 8));
+    assertThat(Files.isSameFile(open, earlier)).isFalse();
+  }
+
+  @Test
+  void aCopyOfTheFilesIsSuspectUntilTheVoterHasCaughtUpOnIt() throws IOException {
+    Path original = Files.move(dir.resolve("joined"), dir.resolve("original"));
+    Files.copy(original, dir.resolve("joined"), StandardCopyOption.COPY_ATTRIBUTES);
+    try (VoterDisk disk = VoterDisk.open(dir, "test")) {
+      assertThat(disk.diskState()).isEqualTo(DiskState.SUSPECT);
+      disk.markCaughtUp();
+    }
+    assertThat(reopen()).isEqualTo(DiskState.WHOLE);
   }
 
   @Test

@@ -67,7 +67,7 @@ record DiskMix(List<Disk> voters, Disk outsider) {
 
     VoterReport report(String node, long fence) {
       DiskState state =
-          this == EMPTY ? DiskState.BLANK : this == COPY ? DiskState.COPIED : DiskState.WHOLE;
+          this == EMPTY ? DiskState.BLANK : this == COPY ? DiskState.SUSPECT : DiskState.WHOLE;
       long term = Math.max(fence, log().head().term());
       return new VoterReport(state, term, log(), LogPosition.NONE, witness(node, true));
     }

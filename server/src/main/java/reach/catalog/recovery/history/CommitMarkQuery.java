@@ -33,7 +33,8 @@ final class CommitMarkQuery implements CommitMarks {
 
   record Request(long term) {}
 
-  record Reply(Witness witness, long promised, Membership membership) {}
+  /// @param mayBeOld whether the node has lost its latest mark, and gives an earlier one
+  record Reply(Witness witness, long promised, boolean mayBeOld, Membership membership) {}
 
   private final Host host;
   private final Broadcast broadcast;
@@ -100,7 +101,7 @@ final class CommitMarkQuery implements CommitMarks {
 
   private boolean hasForgotten(Member node) {
     Reply reply = answers.get(node.name());
-    return reply != null && reply.witness().hasForgotten();
+    return reply != null && (reply.mayBeOld() || reply.witness().hasForgotten());
   }
 
   private List<Member> awaited() {

@@ -127,11 +127,13 @@ final class CommitMarkService implements AutoCloseable {
   private byte[] promise(byte[] request, Deadline deadline) {
     long term = Versioned.read(request, CommitMarkQuery.Request.class).term();
     long promised = marks.promise(term, deadline).promised();
-    return Versioned.write(new CommitMarkQuery.Reply(witness.get(), promised, membership));
+    return Versioned.write(
+        new CommitMarkQuery.Reply(witness.get(), promised, marks.mayBeOld(), membership));
   }
 
   private Duration save(ManifestClient manifest) throws IOException {
     marks.save();
+    marks.saveSpare();
     boolean heard = manifest.progress().epoch() > 0 && !manifest.layoutIsOld();
     View view = manifest.layout().view();
     if (heard) {

@@ -1,5 +1,6 @@
 package reach.catalog.recovery.history;
 
+import java.io.IOException;
 import org.apache.commons.io.function.Uncheck;
 import reach.base.Deadline;
 import reach.base.Reason;
@@ -20,17 +21,45 @@ final class CommitMarkStore {
   private final Coalescer.Read<CommitMark> saving;
   private volatile CommitMark mark;
   private volatile CommitMark saved;
+  private final Object spareLock = new Object();
+  private CommitMark spare;
+  private volatile boolean mayBeOld;
+  private volatile Runnable beforeNewEra = () -> {};
 
   CommitMarkStore(Host host, RecoveryFiles files) {
     this.host = host;
     this.files = files;
-    mark = files.readMark();
-    saved = mark;
+    saved = files.readMark();
+    spare = files.readSpare();
+    // A blank mark fits every line, so a node that lost its own could rejoin with any replicas.
+    mayBeOld = saved.equals(CommitMark.BLANK) && !spare.equals(CommitMark.BLANK);
+    mark = mayBeOld ? spare : saved;
     saving = Coalescer.sharing(host.scheduler(), "the commit mark", this::write);
   }
 
   CommitMark mark() {
     return mark;
+  }
+
+  /// Whether the mark came from the spare file, and no catalog has been followed since.
+  boolean mayBeOld() {
+    return mayBeOld;
+  }
+
+  /// Has `action` run each time before the node moves to another era. It must not block.
+  void beforeNewEra(Runnable action) {
+    beforeNewEra = action;
+  }
+
+  /// Brings the spare file up to date.
+  void saveSpare() throws IOException {
+    synchronized (spareLock) {
+      CommitMark now = saved;
+      if (!now.equals(spare)) {
+        files.writeSpare(now);
+        spare = now;
+      }
+    }
   }
 
   /// Raises the mark in memory. Refuses an entry of another era, so that the caller drops the
@@ -50,7 +79,11 @@ final class CommitMarkStore {
     if (!lineage.includes(mark.seen())) {
       return false;
     }
+    if (lineage.head().era() > mark.seen().era()) {
+      beforeNewEra.run();
+    }
     mark = new CommitMark(mark.seen().max(lineage.head()), mark.promised());
+    mayBeOld = false;
     return true;
   }
 
@@ -81,6 +114,7 @@ final class CommitMarkStore {
       mark = new CommitMark(LogPosition.NONE, mark.promised());
     }
     save();
+    Uncheck.run(this::saveSpare);
   }
 
   void save() {

@@ -22,6 +22,7 @@ import reach.wire.WireWriter;
 /// both. A file that is missing or damaged reads as blank.
 ///
 ///     seen    the term and index seen, and the term promised: 8 bytes each, little-endian
+///     spare   the same, written a moment later; it stands in if `seen` is missing or damaged
 ///     roster  a [Membership] as length-prefixed JSON
 ///
 /// `seen` fits in a sector and is overwritten in place, which costs one write and needs no space.
@@ -29,12 +30,21 @@ record RecoveryFiles(Path folder) {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryFiles.class);
   private static final int VERSION = 1;
   private static final String SEEN = "seen";
+  private static final String SPARE = "spare";
   private static final int SEEN_BYTES = 1 + 3 * Long.BYTES + Integer.BYTES;
   private static final String MEMBERSHIP = "roster";
 
   CommitMark readMark() {
+    return readMark(SEEN);
+  }
+
+  CommitMark readSpare() {
+    return readMark(SPARE);
+  }
+
+  private CommitMark readMark(String name) {
     return readOr(
-        SEEN,
+        name,
         CommitMark.BLANK,
         in -> new CommitMark(new LogPosition(in.readLong(), in.readLong()), in.readLong()));
   }
@@ -45,12 +55,20 @@ record RecoveryFiles(Path folder) {
   }
 
   void write(CommitMark mark) throws IOException {
+    write(SEEN, mark);
+  }
+
+  void writeSpare(CommitMark mark) throws IOException {
+    write(SPARE, mark);
+  }
+
+  private void write(String name, CommitMark mark) throws IOException {
     WireWriter out = begin();
     out.writeLong(mark.seen().term());
     out.writeLong(mark.seen().index());
     out.writeLong(mark.promised());
     byte[] content = Checksum.seal(out.toBytes());
-    Path file = folder.resolve(SEEN);
+    Path file = folder.resolve(name);
     if (file.toFile().length() != content.length) {
       replace(file, content);
       return;
@@ -69,6 +87,7 @@ record RecoveryFiles(Path folder) {
   /// Changes nothing. Refuses as `DAMAGED`, naming the file.
   void verify() throws IOException {
     var _ = body(SEEN);
+    var _ = body(SPARE);
     var _ = body(MEMBERSHIP);
   }
 
@@ -102,7 +121,7 @@ record RecoveryFiles(Path folder) {
     var in = new WireReader(Checksum.unseal(bytes, file.toString()));
     in.expectVersion(file.toString(), VERSION);
     // The checksum does not say which file this is. But a roster is always longer than a mark.
-    if (name.equals(SEEN) != (bytes.length == SEEN_BYTES)) {
+    if (name.equals(MEMBERSHIP) == (bytes.length == SEEN_BYTES)) {
       throw new Refusal(Reason.DAMAGED, file + " holds another file's contents");
     }
     return Optional.of(in);

@@ -63,6 +63,20 @@ final class CommitMarkTest {
   }
 
   @Test
+  void aNodeWhoseMarkIsDamagedStillRefusesACatalogThatLacksWhatItSaw() throws IOException {
+    CommitMarkStore before = marks(0);
+    before.sync(new LogPosition(3, 10), soon());
+    before.saveSpare();
+    Files.write(dir.resolve("history/n0/seen"), new byte[29]);
+
+    CommitMarkStore restarted = marks(0);
+    assertThat(restarted.mayBeOld()).isTrue();
+    assertThat(restarted.follow(NEW_ERA)).isFalse();
+    assertThat(restarted.follow(new Lineage(List.of(), new LogPosition(3, 11)))).isTrue();
+    assertThat(restarted.mayBeOld()).isFalse();
+  }
+
+  @Test
   void aNodeFollowsOnlyACatalogThatHoldsAllItHasSeen() {
     CommitMarkStore ahead = marks(0);
     ahead.see(new LogPosition(3, 10));
@@ -224,7 +238,8 @@ final class CommitMarkTest {
 
   private void answer(Member node, LogPosition seen, Membership membership) {
     byte[] reply =
-        Versioned.write(new CommitMarkQuery.Reply(witness(node, seen), NEXT_ERA, membership));
+        Versioned.write(
+            new CommitMarkQuery.Reply(witness(node, seen), NEXT_ERA, false, membership));
     network.join(node.rpc()).serve(CommitMarkQuery.METHOD, (_, _) -> reply);
   }
 
