@@ -96,10 +96,13 @@ public final class BlockWriter {
     if (parts.bytes() > MAX_BATCH_BYTES) {
       throw new Refusal(Reason.TOO_LARGE, "a batch takes at most " + MAX_BATCH_BYTES + " bytes");
     }
-    manifest.awaitServable(deadline);
     var waiting = new Waiting(parts, request, senderHasGone, deadline, new CompletableFuture<>());
-    var answer = appendTime.record(() -> blocks.get(waiting, weight(waiting), deadline));
-    return host.scheduler().get(requireNonNull(answer), deadline, "the log");
+    return manifest.whileServable(
+        deadline,
+        () -> {
+          var answer = appendTime.record(() -> blocks.get(waiting, weight(waiting), deadline));
+          return host.scheduler().get(requireNonNull(answer), deadline, "the log");
+        });
   }
 
   private static long weight(Waiting waiting) {

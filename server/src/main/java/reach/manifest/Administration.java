@@ -73,6 +73,8 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
   /// @param checkIssuer refuses if the caller's own token is revoked. It runs after the view is
   ///   read, and a revocation changes the view, so no token is made after its maker's revocation.
   public String createToken(String name, Token.Role role, Runnable checkIssuer, Deadline deadline) {
+    // A token that cannot be confirmed would take its name, and its secret might be lost.
+    mark("no token was made. Ask again", deadline);
     var random = ByteBuffer.allocate(32);
     while (random.hasRemaining()) {
       random.putLong(manifest.scheduler().randomLong());
@@ -129,15 +131,23 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
   }
 
   public void revokeToken(String name, Deadline deadline) {
-    Token token =
-        tokens(deadline).stream()
-            .filter(candidate -> candidate.name().equals(name))
-            .findAny()
-            .orElseThrow(() -> new Refusal(Reason.NOT_FOUND, "there is no token named " + name));
-    submitAndMark(new Command.RevokeToken(token), deadline);
-    LOG.info("Revoked the token {}", name);
-    // A status takes a round of heartbeats. So every node in reach knows that its tokens are old,
-    // even if the voters stop before it can fetch the new ones.
+    Optional<Token> token =
+        tokens(deadline).stream().filter(candidate -> candidate.name().equals(name)).findAny();
+    if (token.isEmpty()) {
+      mark("no token has that name, but its revocation may not be safe yet. Repeat it", deadline);
+      throw new Refusal(Reason.NOT_FOUND, "there is no token named " + name);
+    }
+    try {
+      submitAndMark(new Command.RevokeToken(token.get()), deadline);
+      LOG.info("Revoked the token {}", name);
+    } finally {
+      announceTokens(deadline);
+    }
+  }
+
+  /// A status takes a round of heartbeats. So every node in reach knows that its tokens are old,
+  /// even if the voters stop before it can fetch the new ones.
+  private void announceTokens(Deadline deadline) {
     try {
       askStatus(deadline.atMost(Timing.BRIEF_TIMEOUT));
     } catch (Refusal refusal) {
@@ -205,18 +215,23 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
                 silent.size() == 1 ? "does" : "do");
   }
 
-  /// Commits a change, and marks it if it can. An operator must be able to act on a cluster that is
-  /// short of log nodes.
+  /// Commits a change, so that an operator can act on a cluster that is short of log nodes. But it
+  /// is confirmed only once it is marked.
   private Outcome submitAndMark(Command command, Deadline deadline) {
     if (sender != null && sender.hasGone().getAsBoolean()) {
       throw new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
     }
     Outcome outcome = manifest.submit(command, sender == null ? null : sender.request(), deadline);
-    try {
-      manifest.writeMark(deadline);
-    } catch (Refusal refusal) {
-      LOG.warn("too few log nodes have marked a change: {}", refusal.detail());
-    }
+    mark("the change is in force, but voters on old disks could undo it. Repeat it", deadline);
     return outcome;
+  }
+
+  private void mark(String otherwise, Deadline deadline) {
+    try {
+      manifest.markCommits(deadline.atMost(Timing.ATTEMPT_TIMEOUT));
+    } catch (Refusal refusal) {
+      throw new Refusal(
+          Reason.UNAVAILABLE, otherwise + " once the log nodes run; " + refusal.detail());
+    }
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
@@ -34,6 +35,9 @@ public final class ManifestClient implements ManifestReader {
   /// The leader's round of heartbeats takes longer in a larger cluster.
   private static final int SILENCE_MILLIS_PER_NODE = 10;
 
+  private static final String UNCHECKED = "the catalog's leader has not yet checked the shards";
+
+  private final AtomicInteger eras = new AtomicInteger();
   private final Catalog catalog;
   private final Transport transport;
   private final List<Member> voters;
@@ -48,13 +52,7 @@ public final class ManifestClient implements ManifestReader {
   private volatile Layout layout;
   private volatile Progress progress = Progress.START;
   private volatile Bulletin bulletin =
-      new Bulletin(
-          "",
-          Progress.START,
-          0,
-          List.of(),
-          false,
-          "the catalog's leader has not yet checked the shards");
+      new Bulletin("", Progress.START, 0, List.of(), false, UNCHECKED);
   private volatile Deadline bulletinExpiry;
   private volatile Deadline tokensExpiry;
   private volatile long leaderHeardNanos;
@@ -253,7 +251,7 @@ public final class ManifestClient implements ManifestReader {
   }
 
   /// Voters come last, since a backup of their machines takes the mark back too.
-  void writeMark(Deadline deadline) {
+  private void writeMark(Deadline deadline) {
     Layout known = layout;
     List<Member> logs =
         known.logsFor(self).stream()
@@ -307,9 +305,29 @@ public final class ManifestClient implements ManifestReader {
     return Optional.ofNullable(bulletin.unservable());
   }
 
-  /// Returns once batches may be acknowledged. It waits a few seconds at most, which covers the
-  /// leader's first rounds after a start, and then refuses with the cause.
-  public void awaitServable(Deadline deadline) {
+  /// Drops what the leader has said of the shards, since the voters have restarted.
+  public void noteNewEra() {
+    Bulletin old = bulletin;
+    bulletin =
+        new Bulletin(
+            old.leader(), old.progress(), old.viewVersion(), old.silentLogs(), false, UNCHECKED);
+    eras.incrementAndGet();
+  }
+
+  /// Saves a batch if batches may be acknowledged, and asks again if a new era begins meanwhile.
+  public <T> T whileServable(Deadline deadline, Supplier<T> save) {
+    int before = eras.get();
+    awaitServable(deadline);
+    T saved = save.get();
+    if (eras.get() != before) {
+      awaitServable(deadline);
+    }
+    return saved;
+  }
+
+  /// Waits a few seconds at most, which covers the leader's first rounds after a start, and then
+  /// refuses with the cause.
+  private void awaitServable(Deadline deadline) {
     retrying(
         deadline.atMost(Timing.MAX_HEARTBEAT_GAP),
         Reason.UNAVAILABLE,

@@ -72,7 +72,8 @@ final class CommitMarkQuery implements CommitMarks {
     }
     membership = membership.union(known.get());
     if (fresh.passed()) {
-      ask(members());
+      // Drained nodes too, since only they may know that their drain was undone.
+      ask(membership.all(host.config().founders()));
       fresh = host.scheduler().after(Timing.IDLE_PERIOD);
     }
     Membership asked;

@@ -57,6 +57,7 @@ final class CommitMarkService implements AutoCloseable {
     roles.serve(WRITE, this::sync);
     host.transport().serve(CommitMarkQuery.METHOD, this::promise);
     active = () -> Membership.of(manifest.layout().view()).active(host.config().founders());
+    marks.beforeNewEra(manifest::noteNewEra);
     saving.start(() -> save(manifest));
   }
 

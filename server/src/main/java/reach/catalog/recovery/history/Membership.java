@@ -45,10 +45,12 @@ record Membership(
     return viewVersion == null ? 0 : viewVersion;
   }
 
+  List<Member> all(List<Member> founders) {
+    return Stream.concat(founders.stream(), joined.stream()).toList();
+  }
+
   /// The members that are not draining.
   List<Member> active(List<Member> founders) {
-    return Stream.concat(founders.stream(), joined.stream())
-        .filter(member -> !draining.contains(member.name()))
-        .toList();
+    return all(founders).stream().filter(member -> !draining.contains(member.name())).toList();
   }
 }

@@ -143,6 +143,16 @@ final class CommitMarkTest {
   }
 
   @Test
+  void aQueryReadsTheMarkOfANodeThatAloneKnowsItsDrainWasUndone() {
+    var drained = new Membership(List.of(), List.of("n5"), 7L);
+    answer(members.get(5), ENTRY, new Membership(List.of(), List.of(), 8L));
+
+    var query = new CommitMarkQuery(host(0), () -> drained, () -> Reports.BLANK);
+
+    assertThat(query.read(NEXT_ERA).witnesses()).contains(witness(members.get(5), ENTRY));
+  }
+
+  @Test
   void aQueryAwaitsEveryNodeOnceALogNodeHasForgottenItsMark() {
     List<Member> nodes = nodes(5, 1, List.of(Role.LOG));
     var query = query(nodes);

@@ -1,0 +1,89 @@
+package reach.manifest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.Address;
+import reach.cluster.NodeConfig;
+import reach.names.MemoryCatalog;
+import reach.rpc.LocalNetwork;
+import reach.runtime.Hedgers;
+import reach.sketch.SketchSpec;
+
+/// What must hold before a client is told that its change is saved.
+class ConfirmationTest {
+  private final NodeConfig config = Configs.ofVoters(3);
+  private final ManifestMachine machine = new ManifestMachine(config);
+  private final AtomicBoolean logsAreDown = new AtomicBoolean();
+  private final ManifestClient manifest =
+      new ManifestClient(
+          config,
+          new MemoryCatalog(machine::apply),
+          Hedgers.over(new LocalNetwork().join(new Address("node", 1))),
+          (_, _, _) -> {
+            if (logsAreDown.get()) {
+              throw new Refusal(Reason.UNAVAILABLE, "no log node answers");
+            }
+          });
+  private final Administration admin = new Administration(manifest);
+
+  @Test
+  void aRevocationWorksAtOnceButNeitherItNorItsRepeatIsConfirmedUntilItIsMarked() {
+    admin.createToken("leaked", Token.Role.OPERATOR, () -> {}, soon());
+    logsAreDown.set(true);
+
+    assertThatThrownBy(() -> admin.revokeToken("leaked", soon())).hasMessageContaining("in force");
+    assertThat(machine.layout().view().tokens()).isEmpty();
+    assertThatThrownBy(() -> admin.revokeToken("leaked", soon()))
+        .hasMessageContaining("may not be safe");
+
+    logsAreDown.set(false);
+    assertThatThrownBy(() -> admin.revokeToken("leaked", soon()))
+        .hasMessage("there is no token named leaked");
+  }
+
+  @Test
+  void aRolloutIsNotConfirmedUntilItIsMarked() {
+    var spec = new SketchSpec(7, 500, 3, 2_000, 1);
+    var sent =
+        new Administration(
+            manifest, new Administration.Sender(ChangeRequest.PLAIN, "", () -> false));
+    logsAreDown.set(true);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> sent.changeSpec(_ -> spec, soon())).hasMessageContaining("in force");
+    }
+
+    logsAreDown.set(false);
+    assertThat(sent.changeSpec(_ -> spec, soon()).number()).isEqualTo(2);
+  }
+
+  @Test
+  void aBatchThatOutlastsAnEraWaitsForTheNewLeaderToCheckTheShards() {
+    var servable = new Bulletin("n0", Progress.START, 0, List.of(), false, null);
+    manifest.hear(servable);
+
+    assertThatThrownBy(
+            () ->
+                manifest.whileServable(
+                    Deadline.after(Duration.ofMillis(200)),
+                    () -> {
+                      manifest.noteNewEra();
+                      return 1;
+                    }))
+        .hasMessageContaining("not yet checked the shards");
+
+    manifest.hear(servable);
+    assertThat(manifest.whileServable(soon(), () -> 1)).isEqualTo(1);
+  }
+
+  private static Deadline soon() {
+    return Deadline.after(Duration.ofSeconds(60));
+  }
+}
