@@ -26,7 +26,8 @@ def rows_of(messages):
             raise kafka.KafkaException(message.error())
         try:
             change = json.loads(message.value())
-            row = change["segment"], change["household"], change["op"]
+            cells = change["segment"], change["household"], change["op"]
+            row = tuple(str(cell) if type(cell) is int else cell for cell in cells)
             # Reach refuses these too, but they would upset the line numbers of its other bad rows.
             if re.search("[\x00-\x1f]", "".join(row)):
                 raise ValueError("an ID has a control character")

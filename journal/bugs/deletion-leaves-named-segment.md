@@ -14,6 +14,7 @@ such a deletion first commits on the condition that no pairs were added since it
 
 Prefixes match the names that are known when the request arrives, as documented. If they match over 2,000,000, which takes at least 1,500,000 empty ones, the empty
 ones under the prefixes are left out, to bound the block. One of those that gets pairs during the deletion keeps them.
+`aDeletionTakesEmptySegmentsHoweverManyThereAre` shows that, and is expected to fail. A fix needs a compact list of segments in blocks and in the stores.
 
 A load's commit was checked for the same mistake. Its segments come from its batches, and the sizes decide only whether it fits.
 

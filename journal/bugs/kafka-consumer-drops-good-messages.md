@@ -14,7 +14,7 @@ After a refusal for case it drops nothing. It puts digests and UUIDs in the case
 Dropping the minority would lose half of a topic that mixes Apple's and Android's device IDs, and sending them verbatim would count a household twice.
 
 It checks only what would upset the gateway's list of bad rows: line breaks and other ASCII controls, IDs over 256 bytes, and text that has no UTF-8 form. A deeply nested
-message, which stopped the topic, is skipped. The other rules behind `bad_rows` were checked, and each concerns one row.
+message, which stopped the topic, is skipped. An ID that is a JSON integer is taken, as `load` takes it. The other rules behind `bad_rows` were checked, and each concerns one row.
 
 The Python client stays with a gateway that works, so a paused one delays one call and not each. The fix costs one more request when a mix is first met.
 

@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -22,8 +23,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.ChangeLimits;
 import reach.api.Fence;
+import reach.base.Deadline;
 import reach.change.Change;
 import reach.manifest.ClusterStatus;
+import reach.names.NameList;
 import reach.runtime.Versioned;
 
 /// Every kind of change has a copy held back, which arrives after its retry, its refusal or a later
@@ -298,6 +301,25 @@ class LateCopiesTest extends WithGateway {
     making("POST", "/v1/deletions", "{'segments': ['a/1', 'a/2']}").run();
 
     assertThat(deleted()).containsExactly("a/1", "a/2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a deletion whose prefix matches over two million names leaves the empty ones out",
+      withExceptions = AssertionError.class)
+  void aDeletionTakesEmptySegmentsHoweverManyThereAre() {
+    int names = 4 * ChangeLimits.SEGMENTS + 1;
+    for (int next = 0; next < names; ) {
+      var list = new NameList();
+      while (next < names && !list.full()) {
+        list.add("a/" + next++);
+      }
+      server.dictionary.intern(list, Deadline.after(Duration.ofMinutes(1)));
+    }
+    server.empty.add(1L, names);
+    making("POST", "/v1/deletions", "{'prefixes': ['a/']}").run();
+
+    assertThat(((Change.Delete) server.changes().getLast()).segments().length).isEqualTo(names);
   }
 
   private List<String> deleted() {

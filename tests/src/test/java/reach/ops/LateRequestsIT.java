@@ -98,13 +98,15 @@ class LateRequestsIT extends WithCluster {
             message("good", "long".repeat(100), "add"),
             message("good", "1234.0", "add"),
             message("good", "h", "neither"),
+            "{\"segment\": 7, \"household\": 1001, \"op\": \"add\"}",
             message(spaced, "h", "add")));
     publish(ids.stream().map(id -> message("good", id, "add")));
     consumer(gateway);
-    awaitOffset(2_508);
+    awaitOffset(2_509);
 
     assertThat(count("good")).isEqualTo(2_500);
     assertThat(count("good", "odd")).isEqualTo(2_500);
+    assertThat(count("7")).isEqualTo(1);
     assertThat(count(spaced)).isEqualTo(1);
   }
 
