@@ -8,7 +8,7 @@ to the plan's reach, on trust that the plan had been compared with the largest.
 
 **Fix.** The comparison is counted exactly whenever the reach is. A target of at most one segment takes its size from the size table.
 Reaches, gains and bounds of plans and counts are held to what the sizes allow, and `largest_reach` to nothing else. The page and the
-command line put "about" before the comparison's estimates.
+command line say when the comparison is estimated.
 
 **Cost.** A plan with `compare` whose reach is exact also counts its target exactly. Two estimates can cross, so `largest_reach` can
 be slightly above `reach`.

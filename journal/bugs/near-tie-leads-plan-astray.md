@@ -7,14 +7,19 @@ column of 299,997 that crossed them. Three of eight plans took the column.
 and then on at most 64 times the sample.
 
 **Fix.** A sample does show where each choice leads. `Detours` finishes the plan from each segment that nearly tied at a large step,
-on the columns that are already held. A path that covers 1.5% more is screened and counted like any plan, and the better one is kept.
+among the listed segments and the 200 largest. Screens name the unlisted segments that nearly tie.
+ A path that covers 1.5% more is screened and counted like any plan, and the better one is kept.
 
 **Weighed and left.** Measuring every race would pass this case only because 64 times its sample is everyone. It would fail with more
 households, and cost most small plans a round.
 
-**Still open.** Ties at small steps, ties with a segment that was never listed, and paths that pay only after two ties, are not tried.
+**Still open.** Ties at small steps and paths that pay only after two ties are not tried, and a path that pays only through small, unlisted
+segments looks worse than it is.
 Following exact greedy through all of them takes exact gains at every step, which is exact greedy on all pairs.
 
-**Cost.** Up to 200 more runs of greedy, over at most 48M pairs unless the list is very long, and no round unless a path is better.
+**Cost.** Up to 200 more runs of greedy, over at most 48M pairs unless the list is very long, and one more round, for a plan that has such a race.
 
-**Test.** `NearTieTest`.
+**Wrong guess.** The first version tried only listed segments. But a shortlist drops those that the plan's own path has no use for, and a
+screen lists only those that beat a pick.
+
+**Test.** `NearTieTest`, whose last case is expected to fail.

@@ -110,16 +110,15 @@ public final class AnswerText {
                 plan.snapshot(), plan.reach(), plan.reachLow(), plan.reachHigh(), plan.exact())));
     PlanAnswer.Comparison comparison = plan.comparison();
     if (comparison != null && comparison.targetHouseholds() > 0) {
-      // Two estimates can cross when a plan reaches nearly everyone.
-      double percent = Math.min(100, 100.0 * plan.reach() / comparison.targetHouseholds());
+      double percent = 100.0 * plan.reach() / comparison.targetHouseholds();
       lines.add(
           String.format(
               Locale.ROOT,
               "That is %.1f%% of the target's %s. Buying the %s largest would reach %s.",
               percent,
-              grouped(comparison.targetHouseholds()),
+              (plan.exact() ? "" : "estimated ") + grouped(comparison.targetHouseholds()),
               grouped(k),
-              grouped(comparison.largestReach())));
+              (plan.exact() ? "" : "about ") + grouped(comparison.largestReach())));
     }
     if (plan.cluster() != null && picked > 0) {
       lines.add(

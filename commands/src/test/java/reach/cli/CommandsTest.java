@@ -72,7 +72,7 @@ class CommandsTest {
             3     100     100   1,500  a\\u001b[2J\\u009b
 
             Reach: 1,500 households (1,490 to 1,510, with 99.9% confidence) on snapshot 8
-            That is 50.0% of the target's 3,000. Buying the 3 largest would reach 1,300.
+            That is 50.0% of the target's estimated 3,000. Buying the 3 largest would reach about 1,300.
             """);
   }
 

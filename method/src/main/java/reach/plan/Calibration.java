@@ -97,6 +97,17 @@ final class Calibration {
     final IntArrayList unlike = new IntArrayList();
   }
 
+  /// A segment is in the race at a step if its gain there is over this.
+  static double leastInRace(Plan plan, int step) {
+    double gain = plan.steps().get(step).gain();
+    return Math.max(0, gain - DEVIATIONS * Math.sqrt(2 * gain * (1 - plan.sample().rate())));
+  }
+
+  /// Whether a segment is no copy of a pick that took some of its `open` households.
+  static boolean isUnlike(int taken, int open) {
+    return taken < SAME_START * open;
+  }
+
   /// The races at a plan's first steps.
   static List<Race> races(Plan plan, int steps) {
     if (steps == 0) {
@@ -108,8 +119,7 @@ final class Calibration {
     Arrays.fill(stepOf, steps);
     for (int step = 0; step < steps; step++) {
       Greedy.Pick pick = plan.steps().get(step);
-      double noise = Math.sqrt(2 * pick.gain() * (1 - plan.sample().rate()));
-      least[step] = Math.max(0, pick.gain() - DEVIATIONS * noise);
+      least[step] = leastInRace(plan, step);
       for (int household : pick.households()) {
         stepOf[household] = step;
       }
@@ -123,7 +133,7 @@ final class Calibration {
         for (int step = 0; step < steps; open -= taken[step++]) {
           if (open * column.weight() > least[step]) {
             races.get(step).places.add(place);
-            if (taken[step] < SAME_START * open) {
+            if (isUnlike(taken[step], open)) {
               races.get(step).unlike.add(place);
             }
           }

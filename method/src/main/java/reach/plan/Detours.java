@@ -24,7 +24,7 @@ final class Detours {
   private static final int PASSES = 3;
 
   private static final int MIN_TRIES = 8;
-  private static final int MAX_TRIES = 200;
+  static final int MAX_TRIES = 200;
 
   /// A listed segment that may truly lead at a step.
   ///
@@ -32,6 +32,16 @@ final class Detours {
   private record Turn(int step, int place, int rank) {}
 
   private Detours() {}
+
+  /// How many of a plan's first steps have races that are worth trying. The last never has.
+  static int largeSteps(Plan plan) {
+    if (plan.sample().threshold.isWhole() || plan.hasSpareSlots()) {
+      return 0;
+    }
+    double large = LARGE_STEP * plan.value();
+    long steps = plan.steps().stream().takeWhile(step -> step.gain() >= large).count();
+    return (int) Math.min(steps, Math.max(0, plan.slots() - 1));
+  }
 
   /// The segments that [#better] would try, which a later shortlist should keep.
   static int[] racers(Context context, Plan plan) {
@@ -64,12 +74,7 @@ final class Detours {
 
   /// If they are too many, every step has an equal share of the tries.
   private static List<Turn> turns(Context context, Plan plan) {
-    if (plan.sample().threshold.isWhole() || plan.hasSpareSlots()) {
-      return List.of();
-    }
-    double large = LARGE_STEP * plan.value();
-    int steps = (int) plan.steps().stream().takeWhile(step -> step.gain() >= large).count();
-    List<Calibration.Race> races = Calibration.races(plan, Math.min(steps, plan.slots() - 1));
+    List<Calibration.Race> races = Calibration.races(plan, largeSteps(plan));
     List<Turn> turns = new ArrayList<>();
     for (int step = 0; step < races.size(); step++) {
       int[] places = races.get(step).unlike.toIntArray();

@@ -133,6 +133,19 @@ final class Picker {
     return calibrated(startingWith(plan, fixed));
   }
 
+  /// The plan with what [Detours] needs on its list, if a large step has a race: the racers that
+  /// screens found, and the largest segments, with which another path may go on.
+  Plan readyForDetours(Plan plan, int[] racers) {
+    if (Detours.largeSteps(plan) == 0
+        || racers.length + Detours.racers(context, plan).length == 0) {
+      return plan;
+    }
+    int[] largest = SegmentLists.first(problem.pool().largest(), Detours.MAX_TRIES);
+    int[] listed = plan.list().segments();
+    int[] all = SegmentLists.join(listed, racers, largest);
+    return all.length == listed.length ? plan : pick(plan.sample(), plan.slots(), all);
+  }
+
   /// Picks again after some first picks, which it fixes.
   Plan startingWith(Plan plan, int[] fixed) {
     return pick(sampleAfter(plan, plan.sample().threshold, fixed), plan.list().segments());

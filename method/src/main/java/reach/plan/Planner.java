@@ -64,6 +64,9 @@ final class Planner {
   /// Whether a check has called for a sample that is larger than the aim.
   private boolean grown;
 
+  /// Unlisted segments that screens saw nearly tie at a large step, the latest first.
+  private int[] racers = new int[0];
+
   private Planner(Context context, ReachCounter counter, double maxRate) {
     this.context = context;
     this.counter = counter;
@@ -174,6 +177,7 @@ final class Planner {
     @Nullable Counted counted = null;
     // A plan that has passed, while another path is tried.
     @Nullable Counted passed = null;
+    @Nullable Threshold triedAt = null;
     boolean triedWhole = false;
     for (int turn = 0; turn < MAX_TURNS; turn++) {
       context.memory.hold(Memory.Use.LAST_SAMPLE, 0);
@@ -221,10 +225,14 @@ final class Planner {
         grown = true;
         plan = picker.fill(plan);
       } else if (settled) {
-        if (passed != null && passed.counts.reach() >= counted.counts.reach()) {
+        if (passed == null || counted.counts.reach() > passed.counts.reach()) {
+          passed = counted;
+        } else if (plan.sample().threshold.equals(triedAt)) {
           break;
         }
-        passed = counted;
+        // A deeper sample starts the plan afresh, so its other paths must be tried again.
+        triedAt = plan.sample().threshold;
+        plan = picker.readyForDetours(plan, racers);
         Optional<int[]> detour = Detours.better(context, plan, counted.plan.covered());
         if (detour.isPresent()) {
           plan = picker.startingWith(plan, detour.get());
@@ -261,6 +269,8 @@ final class Planner {
     }
     Screen.Found found = screen.run(before);
     Comparison.Result result = found.result();
+    int[] racing = SegmentLists.join(result.racers().best(Detours.MAX_TRIES), racers);
+    racers = SegmentLists.first(racing, Detours.MAX_TRIES);
     Plan plan = before;
     double gained = result.excess();
     double missed = (gained + UNSEEN) / found.chance();

@@ -79,7 +79,8 @@ final class Screen {
 
   Found run(Plan plan) {
     if (coversNearlyAll(plan)) {
-      return new Found(new Comparison.Result(context.ranking(), IntList.of(), 0), 1);
+      return new Found(
+          new Comparison.Result(context.ranking(), IntList.of(), 0, context.ranking()), 1);
     }
     Steps steps = new Steps(plan);
     for (turn++; ; lookFurther()) {

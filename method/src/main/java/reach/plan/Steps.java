@@ -15,7 +15,8 @@ final class Steps {
   ///
   /// @param excess by how many sampled households it passes the bar; negative if it passes none
   /// @param deviations the same in standard deviations of the bar
-  record Lead(float excess, float deviations) {}
+  /// @param races whether it nearly ties with the pick at a large step, and is no copy of it
+  record Lead(float excess, float deviations, boolean races) {}
 
   /// See [Plan#bars].
   final float[] bars;
@@ -24,6 +25,9 @@ final class Steps {
   private final char[] labels;
   private final float[] perDeviation;
   private final int[] counts;
+
+  /// For each large step, the gain over which a segment is in its race.
+  private final double[] leastInRace;
 
   /// Bars before this step are infinite.
   private final int firstStep;
@@ -44,6 +48,8 @@ final class Steps {
       perDeviation[step] = (float) (1 / Math.sqrt(bars[step]));
     }
     counts = new int[bars.length + 2];
+    leastInRace = new double[Detours.largeSteps(plan)];
+    Arrays.setAll(leastInRace, step -> Calibration.leastInRace(plan, step));
   }
 
   float lowestBar() {
@@ -85,6 +91,7 @@ final class Steps {
     }
     float excess = Float.NEGATIVE_INFINITY;
     float deviations = Float.NEGATIVE_INFINITY;
+    boolean races = false;
     int open = counts[UNCOVERED];
     for (int step = bars.length - 1; step >= firstStep; step--) {
       open += counts[step + 2];
@@ -95,8 +102,12 @@ final class Steps {
       if (over * perDeviation[step] > deviations) {
         deviations = over * perDeviation[step];
       }
+      races |=
+          step < leastInRace.length
+              && open * weight > leastInRace[step]
+              && Calibration.isUnlike(counts[step + 2], open);
     }
     Arrays.fill(counts, 0);
-    return new Lead(excess, deviations);
+    return new Lead(excess, deviations, races);
   }
 }

@@ -48,6 +48,7 @@ class DeterminismTest {
 
   @TempDir Path dir;
   private List<Ask> questions = QUESTIONS;
+  private List<Budgets> allBudgets = BUDGETS;
 
   /// More than a ranking holds, with many ties.
   private int segments = 30_000;
@@ -88,6 +89,20 @@ class DeterminismTest {
                 .excluding(IntStream.range(0, 40).mapToObj(i -> "s/" + i).toArray(String[]::new)),
             plan(300).barring("s/3", "s/4").noneOf("s/0", "s/1"));
     compareShardings(pairs, random);
+  }
+
+  /// Which segments a full shortlist leaves out must not follow their numbers.
+  @Test
+  void norDoTheyWhereShortlistsAreCut() throws IOException {
+    segments = 600;
+    List<Pair> pairs = new ArrayList<>();
+    for (int i = 0; i < 100_000; i++) {
+      pairs.add(new Pair(Household.of("h" + i), "s/" + (100 + i % 500)));
+    }
+    var spec = new SketchSpec(0, 40_000, 12, 4_000_000, SketchSpec.SOLVER_VERSION);
+    allBudgets = List.of(ScaledBoundsTest.scaled(spec, 40), ScaledBoundsTest.scaled(spec, 80));
+    questions = List.of(plan(400), plan(100).noneOf("s/100"));
+    compareShardings(pairs, new Random(3));
   }
 
   private void compareShardings(List<Pair> pairs, Random random) throws IOException {
@@ -137,7 +152,7 @@ class DeterminismTest {
       product.add(batches.subList(0, parts / 2));
       product.flush();
       batches.subList(parts / 2, parts).forEach(batch -> product.add(List.of(batch)));
-      for (Budgets budgets : BUDGETS) {
+      for (Budgets budgets : allBudgets) {
         for (Ask ask : questions) {
           Query<PlanAnswer> query = new PlanQuery(ask.request(), names, _ -> budgets);
           PlanAnswer answer = product.answer(parts == 7 ? pinned(query) : query, Ask.seeded(5));

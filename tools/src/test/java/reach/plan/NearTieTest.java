@@ -7,49 +7,84 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.PlanRequest;
 import reach.study.Lab;
 
 /// Three rows cover everyone that is left, and exact greedy takes them. A column that is three
-/// households smaller crosses them, and after it two lesser columns beat the rows. The samples are
-/// so small a share that no count of them can tell the column from a row.
+/// households smaller than the first crosses them, and after it two lesser columns beat the rows.
 class NearTieTest {
-  private static final int ROW = 90_000;
-
   @TempDir Path dir;
+  private final SetSystem data = new SetSystem();
 
+  /// The samples are so small a share that no count of them can tell the column from a row.
+  ///
   /// @param before how many larger segments are picked before the tie
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3})
   void planTakesTheBetterSideOfANearTie(int before) throws IOException {
-    SetSystem data = new SetSystem();
-    int[] bought = data.fresh(ROW);
+    addTie(before, 90_000, 90_000, 0);
+    check(before);
+  }
+
+  @Test
+  void betterSideMayBeOffTheShortlist() throws IOException {
+    addTie(1, 3_000, 3_000, 520);
+    check(1);
+  }
+
+  @Test
+  void betterSideMayGoOnWithSegmentsThatThePlanHadDropped() throws IOException {
+    addTie(1, 30_000, 25_000, 0);
+    IntStream.range(0, 200).forEach(i -> data.add("small/" + i, data.fresh(10)));
+    check(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the other side of a tie is finished only from listed and the largest segments",
+      withExceptions = AssertionError.class)
+  void betterSideMayGoOnWithSegmentsThatNoScreenShows() throws IOException {
+    addTie(1, 3_000, 2_500, 520);
+    check(1);
+  }
+
+  /// @param laterRows the size of the second and third rows
+  /// @param resold how many segments are larger than a row, but hold nobody in the target
+  private void addTie(int before, int row, int laterRows, int resold) {
+    int[] bought = data.fresh(row + 10);
     data.add("bought", bought);
+    IntStream.range(0, resold).forEach(i -> data.add("resold/" + i, bought));
     for (int i = 0; i < before; i++) {
-      int[] first = data.fresh(ROW * (13 + i) / 10);
+      int[] first = data.fresh(row * (13 + i) / 10);
       for (int copy = 0; copy < 3; copy++) {
         data.add("first/" + i + "/" + copy, first);
       }
     }
-    int[] all = data.fresh(3 * ROW);
-    for (int row = 0; row < 3; row++) {
-      data.add("row/" + row, Arrays.copyOfRange(all, row * ROW, (row + 1) * ROW));
-    }
+    int[] all = data.fresh(row + 2 * laterRows);
+    data.add("row/0", Arrays.copyOf(all, row));
+    data.add("row/1", Arrays.copyOfRange(all, row, row + laterRows));
+    data.add("row/2", Arrays.copyOfRange(all, row + laterRows, all.length));
     IntArrays.shuffle(all, new Random(1));
-    data.add("lesser", Arrays.copyOfRange(all, 0, 64_500), bought);
-    data.add("least", Arrays.copyOfRange(all, 64_500, 106_500), bought);
-    data.add("column", Arrays.copyOfRange(all, 106_500, 106_500 + ROW - 3));
+    int lesser = row * 43 / 60;
+    int both = lesser + row * 28 / 60;
+    data.add("lesser", Arrays.copyOfRange(all, 0, lesser), bought);
+    data.add("least", Arrays.copyOfRange(all, lesser, both), bought);
+    data.add("column", Arrays.copyOfRange(all, both, both + row - 3), bought);
+  }
+
+  private void check(int before) throws IOException {
     PlanRequest request = Ask.plan(before + 3).noneOf("bought").request();
     try (Lab lab = new Lab(data.source(), dir)) {
-      for (long seed = 0; seed < 12; seed++) {
-        assertThat(
-                lab.score(request, lab.plan(request, Ask.seeded(seed), Ask.SMALL_BUDGETS))
-                    .quality())
-            .as("quality at seed %d", seed)
-            .isGreaterThan(0.98);
+      for (long seed = 0; seed < 20; seed++) {
+        Lab.Score score =
+            lab.score(request, lab.plan(request, Ask.seeded(seed), Ask.SMALL_BUDGETS));
+        assertThat(score.quality()).as("quality at seed %d", seed).isGreaterThan(0.98);
       }
     }
   }
