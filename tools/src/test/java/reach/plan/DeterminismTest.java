@@ -94,14 +94,17 @@ class DeterminismTest {
   /// Which segments a full shortlist leaves out must not follow their numbers.
   @Test
   void norDoTheyWhereShortlistsAreCut() throws IOException {
-    segments = 600;
+    segments = 4_700;
     List<Pair> pairs = new ArrayList<>();
-    for (int i = 0; i < 100_000; i++) {
-      pairs.add(new Pair(Household.of("h" + i), "s/" + (100 + i % 500)));
+    for (int i = 0; i < 500 * 30; i++) {
+      pairs.add(new Pair(Household.of("core" + i % 30), "s/" + i / 30));
+    }
+    for (int i = 0; i < 4_200 * 20; i++) {
+      pairs.add(new Pair(Household.of("h" + i), "s/" + (500 + i / 20)));
     }
     var spec = new SketchSpec(0, 40_000, 12, 4_000_000, SketchSpec.SOLVER_VERSION);
     allBudgets = List.of(ScaledBoundsTest.scaled(spec, 40), ScaledBoundsTest.scaled(spec, 80));
-    questions = List.of(plan(400), plan(100).noneOf("s/100"));
+    questions = List.of(plan(40), plan(30).noneOf("s/100"));
     compareShardings(pairs, new Random(3));
   }
 
