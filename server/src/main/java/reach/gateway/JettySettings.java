@@ -94,7 +94,9 @@ final class JettySettings {
   private static ServerConnector connector(
       Server server, HttpConfiguration http, NodeConfig config, @Nullable SSLContext tls) {
     http.setInputBufferSize(INPUT_BUFFER_BYTES);
-    // Otherwise a token that differs only in case from the connection's last is taken for it.
+    // A cache takes about 110 KB for each connection that is used twice, however idle it is.
+    http.setHeaderCacheSize(0);
+    // No cache may take a header for one that differs from it only in case.
     http.setHeaderCacheCaseSensitive(true);
     // Clients check the certificate's names; a proxy in front may use another.
     http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
