@@ -13,6 +13,9 @@ public interface SnapshotReader extends AutoCloseable {
   /// What [#find] gives for a household that has no number.
   int ABSENT = -1;
 
+  /// A household may be in every segment. A row of more than this many must be read by itself.
+  int LONG_ROW = 1 << 18;
+
   /// Takes pairs as [keys][PairKeys], ascending within a call and from one call to the next.
   @FunctionalInterface
   interface Sink {
@@ -75,7 +78,7 @@ public interface SnapshotReader extends AutoCloseable {
     return Arrays.stream(households).map(this::degree).toArray();
   }
 
-  /// As [#approximateSizes].
+  /// As [#approximateSizes]. A row that has become [long][#LONG_ROW] since is given as long.
   default int[] approximateDegrees(int[] households) {
     return degrees(households);
   }
@@ -88,7 +91,8 @@ public interface SnapshotReader extends AutoCloseable {
   void lists(int[] segments, int firstBucket, int endBucket, Sink sink);
 
   /// Reads distinct ascending households' segments, as keys of household and then segment. The
-  /// caller bounds a call as for [#lists], by [#degree].
+  /// caller bounds a call as for [#lists], by [#degree]. A [long row][#LONG_ROW] that is asked for
+  /// by itself comes in pieces, of which only one is in memory at a time.
   void rows(int[] households, Sink sink);
 
   /// As [#lists], for segments in any order and at least one bucket. Each list takes its segment's

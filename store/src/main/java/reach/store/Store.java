@@ -22,8 +22,8 @@ public interface Store extends AutoCloseable {
   /// empty array stands for a snapshot that adds nothing here. Many at once cost much less than one
   /// at a time; pass up to about 16 MB.
   ///
-  /// A snapshot with more changes than memory should hold is flushed as it is applied. If that
-  /// fails with an [java.io.UncheckedIOException], go on from [#applied].
+  /// More changes than memory should hold, in one snapshot or in many, are flushed as they are
+  /// applied. If that fails with an [java.io.UncheckedIOException], go on from [#applied].
   void apply(List<byte[]> slices);
 
   /// Whether so much awaits [#flush] or [#compact] that the caller should hold back [#apply].

@@ -54,6 +54,7 @@ final class Applier {
   }
 
   void apply(List<byte[]> slices) {
+    long start = views.memory().snapshot();
     for (int from = 0, to = 0; from < slices.size(); from = to) {
       for (long bytes = 0; to < slices.size() && bytes < PREFETCH_BYTES; to++) {
         bytes += slices.get(to).length;
@@ -67,16 +68,26 @@ final class Applier {
         }
       }
       for (List<Change> changes : snapshots) {
-        advance(views.memory().snapshot() + 1, false, draft -> applyAll(changes, draft));
+        // The caller holds back only between calls, and a deletion of any size is a few bytes.
+        if (views.memory().snapshot() > start) {
+          makeRoom();
+        }
+        long snapshot = views.memory().snapshot() + 1;
+        advance(snapshot, false, draft -> applyAll(snapshot, changes, draft));
       }
     }
   }
 
-  /// A snapshot whose flush failed goes on from the change that it had reached.
-  private void applyAll(List<Change> changes, Draft draft) {
+  /// A snapshot whose disk failed goes on from the change that it had reached.
+  private void applyAll(long snapshot, List<Change> changes, Draft draft) {
     changes.subList(0, reached).forEach(draft::closeLoadOf);
     for (; reached < changes.size(); reached++) {
-      draft.apply(changes.get(reached));
+      try {
+        draft.apply(changes.get(reached));
+      } catch (IOException e) {
+        publishPart(snapshot, draft.takeEntries());
+        throw new UncheckedIOException(e);
+      }
     }
     reached = 0;
   }
@@ -92,7 +103,7 @@ final class Applier {
   private void advance(long snapshot, boolean imported, Consumer<Draft> changes) {
     lock.lock();
     try (var draft =
-        new Draft(views, tables, work, folder.limits(), part -> publishPart(snapshot, part))) {
+        new Draft(views, tables, work, folder.limits(), part -> endPart(snapshot, part))) {
       if (broken) {
         throw new Refusal(Reason.DAMAGED, folder.identity() + " failed to apply a snapshot");
       }
@@ -118,9 +129,18 @@ final class Applier {
 
   /// Publishes a part that is not the snapshot's last, and makes room for the next. If that fails,
   /// the snapshot can be applied again.
+  private void endPart(long snapshot, List<LogEntry> entries) {
+    publishPart(snapshot, entries);
+    makeRoom();
+    broken = true;
+  }
+
   private void publishPart(long snapshot, List<LogEntry> entries) {
     publish(withPart(views.memory(), snapshot, entries).at(snapshot - 1), true);
     broken = false;
+  }
+
+  private void makeRoom() {
     try {
       if (views.memory().isFull()) {
         flusher.flush();
@@ -128,7 +148,6 @@ final class Applier {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    broken = true;
   }
 
   /// Each part has a generation of its own, and is never among the recent deltas.
@@ -158,6 +177,10 @@ final class Applier {
       return before.at(snapshot);
     }
     Memtable active = before.active();
+    if (active == null) {
+      tables.beginGeneration(before.frozenThrough() + 1, before.update());
+      tables.forgetThrough(views.index().flushedGeneration());
+    }
     LogFile log =
         active == null
             ? new LogFile(folder.newFile(StoreFile.Kind.LOG), 0)

@@ -60,7 +60,7 @@ final class CachedReader {
   private void readRest(long[] rest, int count, Found[] found, MinorRange range, PairBuffer out) {
     int[] majors = new int[count];
     Arrays.setAll(majors, i -> (int) (rest[i] >>> 32));
-    int[] lengths = layers.newestCounts(cache.order()).of(majors);
+    int[] lengths = newestLengths(majors);
     var whole = new Selection();
     var uncached = new Selection();
     var newest = new Selection();
@@ -92,6 +92,13 @@ final class CachedReader {
       layers.read(
           cache.order(), uncached.majors.toIntArray(), range, pairs -> cut(pairs, uncached, out));
     }
+  }
+
+  /// The parts of an unfinished snapshot leave no state to count at, so all are then read uncached.
+  private int[] newestLengths(int[] majors) {
+    return layers.memory().isUnfinished()
+        ? Arrays.stream(majors).map(_ -> Integer.MAX_VALUE).toArray()
+        : layers.newestCounts(cache.order()).of(majors);
   }
 
   /// Takes a list or row out of the allowance, if it fits.

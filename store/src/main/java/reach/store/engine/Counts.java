@@ -45,7 +45,17 @@ final class Counts {
     }
   }
 
+  /// The tables have forgotten some of the later changes, so new counts must be made.
+  static final class Outdated extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Outdated() {
+      super(null, null, false, false);
+    }
+  }
+
   private final Tables tables;
+  private final long firstSeen;
   private final TreeName order;
   private final boolean sizes;
   private final List<SignCounter> inRuns = new ArrayList<>();
@@ -68,6 +78,7 @@ final class Counts {
     this.tables = tables;
     this.order = order;
     this.seen = seen;
+    firstSeen = seen.serial();
     sizes = order.equals(TreeName.LISTS);
     for (Layer layer : later) {
       switch (layer) {
@@ -185,6 +196,9 @@ final class Counts {
   private void catchUp() {
     for (Tables.Update next; (next = seen.next()) != null; seen = next) {
       add(new RecordIndex(next.records(order)));
+    }
+    if (!tables.remembersAfter(firstSeen)) {
+      throw new Outdated();
     }
   }
 

@@ -4,9 +4,11 @@ import static reach.store.SnapshotReader.ABSENT;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import reach.base.Refusal;
 import reach.change.Change;
 import reach.sketch.Households;
 import reach.store.log.LogEntry;
@@ -15,10 +17,10 @@ import reach.store.record.Merge;
 import reach.store.record.Probe;
 import reach.store.record.RecordSource;
 import reach.store.record.Records;
-import reach.store.run.Run;
 import reach.store.table.HouseholdTable;
 import reach.store.table.Tables;
 import reach.store.tree.RangeReader;
+import reach.store.tree.Tree;
 import reach.store.tree.TreeName;
 
 /// The snapshot that is being applied. It turns [Change]s into [LogEntry]s, and updates the tables
@@ -72,7 +74,8 @@ final class Draft implements AutoCloseable {
     view = views.open();
   }
 
-  void apply(Change change) {
+  /// @throws IOException if a load's files cannot be opened. The change has then done nothing.
+  void apply(Change change) throws IOException {
     if (change instanceof Change.Pairs pairs && pairs.load() == Change.Pairs.LIVE) {
       offer(pairs, false);
       return;
@@ -131,7 +134,8 @@ final class Draft implements AutoCloseable {
     view.close();
   }
 
-  private List<LogEntry> takeEntries() {
+  /// Gives up the entries so far, as a part.
+  List<LogEntry> takeEntries() {
     if (!newPositions.isEmpty()) {
       entries.addFirst(
           new LogEntry.Numbered(
@@ -154,12 +158,16 @@ final class Draft implements AutoCloseable {
     if (records >= partRecords) {
       changeFound(order);
       parts.accept(takeEntries());
-      View next = views.open();
-      view.close();
-      view = next;
+      renewView();
     }
     found.add(changes);
     records += changes.length;
+  }
+
+  private void renewView() {
+    View next = views.open();
+    view.close();
+    view = next;
   }
 
   private void changeFound(TreeName order) {
@@ -260,18 +268,28 @@ final class Draft implements AutoCloseable {
     return staged.toArray();
   }
 
-  private void commit(long load) {
-    // The staged runs are still read when later parts have other views.
-    List<Run> runs = view.index().tree(TreeName.staged(load)).runs().toList();
-    runs.forEach(Run::retain);
-    try {
-      replace(stagedUnder(load));
-    } finally {
-      runs.forEach(Run::release);
+  private void commit(long load) throws IOException {
+    try (var mappings = new StagedMappings()) {
+      replace(stagedUnder(load, stagedRuns(TreeName.staged(load), mappings)));
     }
   }
 
-  private RecordSource stagedUnder(long load) {
+  /// A merge may have deleted the files of the view's runs. A newer view then has its output.
+  private Tree stagedRuns(TreeName name, StagedMappings mappings) throws IOException {
+    while (true) {
+      Tree tree = view.index().tree(name);
+      try {
+        return mappings.readable(name, tree);
+      } catch (IOException | Refusal failure) {
+        renewView();
+        if (view.index().tree(name).equals(tree)) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private RecordSource stagedUnder(long load, Tree runs) {
     TreeName name = TreeName.staged(load);
     RecordSource newer = RecordSource.of();
     for (LogEntry entry : entries) {
@@ -285,7 +303,7 @@ final class Draft implements AutoCloseable {
     for (Memtable memtable : view.memory().memtables()) {
       newer = Merge.UNION.of(newer, memtable.merged(name));
     }
-    return Merge.UNION.of(view.index().tree(name).merged(Merge.UNION), newer);
+    return Merge.UNION.of(runs.merged(Merge.UNION), newer);
   }
 
   private void replace(RecordSource staged) {

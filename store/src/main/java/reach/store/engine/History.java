@@ -7,11 +7,16 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.store.log.LogFile;
 import reach.store.log.LogFormat;
+import reach.store.run.Run;
+import reach.store.table.Tables;
+import reach.store.tree.TreeName;
 
 /// The changes between two snapshots that a view reaches.
 ///
@@ -50,9 +55,31 @@ final class History {
   private final View view;
   private final Views views;
 
+  /// The runs of newer views that its readers' counts use.
+  private final Set<Run> borrowed = ConcurrentHashMap.newKeySet();
+
   History(View view, Views views) {
     this.view = view;
     this.views = views;
+  }
+
+  /// Counts at a snapshot that start from the store's present view. They can be used until
+  /// [#returnRuns] is called.
+  Counts countsAfresh(Tables tables, TreeName order, long snapshot) {
+    try (View now = views.open()) {
+      List<Layer> later = new History(now, views).between(snapshot, Long.MAX_VALUE);
+      for (Layer layer : later) {
+        if (layer instanceof Flushed flushed) {
+          flushed.in(order).stream().filter(borrowed::add).forEach(Run::retain);
+        }
+      }
+      return new Counts(tables, order, later, now.memory().update());
+    }
+  }
+
+  void returnRuns() {
+    borrowed.forEach(Run::release);
+    borrowed.clear();
   }
 
   /// Refuses unless the changes after a snapshot are kept.

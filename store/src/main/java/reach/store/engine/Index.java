@@ -70,8 +70,17 @@ record Index(
   }
 
   List<Run> runs() {
+    return runsWith(trees.values().stream());
+  }
+
+  /// Those that are mapped, which are all but [the open loads'][StagedMappings].
+  List<Run> liveRuns() {
+    return runsWith(Stream.of(tree(TreeName.LISTS), tree(TreeName.ROWS)));
+  }
+
+  private List<Run> runsWith(Stream<Tree> some) {
     return Stream.concat(
-            trees.values().stream().flatMap(Tree::runs),
+            some.flatMap(Tree::runs),
             history.stream()
                 .flatMap(each -> Stream.concat(each.lists().stream(), each.rows().stream())))
         .distinct()

@@ -32,8 +32,8 @@ final class LayeredView {
   /// How many of them start by the snapshot.
   private final int begun;
 
-  private final Map<TreeName, Counts> counts = new HashMap<>();
-  private final Map<TreeName, Counts> newestCounts = new HashMap<>();
+  private final Map<TreeName, LastingCounts> counts = new HashMap<>();
+  private final Map<TreeName, LastingCounts> newestCounts = new HashMap<>();
   private @Nullable List<Layer> undone;
 
   LayeredView(View view, History history, Tables tables, long snapshot) {
@@ -96,14 +96,20 @@ final class LayeredView {
   }
 
   /// Sizes or degrees at the snapshot.
-  Counts counts(TreeName order) {
-    return counts.computeIfAbsent(
-        order, _ -> new Counts(tables, order, later(), memory().update()));
+  LastingCounts counts(TreeName order) {
+    return counts.computeIfAbsent(order, _ -> countsAt(snapshot, order, later()));
   }
 
-  Counts newestCounts(TreeName order) {
+  /// Those at the view's newest snapshot, which must not be unfinished.
+  LastingCounts newestCounts(TreeName order) {
     return newestCounts.computeIfAbsent(
-        order, _ -> new Counts(tables, order, List.of(), memory().update()));
+        order, _ -> countsAt(memory().snapshot(), order, List.of()));
+  }
+
+  private LastingCounts countsAt(long at, TreeName order, List<Layer> later) {
+    return new LastingCounts(
+        new Counts(tables, order, later, memory().update()),
+        () -> history.countsAfresh(tables, order, at));
   }
 
   /// Reads the pairs of ascending majors at the snapshot.

@@ -178,7 +178,7 @@ public final class LsmStore implements Store {
 
   @Override
   public SnapshotReader read(long snapshot) {
-    View view = views.open();
+    View view = views.openFor(snapshot);
     try {
       if (snapshot > view.memory().snapshot()) {
         throw new Refusal(Reason.UNAVAILABLE, "snapshot " + snapshot + " is not here yet");
@@ -195,7 +195,7 @@ public final class LsmStore implements Store {
   }
 
   private SnapshotReader readNewest() {
-    View view = views.open();
+    View view = views.openForNewest();
     return new ViewReader(view, new History(view, views), tables, view.memory().snapshot());
   }
 

@@ -1,5 +1,7 @@
 package reach.store.engine;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -71,8 +73,13 @@ record MergePlanner(Folder folder, Claims claims, PurgeBudget budget) {
 
   private static long[] all(TreeName name, Partition inputs) {
     Longs records = new Longs();
-    for (RecordSource source = inputs.merged(name.merge()); source.has(1); source.at = source.end) {
-      records.addAll(source.records, source.at, source.end);
+    try (var mappings = new StagedMappings()) {
+      RecordSource source = mappings.readable(name, inputs).merged(name.merge());
+      for (; source.has(1); source.at = source.end) {
+        records.addAll(source.records, source.at, source.end);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return Arrays.copyOf(records.values, records.size);
   }

@@ -26,42 +26,51 @@ record Merger(
     MergePlanner planner,
     Filters filters) {
 
+  /// @param inputs the claim's, as runs that can be read
   /// @param durable the totals of the index that it was chosen from
-  private record Job(Claims.Claim claim, Totals durable, Reservation room) {}
+  private record Job(Claims.Claim claim, Partition inputs, Totals durable, Reservation room) {}
 
   /// Does one merge if one is due and fits the disk, and says whether it did.
   boolean mergeOne() throws IOException {
-    Optional<Job> due =
-        committer.exclusively(
-            view -> planner.next(view.index()).map(claim -> begin(claim, view.index())));
-    if (due.isEmpty()) {
-      return false;
+    try (var mappings = new StagedMappings()) {
+      Optional<Job> due = committer.exclusively(view -> begin(view.index(), mappings));
+      if (due.isPresent()) {
+        merge(due.get());
+      }
+      return due.isPresent();
     }
-    Claims.Claim claim = due.get().claim;
+  }
+
+  private void merge(Job job) throws IOException {
+    Claims.Claim claim = job.claim;
     List<Run> inputs = claim.inputs().runs();
-    try (var _ = due.get().room;
+    try (var _ = job.room;
         var created = new NewFiles(folder, views::isClosed)) {
       List<Run> outputs =
-          created.write(contentOf(due.get()), claim.cuts(), filters.wanted(claim.tree(), inputs));
+          created.write(contentOf(job), claim.cuts(), filters.wanted(claim.tree(), inputs));
       boolean _ = committer.exclusively(view -> commit(view.index(), claim, outputs, created));
     } finally {
       planner.claims().remove(claim);
       inputs.forEach(Run::release);
     }
     filters.trim();
-    return true;
   }
 
-  private Job begin(Claims.Claim claim, Index index) {
+  private Optional<Job> begin(Index index, StagedMappings mappings) throws IOException {
+    Claims.Claim claim = planner.next(index).orElse(null);
+    if (claim == null) {
+      return Optional.empty();
+    }
+    Partition inputs = mappings.readable(claim.tree(), claim.inputs());
     claim.inputs().runs().forEach(Run::retain);
     planner.claims().add(claim);
     long bytes = (long) (MergePlanner.ROOM_FACTOR * (double) claim.inputs().bytes());
-    return new Job(claim, index.totals(), new Reservation(bytes));
+    return Optional.of(new Job(claim, inputs, index.totals(), new Reservation(bytes)));
   }
 
   private NewFiles.Content contentOf(Job job) {
     TreeName tree = job.claim.tree();
-    Partition inputs = job.claim.inputs();
+    Partition inputs = job.inputs;
     RecordSource source = inputs.merged(tree.merge());
     long records = MergePolicy.sum(inputs.sizes(), 0);
     long mask =

@@ -62,6 +62,9 @@ final class NewFiles implements AutoCloseable {
       runs.add(
           writer.open(removes || content.tree.isStaged() ? content.cleanThrough : Long.MAX_VALUE));
       written.add(runs.getLast());
+      if (!content.tree.isStaged()) {
+        runs.getLast().map();
+      }
     }
     return written;
   }

@@ -41,6 +41,9 @@ final class Recovery {
     List<Run> runs = new ArrayList<>();
     try {
       Index index = IndexFormat.read(readIndex(folder), folder.path(), folder.identity(), runs);
+      for (Run run : index.liveRuns()) {
+        run.map();
+      }
       return new Views(index, replay(folder, index, tables));
     } finally {
       runs.forEach(Run::release);

@@ -20,7 +20,7 @@ record Trimmer(
   /// Says whether it did anything.
   boolean trim(long horizon) throws IOException {
     Index index = views.index();
-    long expired = Math.max(horizon, index.totals().imported());
+    long expired = Math.max(views.oldestRead(horizon), index.totals().imported());
     if (index.trimmedTo(expired).history().size() < index.history().size()) {
       return committer.exclusively(
           view -> {

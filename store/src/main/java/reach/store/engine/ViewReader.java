@@ -1,5 +1,6 @@
 package reach.store.engine;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
@@ -97,7 +98,14 @@ final class ViewReader implements SnapshotReader {
 
   @Override
   public int[] approximateDegrees(int[] households) {
-    return nearNewest ? newest(households, tables.households()::degree) : degrees(households);
+    int[] degrees = newest(households, tables.households()::degree);
+    if (!nearNewest) {
+      // A row is read as it is now, and then taken back to the snapshot.
+      int[] exact = degrees(households);
+      Arrays.setAll(
+          degrees, i -> degrees[i] > LONG_ROW ? Math.max(degrees[i], exact[i]) : exact[i]);
+    }
+    return degrees;
   }
 
   private static int[] newest(int[] majors, IntUnaryOperator table) {
@@ -120,7 +128,7 @@ final class ViewReader implements SnapshotReader {
 
   private Tally allSizes(Runnable checkpoint) {
     var tally = new Tally.Builder();
-    Counts sizes = layers.counts(TreeName.LISTS);
+    LastingCounts sizes = layers.counts(TreeName.LISTS);
     SizeTable table = tables.sizes();
     for (int page = table.nextUsedPage(0); page >= 0; page = table.nextUsedPage(page + 1)) {
       checkpoint.run();
@@ -197,7 +205,30 @@ final class ViewReader implements SnapshotReader {
 
   @Override
   public void rows(int[] households, Sink sink) {
-    read(TreeName.ROWS, households, MinorRange.WHOLE, sink);
+    if (households.length == 1 && approximateDegrees(households)[0] > LONG_ROW) {
+      readInPieces(households, sink);
+    } else {
+      read(TreeName.ROWS, households, MinorRange.WHOLE, sink);
+    }
+  }
+
+  /// Reads one row by ranges of segments.
+  private void readInPieces(int[] household, Sink sink) {
+    long[] left = {degree(household[0])};
+    Sink counting =
+        (keys, count) -> {
+          left[0] -= count;
+          sink.accept(keys, count);
+        };
+    long first = 0;
+    for (; left[0] > 0 && first <= Integer.MAX_VALUE; first += LONG_ROW) {
+      var range = new MinorRange((int) first, (int) (first + LONG_ROW - 1));
+      read(TreeName.ROWS, household, range, counting);
+    }
+    if (first <= Integer.MAX_VALUE && !layers.isBehind()) {
+      // It has more only if it is damaged, which a scrub must see.
+      read(TreeName.ROWS, household, new MinorRange((int) first, Integer.MAX_VALUE), sink);
+    }
   }
 
   private void read(TreeName order, int[] majors, MinorRange range, Sink sink) {
@@ -244,6 +275,7 @@ final class ViewReader implements SnapshotReader {
   public void close() {
     if (ownsView) {
       ownsView = false;
+      history.returnRuns();
       view.close();
     }
   }

@@ -1,6 +1,8 @@
 package reach.store.engine;
 
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -28,6 +30,9 @@ final class Views {
     }
   }
 
+  /// How many readers each snapshot has.
+  private final NavigableMap<Long, Integer> readers = new TreeMap<>();
+
   private volatile Hold hold;
   private volatile Memory memory;
   private volatile boolean closed;
@@ -43,6 +48,32 @@ final class Views {
     }
     hold.users.incrementAndGet();
     return new View(hold.index, memory, hold::release);
+  }
+
+  /// A view for a reader, which may need every change after its snapshot until it is closed.
+  synchronized View openFor(long snapshot) {
+    View view = open();
+    readers.merge(snapshot, 1, Integer::sum);
+    return new View(
+        view.index(),
+        view.memory(),
+        () -> {
+          leave(snapshot);
+          view.close();
+        });
+  }
+
+  synchronized View openForNewest() {
+    return openFor(memory.snapshot());
+  }
+
+  private synchronized void leave(long snapshot) {
+    readers.computeIfPresent(snapshot, (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  /// The oldest snapshot that is being read, if that is before this one.
+  synchronized long oldestRead(long atMost) {
+    return readers.isEmpty() ? atMost : Math.min(atMost, readers.firstKey());
   }
 
   /// For its figures only, since its runs may be unmapped at any time.

@@ -9,8 +9,10 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import reach.question.Audience;
 import reach.sketch.Arc;
+import reach.sketch.PoolSieve;
 import reach.store.SnapshotReader;
 
 /// Finds an audience's households. It takes the narrowest clause first. Each clause is read as
@@ -154,6 +156,7 @@ final class Audiences {
     HouseholdSet members = new HouseholdSet(candidates.buckets);
     scanner.rows(
         candidates,
+        () -> inAny(clauses),
         (household, row, count) -> {
           for (int i = 0; i < clauses.size(); i++) {
             if (i % CLAUSES_BETWEEN_CHECKS == CLAUSES_BETWEEN_CHECKS - 1) {
@@ -167,6 +170,12 @@ final class Audiences {
           members.add(members.buckets.indexOf(household));
         });
     return members;
+  }
+
+  private static RowFilter inAny(List<Clause> clauses) {
+    var segments = new RoaringBitmap();
+    clauses.forEach(clause -> segments.add(clause.key.segments()));
+    return new PoolSieve(segments)::keep;
   }
 
   /// Whether two ascending lists share a segment. Each in turn skips to the other's next.

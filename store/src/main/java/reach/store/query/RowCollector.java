@@ -8,7 +8,6 @@ import reach.sketch.Sketch;
 /// Builds a sketch from rows. It withholds those that do not fit its weight, and once even their
 /// households do not, it only goes on weighing.
 final class RowCollector implements Scanner.RowVisitor {
-  private final RowFilter filter;
   private final int cap;
   private final int maxWeight;
 
@@ -19,15 +18,13 @@ final class RowCollector implements Scanner.RowVisitor {
   private long seen;
   private long pairs;
 
-  RowCollector(RowFilter filter, int cap, int maxWeight) {
-    this.filter = filter;
+  RowCollector(int cap, int maxWeight) {
     this.cap = cap;
     this.maxWeight = maxWeight;
   }
 
   @Override
-  public void visit(int household, int[] row, int count) {
-    int degree = filter.keep(row, count);
+  public void visit(int household, int[] row, int degree) {
     if (degree > 0) {
       int length = degree <= cap ? degree : 0;
       seen++;

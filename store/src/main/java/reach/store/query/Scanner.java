@@ -2,11 +2,15 @@ package reach.store.query;
 
 import static reach.store.HouseholdNumbers.BUCKETS;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import reach.store.PairBuffer;
+import reach.store.PairKeys;
 import reach.store.SnapshotReader;
 
 /// Reads any number of lists or rows, in batches that fit the processor's cache.
@@ -18,7 +22,7 @@ final class Scanner {
     void visit(int place, int[] indexes, int from, int to);
   }
 
-  /// Takes a household's ascending segments, which it may overwrite.
+  /// Takes what a filter has kept of a household's row, which it may overwrite.
   @FunctionalInterface
   interface RowVisitor {
     void visit(int household, int[] segments, int count);
@@ -150,7 +154,23 @@ final class Scanner {
 
   /// Visits the rows of a set's households in ascending order, leaving out those that are empty.
   /// The visitor may remove those that it has seen.
-  void rows(HouseholdSet households, RowVisitor visitor) {
+  ///
+  /// @param most if the filter keeps more of a row, the visitor can rely only on their number
+  void rows(HouseholdSet households, RowFilter filter, int most, RowVisitor visitor) {
+    rows(households, filter, () -> filter, most, visitor);
+  }
+
+  /// The same, for a visitor that needs no filter. Only long rows are cut to what it wants.
+  void rows(HouseholdSet households, Supplier<RowFilter> wanted, RowVisitor visitor) {
+    rows(households, RowFilter.ALL, wanted, Integer.MAX_VALUE, visitor);
+  }
+
+  private void rows(
+      HouseholdSet households,
+      RowFilter filter,
+      Supplier<RowFilter> ofLongRows,
+      int most,
+      RowVisitor visitor) {
     scan(
         batches ->
             households.forEachBatch(
@@ -161,21 +181,59 @@ final class Scanner {
                         (place, segments, from, to) -> {
                           row = IntArrays.grow(row, to - from, 0);
                           System.arraycopy(segments, from, row, 0, to - from);
-                          visitor.visit(numbers[place], row, to - from);
-                        })));
+                          visitor.visit(numbers[place], row, filter.keep(row, to - from));
+                        },
+                        place -> readLongRow(numbers[place], ofLongRows.get(), most, visitor))));
   }
 
   /// Visits distinct households' rows in their order, each whole, as if they were lists.
   void rows(int[] households, ListVisitor visitor) {
-    scan(batches -> queueRows(batches, households, visitor));
+    IntConsumer longRows =
+        place ->
+            readLongRow(
+                households[place],
+                RowFilter.ALL,
+                Integer.MAX_VALUE,
+                (_, segments, count) -> visitor.visit(place, segments, 0, count));
+    scan(batches -> queueRows(batches, households, visitor, longRows));
   }
 
-  private void queueRows(Batches batches, int[] households, ListVisitor visitor) {
+  /// @param longRows takes the place of each row that is too long for a batch, in its turn
+  private void queueRows(
+      Batches batches, int[] households, ListVisitor visitor, IntConsumer longRows) {
     int[] degrees = reader.approximateDegrees(households);
     for (int from = 0, to; from < households.length; from = to) {
       to = endOfBatch(degrees, from, BATCH_PAIRS);
-      int[] some = Arrays.copyOfRange(households, from, to);
-      batches.add((lane, batch) -> lane.readRows(some, batch), visiting(from, to, visitor));
+      int place = from;
+      if (degrees[place] > SnapshotReader.LONG_ROW) {
+        batches.add((_, _) -> {}, _ -> longRows.accept(place));
+      } else {
+        int[] some = Arrays.copyOfRange(households, from, to);
+        batches.add((lane, batch) -> lane.readRows(some, batch), visiting(from, to, visitor));
+      }
+    }
+  }
+
+  /// Filters each piece as it comes, so that only what the question needs is held.
+  private void readLongRow(int household, RowFilter filter, int most, RowVisitor visitor) {
+    var kept = new IntArrayList();
+    int[] count = {0};
+    long before = scannedPairs;
+    reader.rows(
+        new int[] {household},
+        (keys, length) -> {
+          checkpoint();
+          scannedPairs += length;
+          row = IntArrays.grow(row, length, 0);
+          for (int i = 0; i < length; i++) {
+            row[i] = PairKeys.minor(keys[i]);
+          }
+          int wanted = filter.keep(row, length);
+          count[0] += wanted;
+          kept.addElements(kept.size(), row, 0, count[0] <= most ? wanted : 0);
+        });
+    if (scannedPairs > before) {
+      visitor.visit(household, kept.elements(), count[0]);
     }
   }
 

@@ -149,8 +149,8 @@ final class Sketches {
   private RowCollector readRows(HouseholdSet members, Segments segments, int cap, int maxWeight) {
     // A group that has no member need not prepare to look for many segments.
     RowFilter filter = RowFilter.of(members.size() == 0 ? new Segments.All() : segments);
-    RowCollector rows = new RowCollector(filter, cap, maxWeight);
-    scanner.rows(members, rows);
+    RowCollector rows = new RowCollector(cap, maxWeight);
+    scanner.rows(members, filter, Math.min(cap, maxWeight), rows);
     return rows;
   }
 

@@ -40,9 +40,11 @@ final class Tallies {
       RowFilter filter = RowFilter.of(new Segments.Ranked(segments));
       scanner.rows(
           uncovered,
+          filter,
+          segments.length,
           (_, row, count) -> {
             int first = segments.length;
-            for (int i = filter.keep(row, count) - 1; i >= 0; i--) {
+            for (int i = count - 1; i >= 0; i--) {
               first = Math.min(first, row[i]);
             }
             if (first < segments.length) {
@@ -72,8 +74,10 @@ final class Tallies {
       RowFilter filter = RowFilter.of(new Segments.Ranked(segments));
       scanner.rows(
           members,
+          filter,
+          segments.length,
           (_, row, count) -> {
-            for (int i = filter.keep(row, count) - 1; i >= 0; i--) {
+            for (int i = count - 1; i >= 0; i--) {
               lengths[row[i]]++;
             }
           });

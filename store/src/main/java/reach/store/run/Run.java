@@ -16,8 +16,9 @@ import reach.store.file.Frames;
 import reach.store.file.StoreFile;
 import reach.store.record.BloomFilter;
 
-/// An immutable file of ascending records, in [RunFormat]. It stays mapped until its last holder
-/// releases it, even if the file is deleted. Whoever opens it is the first holder.
+/// An immutable file of ascending records, in [RunFormat]. Its records can be read once it is
+/// [mapped][#map]. It then stays mapped until its last holder releases it, even if the file is
+/// deleted. Whoever opens it is the first holder.
 public final class Run {
   /// What the index keeps of a run.
   ///
@@ -39,32 +40,40 @@ public final class Run {
   final long serial = OPENED.incrementAndGet();
 
   final long[] firsts;
-  final MemorySegment pages;
+  MemorySegment pages = MemorySegment.NULL;
 
   private final StoreFile file;
   private final Summary summary;
-  private final Arena arena;
+  private @Nullable Arena arena;
   private final AtomicInteger holders = new AtomicInteger(1);
   private volatile @Nullable BloomFilter filter;
   private volatile boolean readsAhead = true;
 
-  @SuppressWarnings("MustBeClosedChecker") // The last holder closes it.
-  private Run(StoreFile file, Summary summary, long[] firsts, FileChannel channel)
-      throws IOException {
+  private Run(StoreFile file, Summary summary, long[] firsts) {
     this.file = file;
     this.summary = summary;
     this.firsts = firsts;
-    arena = Arena.ofShared();
-    pages =
-        channel.map(FileChannel.MapMode.READ_ONLY, 0, (long) firsts.length * RunFormat.PAGE, arena);
-    PageCache.countMapped(pages.byteSize());
   }
 
   public static Run open(StoreFile file, Summary summary) throws IOException {
     file.expectLength(summary.bytes);
-    try (var footer = new Frames(file, (long) summary.pages * RunFormat.PAGE, summary.bytes);
-        var channel = FileChannel.open(file.path())) {
-      return new Run(file, summary, RunFormat.firstsIn(footer.next()), channel);
+    try (var footer = new Frames(file, (long) summary.pages * RunFormat.PAGE, summary.bytes)) {
+      return new Run(file, summary, RunFormat.firstsIn(footer.next()));
+    }
+  }
+
+  /// Maps it, unless it is mapped. Only before it is shared with other threads.
+  @SuppressWarnings("MustBeClosedChecker") // The last holder closes it.
+  public void map() throws IOException {
+    if (arena != null) {
+      return;
+    }
+    try (var channel = FileChannel.open(file.path())) {
+      Arena own = Arena.ofShared();
+      pages =
+          channel.map(FileChannel.MapMode.READ_ONLY, 0, (long) firsts.length * RunFormat.PAGE, own);
+      arena = own;
+      PageCache.countMapped(pages.byteSize());
     }
   }
 
@@ -125,7 +134,7 @@ public final class Run {
   }
 
   public void release() {
-    if (holders.decrementAndGet() == 0) {
+    if (holders.decrementAndGet() == 0 && arena != null) {
       PageCache.countMapped(-pages.byteSize());
       arena.close();
     }

@@ -1,7 +1,11 @@
 package reach.store.table;
 
 import static java.util.Objects.requireNonNull;
+import static reach.base.Checks.invariant;
 
+import java.lang.ref.WeakReference;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
@@ -12,15 +16,19 @@ import reach.store.tree.TreeName;
 ///
 /// Sizes and degrees change in place, since copying them for each snapshot would cost more than all
 /// the rest of applying it. Instead each update is linked to the one before. A reader holds the
-/// update that it began at, and takes the later ones back out of what it reads.
+/// update that it began at, and takes the later ones back out of what it reads. The links into a
+/// generation are cut once that is written as runs, or one slow reader would keep every later
+/// change in the heap.
 public final class Tables {
   /// The records that one change of the tables counted.
   public static final class Update {
     private final long[] lists;
     private final long[] rows;
+    private final long serial;
     private volatile @Nullable Update next;
 
-    private Update(long[] lists, long[] rows) {
+    private Update(long serial, long[] lists, long[] rows) {
+      this.serial = serial;
       this.lists = lists;
       this.rows = rows;
     }
@@ -29,10 +37,21 @@ public final class Tables {
       return tree.equals(TreeName.LISTS) ? lists : rows;
     }
 
+    public long serial() {
+      return serial;
+    }
+
+    /// Right only if the tables still [remember][Tables#remembersAfter] this one afterwards.
     public @Nullable Update next() {
       return next;
     }
   }
+
+  /// The update after which a generation began, while anyone holds it.
+  private record Start(long generation, long serial, WeakReference<Update> update) {}
+
+  /// Stands for the updates that are forgotten.
+  private static final Update FORGOTTEN = new Update(-1, new long[0], new long[0]);
 
   /// About what it takes to count a snapshot of 10,000 changes.
   private static final long RETRY_NANOS = 200_000;
@@ -42,7 +61,12 @@ public final class Tables {
   private final HouseholdTable households = new HouseholdTable();
   private final SizeTable sizes = new SizeTable();
   private final StampedLock lock = new StampedLock();
-  private Update newest = new Update(new long[0], new long[0]);
+  private Update newest = new Update(0, new long[0], new long[0]);
+
+  /// Oldest first. Only for the thread that applies.
+  private final Deque<Start> starts = new ArrayDeque<>();
+
+  private volatile long firstRemembered;
 
   public HouseholdTable households() {
     return households;
@@ -57,16 +81,41 @@ public final class Tables {
     return newest;
   }
 
+  /// Notes that the updates after one belong to this generation, or to later ones.
+  public void beginGeneration(long generation, Update after) {
+    if (!starts.isEmpty() && starts.getLast().serial == after.serial) {
+      starts.removeLast();
+    }
+    starts.add(new Start(generation, after.serial, new WeakReference<>(after)));
+  }
+
+  /// Cuts the links into the generations up to this one.
+  public void forgetThrough(long generation) {
+    while (!starts.isEmpty() && starts.getFirst().generation <= generation) {
+      Start start = starts.removeFirst();
+      firstRemembered = start.serial + 1;
+      Update held = start.update.get();
+      if (held != null) {
+        held.next = FORGOTTEN;
+      }
+    }
+  }
+
+  /// Whether the update with this serial number is linked to every later one.
+  public boolean remembersAfter(long serial) {
+    return serial >= firstRemembered;
+  }
+
   /// Counts the same net changes in both orders, and returns the change in the population.
   public int update(long[] lists, long[] rows) {
     long stamp = lock.writeLock();
     try {
-      var update = new Update(lists, rows);
+      var update = new Update(newest.serial + 1, lists, rows);
       newest.next = update;
       newest = update;
       if (lists.length > MOST_KEPT_RECORDS) {
         // A reader needs only the updates after its own, so an empty one lets this be collected.
-        newest = new Update(new long[0], new long[0]);
+        newest = new Update(update.serial + 1, new long[0], new long[0]);
         update.next = newest;
       }
       sizes.addAll(lists);
@@ -92,6 +141,7 @@ public final class Tables {
     int first = page << SizeTable.PAGE_BITS;
     for (Update later = after; later != copied; ) {
       later = requireNonNull(later.next);
+      invariant(later != FORGOTTEN, "sizes were read from before a generation that is written");
       long[] lists = later.lists;
       int at = Records.search(lists, 0, lists.length, Records.of(first, 0));
       for (; at < lists.length && Records.major(lists[at]) - first < out.length; at++) {

@@ -14,6 +14,7 @@ import reach.change.ErasureSlices;
 import reach.change.PairBatch;
 import reach.change.SliceFormat;
 import reach.sketch.Sharding;
+import reach.store.OwnProcess;
 import reach.store.SnapshotReader;
 import reach.store.Store;
 
@@ -27,22 +28,7 @@ class SmallHeapTest {
 
   @Test
   void aSnapshotOfAnySizeIsApplied(@TempDir Path dir) throws Exception {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx96m",
-                "-XX:+UseG1GC",
-                "--enable-native-access=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                SmallHeapTest.class.getName(),
-                dir.toString())
-            .redirectErrorStream(true)
-            .start();
-    try (var output = process.inputReader()) {
-      String printed = String.join("\n", output.lines().toList());
-      assertThat(process.waitFor()).as(printed).isZero();
-    }
+    OwnProcess.run("-Xmx96m", SmallHeapTest.class, dir.toString());
   }
 
   public static void main(String[] arguments) throws IOException {

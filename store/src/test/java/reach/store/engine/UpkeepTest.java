@@ -308,6 +308,7 @@ class UpkeepTest {
     index.history().forEach(flushed -> rows.addAll(flushed.rows()));
     long count = 0;
     for (Run run : index.runs()) {
+      run.map();
       for (var scan = new RunScan(run); scan.has(1); scan.at++) {
         long record = scan.records[scan.at];
         count +=

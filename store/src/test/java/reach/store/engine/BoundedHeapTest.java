@@ -1,0 +1,141 @@
+package reach.store.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reach.store.engine.Stores.household;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import reach.change.Change;
+import reach.change.PairBatch;
+import reach.change.SliceFormat;
+import reach.question.Audience;
+import reach.question.Question;
+import reach.question.Reply;
+import reach.question.Request;
+import reach.question.Segments;
+import reach.question.Tally;
+import reach.sketch.Arc;
+import reach.sketch.Sharding;
+import reach.store.OwnProcess;
+import reach.store.SnapshotReader;
+import reach.store.Store;
+import reach.store.file.Disk;
+
+/// Work that would not fit a small heap if it were held all at once, in a process of its own.
+class BoundedHeapTest {
+  private static final Limits LIMITS = new Limits(50_000, 1 << 28, 0, 1 << 20, 2048);
+  private static final Sharding ONE_GROUP = new Sharding(1, 1);
+  private static final int SEGMENTS = 100;
+
+  /// A little less than a memtable, so that no deletion is applied in parts.
+  private static final int HOUSEHOLDS = 40_000;
+
+  enum Work {
+    CATCHING_UP_ON_DELETIONS,
+    READING_ACROSS_DELETIONS,
+    HOUSEHOLD_IN_EVERY_SEGMENT
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void fitsASmallHeap(Work work, @TempDir Path dir) throws Exception {
+    OwnProcess.run("-Xmx56m", BoundedHeapTest.class, dir.toString(), work.name());
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    try (Store store = Stores.open(Path.of(arguments[0]), Disk.REAL, LIMITS, 1)) {
+      switch (Work.valueOf(arguments[1])) {
+        case CATCHING_UP_ON_DELETIONS -> catchUp(store);
+        case READING_ACROSS_DELETIONS -> readAcross(store);
+        case HOUSEHOLD_IN_EVERY_SEGMENT -> readGiant(store);
+      }
+    }
+  }
+
+  private static void catchUp(Store store) throws IOException {
+    fill(store);
+    store.apply(IntStream.range(0, SEGMENTS).mapToObj(BoundedHeapTest::deletion).toList());
+    try (SnapshotReader reader = store.read(store.applied())) {
+      assertThat(reader.population()).isZero();
+    }
+  }
+
+  /// One reader goes on asking, and the other waits.
+  private static void readAcross(Store store) throws IOException {
+    fill(store);
+    try (SnapshotReader busy = store.read(store.applied());
+        SnapshotReader idle = store.read(store.applied())) {
+      for (int segment = 0; segment < SEGMENTS; segment++) {
+        store.apply(List.of(deletion(segment)));
+        Stores.settle(store, store.applied());
+        expectFull(busy);
+      }
+      expectFull(idle);
+    }
+  }
+
+  private static void expectFull(SnapshotReader reader) {
+    assertThat(reader.sizes(IntStream.range(0, SEGMENTS).toArray())).containsOnly(HOUSEHOLDS);
+    int first = reader.find(household(0).position(), household(0).placement());
+    assertThat(reader.degree(first)).isEqualTo(SEGMENTS);
+  }
+
+  /// The giant is in the town, whose other households are too many for a sample to show it.
+  private static void readGiant(Store store) throws IOException {
+    int town = 0;
+    int townspeople = 1_000;
+    int asked = 20_000;
+    var small = new PairBatch();
+    IntStream.rangeClosed(1, townspeople).forEach(number -> small.add(household(number), town));
+    IntStream.rangeClosed(1, asked)
+        .forEach(segment -> small.add(household(townspeople + segment), segment));
+    apply(store, small);
+    long early = store.applied();
+    for (int first = 0; first < 6_000_000; first += HOUSEHOLDS) {
+      var batch = new PairBatch();
+      IntStream.range(first, first + HOUSEHOLDS).forEach(each -> batch.add(household(7), each));
+      apply(store, batch);
+    }
+    var audience = new Audience(new int[] {town}, List.of(), new int[0]);
+    Question lengths =
+        new Question.Lengths(audience, IntStream.rangeClosed(1, asked).toArray(), Arc.whole(1));
+    Question count =
+        new Question.Count(
+            audience, new Segments.Ranked(IntStream.rangeClosed(1, asked).toArray()), Arc.whole(1));
+    assertThat(totals(store, store.applied(), lengths, count)).containsExactly(asked, 1);
+    assertThat(totals(store, early, lengths, count)).containsExactly(0, 0);
+    store.verify();
+  }
+
+  private static long[] totals(Store store, long snapshot, Question... questions) {
+    byte[] request = new Request(snapshot, Arrays.asList(questions)).toBytes();
+    return Reply.read(store.answer(request)).tallies().stream().mapToLong(Tally::total).toArray();
+  }
+
+  private static void fill(Store store) throws IOException {
+    for (int segment = 0; segment < SEGMENTS; segment++) {
+      var batch = new PairBatch();
+      for (int number = 0; number < HOUSEHOLDS; number++) {
+        batch.add(household(number), segment);
+      }
+      apply(store, batch);
+    }
+  }
+
+  private static void apply(Store store, PairBatch batch) throws IOException {
+    store.apply(List.of(batch.slices(ONE_GROUP)[0]));
+    if (store.wantsFlush()) {
+      Stores.settle(store, 0);
+    }
+  }
+
+  private static byte[] deletion(int segment) {
+    return SliceFormat.write(new Change.Delete(new int[] {segment}));
+  }
+}
