@@ -10,8 +10,10 @@
 
 **The same mistake elsewhere.** A prune deleted older backups once the newest one's chunks merely existed. It reads them first.
 
-**What is left.** If every node lacks the mount throughout, as on one machine, they all see one folder, and nothing tells it from a place that is meant to be local.
+If every node lacks the mount, as on one machine, they all see one bare folder and agree. So a gateway also remembers which mounts each place was on, in `KnownMounts`, and refuses while one is away.
+
+**What is left.** If every node lacks the mount and the coordinating gateway has never seen it, nothing tells the folder from a place that is meant to be local. No test can show that, since the two are the same input.
 
 **Cost.** Each backup reads its whole size from the place once more. A backup to a folder needs a second shard node or gateway to be up, and waits a minute for one. A prune that drops a backup reads the newest.
 
-**Tests.** `BackupPlaceIT.aBackupThatOnlyItsWriterCanReadFails`, `ArchiveTest.aNodeWhoseMountIsAwayWritesNothingToItsOwnDisk` and `PruningTest.aSoundBackupIsNotGivenUpForOneWithWrongBytes`.
+**Tests.** `BackupPlaceIT.aBackupThatOnlyItsWriterCanReadFails`, `ArchiveTest.aNodeWhoseMountIsAwayWritesNothingToItsOwnDisk`, `KnownMountsTest` and `PruningTest.aSoundBackupIsNotGivenUpForOneWithWrongBytes`.

@@ -1,5 +1,8 @@
 package reach.backup;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -63,7 +66,22 @@ final class ClusterBackup {
     location = order.location();
     takeOver = order.insist();
     groups = node.host().config().sharding().groups();
+    checkMount();
     generation = Generation.join(archive);
+    // From here on, the generation goes away with the mount.
+    checkMount();
+  }
+
+  private void checkMount() {
+    if (!location.namesFolder()) {
+      return;
+    }
+    try {
+      KnownMounts.in(node.host().config().data())
+          .check(Path.of(location.place()).normalize(), takeOver);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static Result run(Coordinator.Context node, Order order, Job job) {
