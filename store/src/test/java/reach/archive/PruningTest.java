@@ -2,6 +2,7 @@ package reach.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.archive.TestBackups.backUp;
 import static reach.archive.TestBackups.restore;
@@ -20,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 
 class PruningTest {
@@ -31,6 +33,17 @@ class PruningTest {
 
   private static Archive open(Path folder) {
     return open(folder, () -> {});
+  }
+
+  private static Archive openAsNode(Path folder, Runnable step, boolean mayDelete) {
+    return TestBackups.open(
+        folder,
+        (operation, _) -> {
+          step.run();
+          if (operation.equals("delete") && !mayDelete) {
+            throw new IOException("denied");
+          }
+        });
   }
 
   private List<Path> filesOf(String content) throws IOException {
@@ -155,19 +168,33 @@ class PruningTest {
 
   @Test
   void aBackupThatIsOvertakenAndPrunedLeavesNoBrokenList() {
+    overtakeAndPrune(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a failed backup whose keys cannot delete leaves its late list behind the newer ones",
+      withExceptions = AssertionError.class)
+  void anOvertakenBackupThatCannotDeleteLeavesNoBrokenList() {
+    overtakeAndPrune(false);
+  }
+
+  private void overtakeAndPrune(boolean nodesDelete) {
     boolean stalled = true;
     for (int steps = 0; stalled; steps++) {
       Path folder = dir.resolve("steps-" + steps);
       Archive archive = open(folder);
       backUp(archive, 1, "first");
-      var slow = new Turns(step -> backUp(open(folder, step), 2, "first", "slow"));
+      var slow =
+          new Turns(step -> backUp(openAsNode(folder, step, nodesDelete), 2, "first", "slow"));
       slow.take(steps);
       stalled = !slow.done.isDone();
       backUp(archive, 3, "quick");
       var _ = new Pruning(archive).run(1);
       slow.take(Integer.MAX_VALUE);
 
-      archive.lists().forEach(list -> restore(archive, list.snapshot()));
+      assertThatCode(() -> archive.lists().forEach(list -> restore(archive, list.snapshot())))
+          .doesNotThrowAnyException();
       assertThat(new Pruning(archive).run(7).kept()).endsWith(3L);
     }
   }
@@ -203,20 +230,9 @@ class PruningTest {
                                   }
                                 }))
                         .run(keep)));
+        String[] texts = contents.get(number).toArray(String[]::new);
         var backup =
-            new Turns(
-                step ->
-                    backUp(
-                        TestBackups.open(
-                            folder,
-                            (operation, _) -> {
-                              step.run();
-                              if (operation.equals("delete") && !nodesDelete) {
-                                throw new IOException("denied");
-                              }
-                            }),
-                        number,
-                        contents.get(number).toArray(String[]::new)));
+            new Turns(step -> backUp(openAsNode(folder, step, nodesDelete), number, texts));
         while (!backup.done.isDone()) {
           prunes.get(random.nextInt(prunes.size())).take(random.nextInt(12));
           backup.take(random.nextInt(12));
