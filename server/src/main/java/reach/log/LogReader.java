@@ -1,25 +1,46 @@
 package reach.log;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import reach.base.Deadline;
+import reach.base.Refusal;
 import reach.cluster.Role;
 import reach.manifest.ManifestClient;
 import reach.runtime.Host;
 import reach.runtime.LongPoll;
+import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
 /// A shard node's way into the log. It asks each group's home log node, or one of the next two.
+///
+/// A poll is given up after a fixed time, however much of its reply has come. So each one that
+/// fails makes the group's next replies smaller, down to parts of one slice, and each quick one
+/// lets them grow again. A slow link then costs time, and never all progress.
 public final class LogReader {
   static final String METHOD = "log.follow";
 
   private static final int CANDIDATES = 3;
   private static final Duration HEDGE_DELAY = Duration.ofMillis(300);
+  private static final int LEAST_BYTES = 32 << 10;
+  private static final byte[] NOTHING = {};
 
   /// @param wanted the newest snapshot that the caller knows to exist
-  record Request(int group, long after, long wanted) {}
+  /// @param skip how much of the first slice the caller has
+  /// @param limit the most bytes of slices to send
+  record Request(int group, long after, long wanted, int skip, int limit) {}
+
+  /// Where a group's reading stands.
+  ///
+  /// @param begun the start of the slice that follows `after`
+  private record Cursor(long after, byte[] begun, int limit) {}
 
   private final Host host;
   private final ManifestClient manifest;
   private final Bands bands;
+  private final Map<Integer, Cursor> cursors = new ConcurrentHashMap<>();
 
   public LogReader(Host host, ManifestClient manifest) {
     this.host = host;
@@ -28,18 +49,49 @@ public final class LogReader {
   }
 
   /// A group's slices for the next snapshots after `after`: a few megabytes, as soon as there are
-  /// any, or none after [LongPoll#HOLD].
+  /// any. It gives none after [LongPoll#HOLD], or if only a part of one has come.
   public Slices read(int group, long after) {
+    Cursor last = cursors.getOrDefault(group, new Cursor(after, NOTHING, Integer.MAX_VALUE));
+    byte[] begun = last.after == after ? last.begun : NOTHING;
+    Deadline quick = host.scheduler().after(Timing.MAX_HEDGE_DELAY.dividedBy(2));
+    SliceReply reply;
+    try {
+      reply = poll(group, after, begun.length, last.limit);
+    } catch (Refusal refusal) {
+      int smaller = Math.max(LEAST_BYTES, Math.min(last.limit, SliceServer.BAND_BYTES) / 4);
+      cursors.put(group, new Cursor(after, begun, smaller));
+      throw refusal;
+    }
+    var slices = new ArrayList<>(reply.slices());
+    if (!slices.isEmpty()) {
+      slices.set(0, joined(begun, slices.getFirst()));
+      begun = reply.cut() ? slices.removeLast() : NOTHING;
+    }
+    boolean grows = reply.slices().isEmpty() || !quick.passed();
+    int limit = grows ? (int) Math.min(Integer.MAX_VALUE, 2L * last.limit) : last.limit;
+    cursors.put(group, new Cursor(after + slices.size(), begun, limit));
+    return new Slices(slices);
+  }
+
+  private SliceReply poll(int group, long after, int skip, int limit) {
     var ring = manifest.layout().ringFrom(Role.LOG, bands.bandOf(group), bands.count());
+    // On a slow link, a hedge only sends the same bytes over it again.
+    Duration delay = limit < SliceServer.BAND_BYTES ? Timing.MAX_HEDGE_DELAY : HEDGE_DELAY;
     var poll =
         new LongPoll(
             METHOD,
             after,
             manifest.newest(),
-            wanted -> Versioned.write(new Request(group, after, wanted)),
-            HEDGE_DELAY);
-    return Slices.fromBytes(
+            wanted -> Versioned.write(new Request(group, after, wanted, skip, limit)),
+            delay);
+    return SliceReply.fromBytes(
         host.hedger()
             .awaitPoll(manifest.silentLast(ring).stream().limit(CANDIDATES).toList(), poll));
+  }
+
+  private static byte[] joined(byte[] start, byte[] rest) {
+    return start.length == 0
+        ? rest
+        : ByteBuffer.allocate(start.length + rest.length).put(start).put(rest).array();
   }
 }

@@ -20,7 +20,7 @@ import reach.runtime.Workers;
 /// disk if it can, and otherwise from the holders, a whole band at a time and many blocks a call.
 final class SliceServer {
   /// What one reply should carry of a band, if blocks divide evenly between groups.
-  private static final long BAND_BYTES = 8 << 20;
+  static final int BAND_BYTES = 8 << 20;
 
   /// The most that the blocks of one reply may total, which bounds a reply when they divide
   /// unevenly.
@@ -50,19 +50,19 @@ final class SliceServer {
   }
 
   /// Answers a long poll, which takes a thread only once there is something to send.
-  Slices follow(LogReader.Request request, Deadline deadline) {
+  SliceReply follow(LogReader.Request request, Deadline deadline) {
     require(request.group() >= 0 && request.group() < bands.groups(), "no such group");
     return tail.hold(request.after(), request.wanted(), deadline)
         ? servers.call(() -> read(request, deadline), deadline)
-        : new Slices(List.of());
+        : new SliceReply(List.of(), false);
   }
 
-  private Slices read(LogReader.Request request, Deadline deadline) {
+  private SliceReply read(LogReader.Request request, Deadline deadline) {
     int group = request.group();
     BlockPage page = tail.after(request.after());
     var slices = new ArrayList<byte[]>();
     try {
-      for (var slice : gather(span(page.blocks()), group)) {
+      for (var slice : gather(span(page.blocks(), request.limit()), group)) {
         slices.add(host.scheduler().get(slice, deadline, "a block's holders"));
       }
     } catch (Refusal refusal) {
@@ -72,11 +72,11 @@ final class SliceServer {
         throw refusal;
       }
     }
-    return new Slices(slices);
+    return SliceReply.of(slices, request.skip(), request.limit());
   }
 
-  private List<Block> span(List<Block> blocks) {
-    long room = Math.min(MAX_SPAN_BYTES, BAND_BYTES * bands.count());
+  private List<Block> span(List<Block> blocks, long limit) {
+    long room = Math.min(MAX_SPAN_BYTES, Math.min(BAND_BYTES, limit) * bands.count());
     int count = 0;
     while (count < blocks.size() && room > 0) {
       room -= blocks.get(count++).bytes();

@@ -10,15 +10,22 @@ public record Slices(List<byte[]> slices) {
   private static final int VERSION = 2;
 
   byte[] toBytes() {
+    return write().toBytes();
+  }
+
+  WireWriter write() {
     var out = new WireWriter(40 + slices.stream().mapToInt(slice -> slice.length + 5).sum());
     out.writeVarint(VERSION);
     out.writeVarint(slices.size());
     slices.forEach(out::writeBytes);
-    return out.toBytes();
+    return out;
   }
 
   static Slices fromBytes(byte[] message) {
-    var in = new WireReader(message);
+    return read(new WireReader(message));
+  }
+
+  static Slices read(WireReader in) {
     in.expectVersion("a list of slices", VERSION);
     return new Slices(Stream.generate(in::readBytes).limit(in.readCount(1)).toList());
   }

@@ -19,6 +19,8 @@ import reach.rpc.Transport;
 /// Delays, reorders, repeats and drops messages, and cuts links one way or both. A node's host name
 /// is its name.
 final class SimNetwork {
+  private static final int BURST_BYTES = 4_000;
+
   private final World world;
   private final Map<String, Endpoint> endpoints = new HashMap<>();
   private final Set<List<String>> cuts = new HashSet<>();
@@ -30,6 +32,11 @@ final class SimNetwork {
 
   /// How long every node takes over each call of a method, as when all are saturated.
   final Map<String, Duration> slowness = new HashMap<>();
+
+  /// By node, the bytes a second at which replies reach it.
+  final Map<String, Integer> thinLinks = new HashMap<>();
+
+  private final Map<String, Long> busyUntilNanos = new HashMap<>();
 
   /// Sees each request's method and bytes, and may replace the reply's.
   BiFunction<String, byte[], byte[]> forgery = (_, _) -> null;
@@ -135,6 +142,9 @@ final class SimNetwork {
                   forged != null
                       ? forged
                       : server.handlers.get(method).handle(request, server.process.after(timeout));
+              if (thinLinks.containsKey(name)) {
+                squeeze(bytes.length, server.process, reply);
+              }
               answer(to, () -> reply.complete(bytes));
             } catch (Refusal | IOException failure) {
               answer(to, () -> reply.completeExceptionally(Refusals.of(failure)));
@@ -142,6 +152,16 @@ final class SimNetwork {
               world.fail(bug);
             }
           });
+    }
+
+    /// Replies take turns on the link, and one that is given up is sent no further.
+    private void squeeze(int bytes, SimProcess sender, CompletableFuture<byte[]> reply) {
+      for (int left = bytes; left > 0 && !reply.isDone(); left -= BURST_BYTES) {
+        long nanos = 1_000_000_000L * Math.min(left, BURST_BYTES) / thinLinks.get(name);
+        long end = Math.max(world.nanos(), busyUntilNanos.getOrDefault(name, 0L)) + nanos;
+        busyUntilNanos.put(name, end);
+        sender.pause(Duration.ofNanos(end - world.nanos()));
+      }
     }
 
     private void answer(String from, Runnable complete) {
