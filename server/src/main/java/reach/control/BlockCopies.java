@@ -30,7 +30,7 @@ final class BlockCopies {
     Layout layout = observation.layout();
     List<Member> targets =
         layout.ring(Role.LOG).stream()
-            .filter(node -> observation.hasAllBlocks(node.name()))
+            .filter(node -> observation.keepsBlocks(node.name()))
             .toList();
     BlockPage log = observation.manifest().log();
     var added = new ArrayList<NewHolder>();

@@ -138,8 +138,14 @@ public final class NodeAgent implements AutoCloseable {
   /// Whether this node has joined, and has a verified, current copy of all that is placed on it.
   public boolean ready() {
     return boot.get() > 0
+        && !hasFailingDisk()
         && log.map(LogNode::report).stream().allMatch(r -> r.auditedEpoch() > 0 && r.missing() == 0)
         && shards.map(ShardNode::report).stream().allMatch(this::hasCaughtUp);
+  }
+
+  public boolean hasFailingDisk() {
+    return log.map(LogNode::report).filter(LogNode.Report::diskFailing).isPresent()
+        || shards.map(ShardNode::report).filter(ShardReport::diskFailing).isPresent();
   }
 
   private boolean hasCaughtUp(ShardReport report) {

@@ -49,6 +49,18 @@ record Observation(
     return log(node).filter(log -> log.missing() == 0).isPresent();
   }
 
+  /// Whether a log node can be relied on for its blocks, and for more.
+  boolean keepsBlocks(String node) {
+    return hasAllBlocks(node) && log(node).filter(LogNode.Report::diskFailing).isEmpty();
+  }
+
+  /// Whether a node says that its disk fails or hangs, even if it cannot get as far as an audit.
+  boolean hasFailingDisk(String node) {
+    Optional<Heartbeat.Report> answer = Optional.ofNullable(answers.get(node));
+    return answer.map(Heartbeat.Report::log).filter(LogNode.Report::diskFailing).isPresent()
+        || answer.map(Heartbeat.Report::shard).filter(ShardReport::diskFailing).isPresent();
+  }
+
   Optional<ShardReport> shard(String node) {
     return report(node).map(Heartbeat.Report::shard);
   }

@@ -88,7 +88,7 @@ final class Reconciler {
 
     List<Member> logs = nodes.stream().filter(node -> node.has(Role.LOG)).toList();
     Set<String> silent = silentLogs.update(logs, answers::containsKey);
-    var holders = BlockCopies.plan(observation, goneLogs.update(logs, observation::hasAllBlocks));
+    var holders = BlockCopies.plan(observation, goneLogs.update(logs, observation::keepsBlocks));
     var moves =
         GroupMoves.plan(observation, goneShards.update(nodes, observation::hasWorkingShardDisk));
     Optional<String> unservable =

@@ -74,7 +74,19 @@ final class Statuses {
             .toList(),
         nodes,
         unservable.orElse(null),
-        Stream.concat(restoring(layout).stream(), idleShardNodes(layout, nodes).stream()).toList());
+        Stream.of(
+                restoring(layout).stream(),
+                failingDisks(observation),
+                idleShardNodes(layout, nodes).stream())
+            .flatMap(warnings -> warnings)
+            .toList());
+  }
+
+  private static Stream<String> failingDisks(Observation observation) {
+    return observation.layout().members().stream()
+        .map(Member::name)
+        .filter(observation::hasFailingDisk)
+        .map("The disk of %s is full, fails or hangs."::formatted);
   }
 
   private static Optional<String> restoring(Layout layout) {
@@ -112,6 +124,7 @@ final class Statuses {
     List<Integer> groups = groupsOf.getOrDefault(name, List.of());
     boolean ready =
         observation.report(name).filter(Heartbeat.Report::otherRolesReady).isPresent()
+            && !observation.hasFailingDisk(name)
             && (!member.has(Role.LOG) || observation.hasAllBlocks(name))
             && groups.stream().allMatch(group -> observation.hasCaughtUp(name, group));
     long newest = observation.progress().snapshot();

@@ -6,6 +6,7 @@ import java.time.Duration;
 import reach.base.Deadline;
 import reach.cluster.NodeConfig;
 import reach.manifest.ManifestClient;
+import reach.runtime.DiskProbe;
 import reach.runtime.Host;
 import reach.runtime.Loop;
 import reach.runtime.SystemDisk;
@@ -24,13 +25,14 @@ public final class LogNode implements AutoCloseable {
   ///
   /// @param auditedEpoch the manifest's epoch when its files were last compared with it
   /// @param missing the blocks that it should keep and lacks a sound copy of
-  public record Report(long auditedEpoch, int missing, long bytes) {}
+  public record Report(long auditedEpoch, int missing, long bytes, boolean diskFailing) {}
 
   private final ManifestClient manifest;
   private final BlockFiles files;
   private final BlockAuditor auditor;
   private final Loop auditing;
   private final TailFollower following;
+  private final DiskProbe probe;
 
   private LogNode(Host host, ManifestClient manifest) {
     this.manifest = manifest;
@@ -44,6 +46,7 @@ public final class LogNode implements AutoCloseable {
     var readers = new Workers(host.scheduler(), "log-read", 4, 1_024);
     var tail = new TailCache(host.scheduler(), manifest);
     var slices = new SliceServer(host, tail, files, fetcher);
+    probe = DiskProbe.start(host, "log");
     following = TailFollower.start(host, manifest, tail);
     host.transport()
         .serve(
@@ -99,7 +102,7 @@ public final class LogNode implements AutoCloseable {
   public Report report() {
     BlockAuditor.Findings findings = auditor.findings();
     int missing = Math.max(findings.missing(), files.hasDamage() ? 1 : 0);
-    return new Report(findings.epoch(), missing, files.bytes());
+    return new Report(findings.epoch(), missing, files.bytes(), probe.isFailing());
   }
 
   /// This node has no file of a block that was born before this catalog time, and will take none.
@@ -116,5 +119,6 @@ public final class LogNode implements AutoCloseable {
   public void close() {
     following.close();
     auditing.close();
+    probe.close();
   }
 }

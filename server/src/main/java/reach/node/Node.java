@@ -235,6 +235,9 @@ public final class Node implements AutoCloseable {
             "this node has not heard from the catalog's leader for %d s. `reach status` names the voters that are down."
                 .formatted(manifest.leaderSilence().toSeconds()));
       }
+      if (storage.agent().hasFailingDisk()) {
+        return Optional.of("this node's disk is full, fails or hangs");
+      }
       return storage.ready() && othersReady.getAsBoolean()
           ? Optional.empty()
           : Optional.of("this node is " + storage.converting().orElse("still catching up"));

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
@@ -27,6 +28,7 @@ import reach.manifest.Layout;
 import reach.manifest.ManifestClient;
 import reach.manifest.Progress;
 import reach.runtime.Host;
+import reach.runtime.Timing;
 
 /// Keeps a node's replicas in step with the placement. One thread calls [#step].
 ///
@@ -69,6 +71,7 @@ final class ReplicaManager {
   private Set<Integer> placed = Set.of();
   private long placedVersion = -1;
   private int rebuilds;
+  private Deadline nextDiscard;
   private volatile List<Integer> deletable = List.of();
   private volatile long spareBytes;
   private volatile boolean starting = true;
@@ -85,6 +88,7 @@ final class ReplicaManager {
     cleanMark = new CleanMark(node, boot, replicas, folders);
     copier = new ReplicaCopier(host, opener);
     conversions = replicas.conversions();
+    nextDiscard = host.scheduler().after(Duration.ZERO);
   }
 
   /// The groups that have a folder here.
@@ -148,8 +152,11 @@ final class ReplicaManager {
         spare.add(group);
       }
     }
-    if (!spare.isEmpty()) {
+    if (!spare.isEmpty() && nextDiscard.passed()) {
+      // Each try takes a boot number, which holds up the controller, so one that fails rests.
+      nextDiscard = host.scheduler().after(Timing.IDLE_PERIOD);
       discard(spare);
+      nextDiscard = host.scheduler().after(Duration.ZERO);
     }
     starting = false;
     if (convert()) {

@@ -21,6 +21,7 @@ import reach.manifest.BootNumber;
 import reach.manifest.ManifestClient;
 import reach.question.GroupCall;
 import reach.question.Tally;
+import reach.runtime.DiskProbe;
 import reach.runtime.Host;
 import reach.runtime.Loop;
 import reach.runtime.SystemDisk;
@@ -42,6 +43,7 @@ public final class ShardNode implements AutoCloseable {
   private final ManifestClient manifest;
   private final Replicas replicas;
   private final DiskHealth diskHealth;
+  private final DiskProbe probe;
   private final ReplicaManager manager;
   private final ReplicaSource source;
   private final QueryLanes lanes;
@@ -55,6 +57,7 @@ public final class ShardNode implements AutoCloseable {
     this.manifest = manifest;
     replicas = new Replicas(host);
     diskHealth = new DiskHealth(host.scheduler());
+    probe = DiskProbe.start(host, "shards");
     source = new ReplicaSource(host, replicas);
     lanes = new QueryLanes(host.scheduler(), Math.min(host.scheduler().cores(), MAX_QUERY_THREADS));
     var routes =
@@ -203,7 +206,7 @@ public final class ShardNode implements AutoCloseable {
         List.copyOf(claims.values()),
         manager.onDisk(),
         manager.withoutRoom(),
-        diskHealth.isFailing(),
+        diskHealth.isFailing() || probe.isFailing(),
         manager.spareBytes(),
         converting.description().orElse(null),
         starting);
@@ -222,6 +225,7 @@ public final class ShardNode implements AutoCloseable {
   @Override
   public void close() {
     stream.close();
+    probe.close();
     loops.forEach(Loop::stop);
     List<Replica> retired = replicas.close();
     loops.forEach(Loop::close);

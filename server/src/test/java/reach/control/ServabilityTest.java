@@ -71,7 +71,7 @@ class ServabilityTest {
   private void answer(String node, long applied, int missingBlocks) {
     var claim = new ShardReport.Claim(0, applied, applied, true, 0);
     var shard = new ShardReport(List.of(claim), List.of(0), List.of(), false, 0, null, false);
-    var log = new LogNode.Report(BOOT, missingBlocks, 0);
+    var log = new LogNode.Report(BOOT, missingBlocks, 0, false);
     answers.put(node, new Heartbeat.Report(BOOT, true, log, shard, Purging.Marks.UNKNOWN, "1"));
   }
 

@@ -104,6 +104,9 @@ class SimDisk implements Disk {
     }
     if (volume.find(path) != null) {
       delay.run();
+      if (volume.readOnly) {
+        throw new IOException("the disk is read-only");
+      }
       onDelete.accept(path);
       parent(path).change(entries -> entries.remove(name(path)));
     }
@@ -116,7 +119,7 @@ class SimDisk implements Disk {
 
   private void beforeWrite() throws IOException {
     delay.run();
-    if (volume.failing) {
+    if (volume.failing || volume.readOnly) {
       throw new IOException("the disk is failing");
     }
   }

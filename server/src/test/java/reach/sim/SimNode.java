@@ -3,6 +3,7 @@ package reach.sim;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -81,7 +82,12 @@ final class SimNode {
     var disk =
         cluster.bug.disk(
             volume,
-            () -> booted.pause(world.upToMillis(world.chance(0.02) ? 80 : 2)),
+            () -> {
+              booted.pause(world.upToMillis(world.chance(0.02) ? 80 : 2));
+              while (volume.hung) {
+                booted.pause(Duration.ofSeconds(1));
+              }
+            },
             path -> cluster.deleting(this, path));
     host = new Host(config, transport, new CompositeMeterRegistry(), booted, disk);
     manifest =

@@ -40,6 +40,12 @@ final class Volume {
   /// Whether writes and syncs fail.
   boolean failing;
 
+  /// Whether writes, syncs and deletions wait until this is unset.
+  boolean hung;
+
+  /// Whether deletions fail too.
+  boolean readOnly;
+
   /// Whether the free space is down to the reserve.
   boolean full;
 
