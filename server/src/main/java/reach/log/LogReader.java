@@ -35,6 +35,7 @@ public final class LogReader {
   /// Where a group's reading stands.
   ///
   /// @param begun the start of the slice that follows `after`
+  @SuppressWarnings("ArrayRecordComponent")
   private record Cursor(long after, byte[] begun, int limit) {}
 
   private final Host host;

@@ -82,11 +82,13 @@ class BadHardwareTest {
     play(
         new Shape(6, 3, 3, 3, 1, 1, 6),
         cluster -> {
+          cluster.clients.busy = false;
           cluster.network.thinLinks.put("n5", 25_000);
           for (int batch = 0; batch < 2; batch++) {
-            var rows = ByteBuffer.allocate(200_000);
-            for (byte[] row = FakeStore.slice(cluster.clients.nextBatch()); rows.hasRemaining(); ) {
-              rows.put(row);
+            int number = cluster.clients.nextBatch();
+            var rows = ByteBuffer.allocate(200_001).put(FakeStore.slice(number));
+            while (rows.hasRemaining()) {
+              rows.putInt(number);
             }
             cluster.onGateway(
                 gateway ->
@@ -95,7 +97,8 @@ class BadHardwareTest {
                         ChangeRequest.PLAIN,
                         gateway.process.after(Duration.ofSeconds(5))));
           }
-          cluster.awaitTruncation();
+          long newest = cluster.progress().snapshot();
+          cluster.await("truncation", () -> cluster.progress().truncated() >= newest);
         });
   }
 
