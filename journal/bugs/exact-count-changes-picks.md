@@ -14,7 +14,7 @@ chosen on a sample, and may miss a few households that the largest have.
 
 **Weighed and left.** Counting every short plan exactly would read billions of pairs at full scale, for under 0.5%.
 
-**Cost.** One more round for most short plans. With all the fixes to the planner, the benchmark on 30M wide pairs took 76 core-ms a
+**Cost.** One more round for most short plans. With all the fixes to the planner, the benchmark on 30M wide pairs took 79 core-ms a
 plan against 70, in one run each on a busy machine. A close call goes to the largest a little more often, which can lose 0.4%.
 
 **Tests.** `BaselineTest.shortPlanIsTheSameWithExactAndCompare`. `ScaledBoundsTest` asks each question in all three ways.
