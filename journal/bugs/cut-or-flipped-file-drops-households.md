@@ -20,6 +20,8 @@ checksums, gives a file that its writer could have written. No reader can refuse
 - Requiring page checksums refuses what pyarrow, DuckDB and Polars write by default.
 - Unsigned, decimal and UUID bounds, and the older `min` and `max`, are not used, because writers have ordered them in different ways.
 
+With page checksums, each of a small file's 5,960 bits was flipped in turn. One flip changed the pairs unseen: it made the column required in the footer, which has no checksum.
+
 **Cost.** A replacement from a file with no final line end needs the option.
 
 **Tests.** `DamagedFilesTest.replacementRefusesTextThatIsCutInsideItsLastLine`, and `ParquetTest.valueOutsideTheStatedBoundsSavesNothing` and

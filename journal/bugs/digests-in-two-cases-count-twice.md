@@ -10,16 +10,16 @@ Fixed for digests that this release checks. The case of others is unknown.
 
 **Fix.** The catalog keeps the case of the first digests that were added, for each length (`DigestCases`, `Command.MatchCases`). `CaseGuard` refuses a batch in another
 before any of it is saved, and asks the catalog only until it knows the answer. The loader waives only the rules that its user has, for which `padded_ids` is new. `--upper-case`
-is the remedy in a cluster of upper case. An erasure takes a digest in both cases, so it also covers what is stored already.
+is the remedy in a cluster of upper case. A backup carries the cases to its restore. An erasure takes a digest in both cases, so it also covers what is stored already.
 
 **Dropped.** Folding at the gateway needs no refusal. But a cluster that holds upper case would then count each household twice, miss its removals, and take in
 households that were erased in upper case. One case for all lengths would refuse lower-case email digests beside Apple's upper-case device IDs, which cannot collide.
 
-**Open.** Only fingerprints are stored, and they do not show a case. So digests from an earlier release, from a backup, or sent with `verbatim_ids` settle nothing, and the
+**Open.** Only fingerprints are stored, and they do not show a case. So digests from an earlier release or its backups, or sent with `verbatim_ids` settle nothing, and the
 first checked batch after them does. Households that are already stored in both cases count twice until one is removed.
 
 **Cost.** One more command in the catalog for a gateway's first batch of each length. An erased digest takes two fingerprints. Two feeds of one length in different cases
-need `verbatim_ids`. The manifest's checkpoint has one more field.
+need `verbatim_ids`. The manifest's checkpoint and a backup's list each have one more field.
 
-**Tests.** `DigestCaseTest`, `ErasuresTest.aDigestIsErasedInBothCasesUnlessItIsMeantAsWritten` and `WaivedRulesTest`. Expected to fail:
+**Tests.** `DigestCaseTest`, `DigestCaseIT`, `ErasuresTest.aDigestIsErasedInBothCasesUnlessItIsMeantAsWritten` and `WaivedRulesTest`. Expected to fail:
 `DigestCaseTest.digestsThatWereStoredUncheckedSettleTheCaseToo`.

@@ -25,9 +25,11 @@ import reach.archive.ListName;
 import reach.archive.Location;
 import reach.archive.SavedNames;
 import reach.archive.Succession;
+import reach.base.DigestCases;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
+import reach.manifest.Command;
 import reach.manifest.ManifestReader;
 import reach.manifest.Restore;
 import reach.runtime.Timing;
@@ -129,6 +131,8 @@ final class ClusterBackup {
     // Another cluster may have been backed up meanwhile.
     var end = new Succession(archive, cluster);
     ManifestReader.ActiveSpec active = head.specAt(snapshot);
+    var question = new Command.MatchCases(DigestCases.NONE.bits(), false);
+    long cases = job.insist(deadline -> node.manifest().submit(question, deadline)).number();
     var backup =
         new Backup(
             Backup.FORMAT,
@@ -138,7 +142,8 @@ final class ClusterBackup {
             active.spec(),
             names,
             saved,
-            end.formerClusters());
+            end.formerClusters(),
+            new DigestCases(cases));
     if (!takeOver) {
       end.requireNotSuperseded();
       end.requireFilled(backup.pairs(), restore == null ? "" : restore.backup(), abandoned);

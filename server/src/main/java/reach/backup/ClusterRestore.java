@@ -73,6 +73,7 @@ final class ClusterRestore {
           checkPairs(restore.origin());
         }
         later.forEach(newer -> addErasures(newer, restore.origin()));
+        settleCases();
         submit(() -> new Command.FinishRestore(restore.origin()));
         LOG.info("Restored {} from {}", backup.id(), location.place());
       }
@@ -85,6 +86,19 @@ final class ClusterRestore {
     }
     long pairs = later.mayExist() ? countPairs() : backup.pairs();
     return new Result(state().wholeAt(), backup.snapshot(), pairs);
+  }
+
+  /// A batch or a restore that failed at its last step may have settled another case. The pairs
+  /// matter more, so that does not stop the restore.
+  private void settleCases() {
+    try {
+      submit(() -> new Command.MatchCases(backup.digestCases().bits(), true));
+    } catch (Refusal refusal) {
+      if (refusal.reason() != Reason.MALFORMED) {
+        throw refusal;
+      }
+      LOG.warn("This cluster takes digests in another case than those of {}", backup.id());
+    }
   }
 
   private Restore begin() {

@@ -58,7 +58,7 @@ class DigestCaseTest extends WithGateway {
     }
   }
 
-  /// Pairs from an earlier release or from a backup are like these.
+  /// Pairs from an earlier release are like these.
   @Test
   @ExpectedToFail(
       value =

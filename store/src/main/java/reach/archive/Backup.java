@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import reach.base.DigestCases;
 import reach.base.Json;
 import reach.sketch.SketchSpec;
 
@@ -25,15 +26,17 @@ public record Backup(
     SketchSpec spec,
     List<Chunk> segmentNames,
     List<Group> groups,
-    List<String> formerClusters) {
+    List<String> formerClusters,
+    DigestCases digestCases) {
   /// The version of this record and of all that it names, apart from the stores' own files. Version
-  /// 1 has no generations, no pages of erasures and no former clusters.
+  /// 1 has no generations, no pages of erasures, no former clusters and no cases of digests.
   public static final int FORMAT = 2;
 
   private static final int CHECKSUM_LINE = 65;
 
   public Backup {
     formerClusters = requireNonNullElse(formerClusters, List.of());
+    digestCases = requireNonNullElse(digestCases, DigestCases.NONE);
   }
 
   /// One shard group's part.

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reach.base.DigestCases;
 import reach.sketch.SketchSpec;
 
 /// Backups that follow each other in one place, of one cluster or several.
@@ -36,7 +37,8 @@ class SuccessionTest {
             SketchSpec.DEFAULT,
             List.of(),
             List.of(new Backup.Group("n0", store, pairs, 0, List.of())),
-            new Succession(archive, cluster).formerClusters()),
+            new Succession(archive, cluster).formerClusters(),
+            DigestCases.NONE),
         generation,
         new Succession(archive, cluster).abandonedSeries(snapshot));
   }

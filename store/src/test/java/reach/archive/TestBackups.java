@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import reach.base.DigestCases;
 import reach.base.Refusal;
 import reach.sketch.SketchSpec;
 
@@ -61,7 +62,15 @@ final class TestBackups {
 
   static Backup list(String cluster, long snapshot, List<Chunk> names, List<Backup.Group> groups) {
     return new Backup(
-        Backup.FORMAT, cluster, snapshot, 1, SketchSpec.DEFAULT, names, groups, List.of());
+        Backup.FORMAT,
+        cluster,
+        snapshot,
+        1,
+        SketchSpec.DEFAULT,
+        names,
+        groups,
+        List.of(),
+        DigestCases.NONE);
   }
 
   static void backUp(Archive archive, long snapshot, String... contents) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reach.base.DigestCases;
 import reach.sketch.SketchSpec;
 import software.amazon.awssdk.core.sync.RequestBody;
 
@@ -38,7 +39,15 @@ class S3PlaceIT {
 
   private static Backup backup(long snapshot) {
     return new Backup(
-        Backup.FORMAT, "a", snapshot, 1, SketchSpec.DEFAULT, List.of(), List.of(), List.of());
+        Backup.FORMAT,
+        "a",
+        snapshot,
+        1,
+        SketchSpec.DEFAULT,
+        List.of(),
+        List.of(),
+        List.of(),
+        DigestCases.NONE);
   }
 
   @Test
