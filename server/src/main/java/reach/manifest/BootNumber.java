@@ -17,12 +17,15 @@ public final class BootNumber {
 
   public BootNumber(Host host, ManifestClient manifest) {
     this.host = host;
-    var boot = new Command.Boot(host.config().self());
+    long process = host.scheduler().randomLong();
+    var count = new AtomicLong();
     renewal =
         Coalescer.sharing(
             host.scheduler(),
             "a boot number",
             () -> {
+              var request = new Command.BootRequest(process, count.incrementAndGet());
+              var boot = new Command.Boot(host.config().self(), request);
               long given =
                   manifest.submit(boot, host.scheduler().after(Timing.ATTEMPT_TIMEOUT)).number();
               return number.accumulateAndGet(given, Math::max);

@@ -50,8 +50,23 @@ public sealed interface Command {
   record Tick(long fromMillis, long toMillis, int pinSeconds) implements Command {}
 
   /// Voids all that a node has claimed so far, and gives it a new boot number for later claims. A
-  /// node that is not a member joins.
-  record Boot(Member member) implements Command {}
+  /// node that is not a member joins. A copy of a request that was granted only tells the node's
+  /// current number.
+  ///
+  /// @param request absent in the logs of releases before 0.6.0
+  record Boot(
+      Member member, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BootRequest request)
+      implements Command {}
+
+  /// Tells a new request for a boot number from a copy of an earlier one.
+  ///
+  /// @param process drawn at random when the node starts
+  /// @param count rises with each request of that process
+  record BootRequest(long process, long count) {
+    boolean isCoveredBy(@Nullable BootRequest granted) {
+      return granted != null && granted.process == process && granted.count >= count;
+    }
+  }
 
   /// Drops the blocks through a snapshot, unless a boot or a placement has changed since `epoch`.
   record Truncate(long epoch, long through) implements Command {}

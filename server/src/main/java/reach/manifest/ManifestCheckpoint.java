@@ -32,6 +32,8 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
       Timeline timeline,
       long epoch,
       TreeMap<String, Long> boots,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY)
+          @Nullable TreeMap<String, Command.BootRequest> grantedBoots,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable History history,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCases digestCases) {}
 

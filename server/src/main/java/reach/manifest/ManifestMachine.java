@@ -7,6 +7,7 @@ import static reach.base.Checks.require;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -47,6 +48,7 @@ public final class ManifestMachine implements StateMachine {
   private BlockLog log = new BlockLog();
   private RequestTables requests = new RequestTables();
   private TreeMap<String, Long> boots = new TreeMap<>();
+  private TreeMap<String, Command.BootRequest> grantedBoots = new TreeMap<>();
   private long epoch;
 
   /// Null until a digest or UUID has been added.
@@ -198,10 +200,8 @@ public final class ManifestMachine implements StateMachine {
           requests.keys().advanceTime(to);
         }
       }
-      case Command.Boot(Member member) -> {
-        change(ViewChanges.join(layout, member));
-        boots.put(member.name(), ++epoch);
-        return Result.of(epoch);
+      case Command.Boot(Member member, var request) -> {
+        return Result.of(boot(member, request));
       }
       case Command.Truncate(long decidedOn, long through) -> {
         expectEpoch(decidedOn);
@@ -233,6 +233,16 @@ public final class ManifestMachine implements StateMachine {
       case Command.Fork(String id) -> history = found(id, null).fork(id, log.snapshot());
     }
     return Result.NONE;
+  }
+
+  private long boot(Member member, Command.@Nullable BootRequest request) {
+    change(ViewChanges.join(layout, member));
+    String node = member.name();
+    if (request == null || !request.isCoveredBy(grantedBoots.get(node))) {
+      boots.put(node, ++epoch);
+      grantedBoots.compute(node, (_, _) -> request);
+    }
+    return boots.getOrDefault(node, 0L);
   }
 
   /// A repeat of a rejected commit judges its requests afresh, so their verdicts need not be kept.
@@ -388,7 +398,13 @@ public final class ManifestMachine implements StateMachine {
   public synchronized Supplier<byte[]> capture() {
     var fields =
         new ManifestCheckpoint.Fields(
-            layout.view(), timeline, epoch, new TreeMap<>(boots), history, digestCases);
+            layout.view(),
+            timeline,
+            epoch,
+            new TreeMap<>(boots),
+            new TreeMap<>(grantedBoots),
+            history,
+            digestCases);
     return new ManifestCheckpoint(fields, log, requests).capture();
   }
 
@@ -401,6 +417,7 @@ public final class ManifestMachine implements StateMachine {
     timeline = saved.fields().timeline();
     epoch = saved.fields().epoch();
     boots = saved.fields().boots();
+    grantedBoots = Objects.requireNonNullElseGet(saved.fields().grantedBoots(), TreeMap::new);
     history = saved.fields().history();
     digestCases = saved.fields().digestCases();
     checkInvariants();

@@ -140,8 +140,9 @@ class ManifestMachineTest {
 
   @Test
   void aNameCannotBeTakenByAnotherNode() {
-    assertThat(apply(new Command.Boot(Configs.member(5, 4))).view().joined()).hasSize(1);
-    assertThat(apply(new Command.Boot(Configs.member(5, 3))).refused()).isEqualTo(Reason.CONFLICT);
+    assertThat(apply(new Command.Boot(Configs.member(5, 4), null)).view().joined()).hasSize(1);
+    assertThat(apply(new Command.Boot(Configs.member(5, 3), null)).refused())
+        .isEqualTo(Reason.CONFLICT);
   }
 
   @Test
@@ -226,7 +227,7 @@ class ManifestMachineTest {
     byte[] before = machine.save();
     var captured = machine.capture();
     replay("requests-v2.jsonl");
-    apply(new Command.Boot(Configs.of(5, 4, 3).self()));
+    apply(new Command.Boot(Configs.of(5, 4, 3).self(), null));
     assertThat(captured.get()).isEqualTo(before).isNotEqualTo(machine.save());
   }
 

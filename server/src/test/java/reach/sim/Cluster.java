@@ -187,12 +187,12 @@ final class Cluster {
   }
 
   void applied(Command command, Progress before, Progress after) {
-    if (command instanceof Command.Boot(Member member)) {
+    if (command instanceof Command.Boot(Member member, _) && after.epoch() > before.epoch()) {
       SimNode node = node(member.name());
       node.harmUnannounced &= node.harmedSinceStart;
     }
     if (after.epoch() > before.epoch() || after.truncated() > before.truncated()) {
-      world.note(command instanceof Command.Boot(Member m) ? "boot " + m.name() : "" + command);
+      world.note(command instanceof Command.Boot(Member m, _) ? "boot " + m.name() : "" + command);
     }
     tell(invariant -> invariant.applied(command, before, after));
   }

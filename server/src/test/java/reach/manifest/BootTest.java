@@ -1,0 +1,48 @@
+package reach.manifest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import reach.runtime.Versioned;
+
+/// Hedges and retries deliver one request for a boot number several times, and in any order.
+class BootTest {
+  private ManifestMachine machine = new ManifestMachine(Configs.of(4, 4, 2));
+
+  @Test
+  void copiesOfARequestVoidNothingAndMakeNoRepairStale() {
+    long first = boot(7, 1);
+    assertThat(boot(7, 1)).isEqualTo(first);
+    long second = boot(7, 2);
+    assertThat(second).isGreaterThan(first);
+
+    byte[] checkpoint = machine.save();
+    machine = new ManifestMachine(Configs.of(4, 4, 2));
+    machine.restore(checkpoint);
+
+    assertThat(boot(7, 1)).isEqualTo(second);
+    assertThat(boot(7, 2)).isEqualTo(second);
+    assertThat(apply(new Command.Truncate(second, 0)).refused()).isNull();
+  }
+
+  @Test
+  void aRestartedNodeNeverInheritsANumber() {
+    long before = boot(7, 5);
+    assertThat(boot(8, 1)).isGreaterThan(before);
+  }
+
+  @Test
+  void everyBootInAnOlderReleasesLogGivesANumber() {
+    var boot = new Command.Boot(Configs.member(0, 4), null);
+    assertThat(apply(boot).number()).isLessThan(apply(boot).number());
+  }
+
+  private long boot(long process, long count) {
+    var request = new Command.BootRequest(process, count);
+    return apply(new Command.Boot(Configs.member(0, 4), request)).number();
+  }
+
+  private Outcome apply(Command command) {
+    return Versioned.read(machine.apply(Versioned.write(new Envelope(0, command))), Outcome.class);
+  }
+}
