@@ -55,6 +55,7 @@ public final class ManifestClient implements ManifestReader {
       new Bulletin("", Progress.START, 0, List.of(), false, UNCHECKED);
   private volatile Deadline bulletinExpiry;
   private volatile Deadline tokensExpiry;
+  private volatile Deadline contactExpiry;
   private volatile long leaderHeardNanos;
   private volatile boolean hadOutcome;
   private volatile Optional<String> lostQuorum = Optional.empty();
@@ -71,6 +72,7 @@ public final class ManifestClient implements ManifestReader {
     layout = Layout.first(config);
     bulletinExpiry = scheduler.after(Duration.ZERO);
     tokensExpiry = bulletinExpiry;
+    contactExpiry = scheduler.after(Timing.BRIEF_TIMEOUT);
     leaderHeardNanos = scheduler.clock().nanos();
     head = Coalescer.sharing(scheduler, "the catalog", this::readHead);
     fenceMark = Coalescer.sharing(scheduler, "the catalog", () -> read().number());
@@ -129,16 +131,16 @@ public final class ManifestClient implements ManifestReader {
   }
 
   /// Finds out whether this node is cut off from the catalog, and returns when to look again. An
-  /// election, a slow leader or one that is reached only through a follower is not that.
+  /// election, a slow leader or one that is reached only through a follower is not that. Heartbeats
+  /// come on the leader's connections, so they do not show that this node can call it.
   public Duration checkQuorum() {
     Deadline deadline = scheduler.after(Timing.ATTEMPT_TIMEOUT);
-    if (leaderSilence().compareTo(Timing.BRIEF_TIMEOUT.dividedBy(2)) > 0
-        && !catalogAnswers(deadline)) {
+    boolean inDoubt =
+        leaderSilence().compareTo(Timing.BRIEF_TIMEOUT.dividedBy(2)) > 0 || contactExpiry.passed();
+    if (inDoubt && !catalogAnswers(deadline)) {
       Set<String> silent = pingVoters(deadline).keySet();
       synchronized (this) {
-        boolean lost =
-            silent.size() > voters.size() / 2
-                && leaderSilence().compareTo(Timing.BRIEF_TIMEOUT) > 0;
+        boolean lost = silent.size() > voters.size() / 2 && contactExpiry.passed();
         lostQuorum =
             lost
                 ? Optional.of(
@@ -150,8 +152,8 @@ public final class ManifestClient implements ManifestReader {
     return Retry.LATER;
   }
 
-  /// Why waiting for the catalog is useless, from when [#checkQuorum] finds so until the leader is
-  /// next heard.
+  /// Why waiting for the catalog is useless, from when [#checkQuorum] finds so until the catalog
+  /// answers, or a silent leader is heard again.
   public Optional<String> lostQuorum() {
     return lostQuorum;
   }
@@ -181,6 +183,7 @@ public final class ManifestClient implements ManifestReader {
     byte[] request = Versioned.write(new Envelope(layout.view().version(), command).serving(asked));
     Outcome outcome = Versioned.read(catalog.submit(request, deadline), Outcome.class);
     learn(outcome.progress(), Optional.ofNullable(outcome.view()));
+    noteContact();
     hadOutcome = true;
     if (outcome.refused() != null) {
       throw new Refusal(outcome.refused(), outcome.detail());
@@ -276,16 +279,23 @@ public final class ManifestClient implements ManifestReader {
 
   /// Takes in a heartbeat from the leader.
   public void hear(Bulletin news) {
+    if (leaderSilence().compareTo(Timing.BRIEF_TIMEOUT) > 0) {
+      noteContact();
+    }
     learn(news.progress(), Optional.empty());
     bulletin = news;
     bulletinExpiry = scheduler.after(Timing.MAX_HEARTBEAT_GAP);
+  }
+
+  private synchronized void noteContact() {
+    lostQuorum = Optional.empty();
+    contactExpiry = scheduler.after(Timing.BRIEF_TIMEOUT);
   }
 
   private synchronized void learn(Progress seen, Optional<View> view) {
     view.filter(v -> v.version() > layout.view().version()).ifPresent(v -> layout = layout.with(v));
     progress = progress.latest(seen);
     newest.raise(seen.snapshot());
-    lostQuorum = Optional.empty();
     leaderHeardNanos = scheduler.clock().nanos();
   }
 
