@@ -1,11 +1,15 @@
 package reach.catalog.ratis;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
@@ -26,6 +30,7 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.jspecify.annotations.Nullable;
+import reach.runtime.Timing;
 
 /// Ratis's gRPC transport with a [RaftMessageFilter] on both sides. Ratis creates it from its class
 /// name.
@@ -60,7 +65,9 @@ final class FilteredRpc implements RpcType {
       @Override
       public GrpcServices newRaftServerRpc(RaftServer server) {
         RaftServer guarded = guard(server, filter);
-        return proxy(GrpcServices.class, new Outgoing(super.newRaftServerRpc(guarded), filter));
+        GrpcServicesImpl rpc = (GrpcServicesImpl) super.newRaftServerRpc(guarded);
+        var redialer = new Redialer(voter -> rpc.getProxies().resetProxy(voter));
+        return proxy(GrpcServices.class, new Outgoing(rpc, filter, redialer));
       }
 
       @Override
@@ -97,7 +104,8 @@ final class FilteredRpc implements RpcType {
     }
   }
 
-  private record Outgoing(GrpcServices rpc, RaftMessageFilter filter) implements InvocationHandler {
+  private record Outgoing(GrpcServicesImpl rpc, RaftMessageFilter filter, Redialer redialer)
+      implements InvocationHandler {
     @Override
     public @Nullable Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
       return method.getName().equals("requestVote")
@@ -107,15 +115,32 @@ final class FilteredRpc implements RpcType {
 
     private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
       filter.checkCandidacy(request);
+      RaftPeerId voter = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
+      redialer.beforeVote(voter);
       try {
-        return rpc.requestVote(request);
+        return send(voter, request);
       } catch (IOException | RuntimeException e) {
         if (Status.fromThrowable(e).getCode() != Status.Code.UNAVAILABLE) {
           throw e;
         }
         // gRPC waits up to two minutes before it redials a voter that was down for long.
-        rpc.handleException(RaftPeerId.valueOf(request.getServerRequest().getReplyId()), e, true);
-        return rpc.requestVote(request);
+        rpc.handleException(voter, e, true);
+        return send(voter, request);
+      }
+    }
+
+    private RequestVoteReplyProto send(RaftPeerId voter, RequestVoteRequestProto request)
+        throws IOException {
+      try {
+        RequestVoteReplyProto reply = rpc.requestVote(request);
+        redialer.heardFrom(voter);
+        return reply;
+      } catch (IOException | RuntimeException e) {
+        Status.Code code = Status.fromThrowable(e).getCode();
+        if (code != Status.Code.DEADLINE_EXCEEDED && code != Status.Code.CANCELLED) {
+          redialer.heardFrom(voter);
+        }
+        throw e;
       }
     }
   }
@@ -124,6 +149,9 @@ final class FilteredRpc implements RpcType {
   /// entry again once it was acknowledged, so only a new leader would repair that follower.
   private static final class RepairingAppender extends GrpcLogAppender {
     private final Consumer<String> onUnreadableLog;
+
+    /// The largest request since the follower was last known to keep up.
+    private final AtomicLong largestBytes = new AtomicLong();
 
     RepairingAppender(
         RaftServer.Division server,
@@ -134,12 +162,43 @@ final class FilteredRpc implements RpcType {
       this.onUnreadableLog = onUnreadableLog;
     }
 
+    /// The appender's own thread cannot watch, since it blocks on a connection that takes nothing.
+    @Override
+    public void run() throws IOException {
+      Thread watcher = Thread.startVirtualThread(this::redialWhileSilent);
+      try {
+        super.run();
+      } finally {
+        watcher.interrupt();
+      }
+    }
+
+    private void redialWhileSilent() {
+      long dialledAt = System.nanoTime();
+      while (isRunning() && !Thread.currentThread().isInterrupted()) {
+        LockSupport.parkNanos(Timing.UPKEEP_PERIOD.toNanos());
+        long sinceReply = getFollower().getLastRpcResponseTime().elapsedTime().toLong(NANOSECONDS);
+        long silence = Math.min(sinceReply, System.nanoTime() - dialledAt);
+        if (getFollower().getMatchIndex() + 1 >= getFollower().getNextIndex()) {
+          largestBytes.set(0);
+        }
+        if (silence > Redialer.patience(largestBytes.get()).toNanos()) {
+          var _ = outgoing().redialer().redial(getFollowerId());
+          dialledAt = System.nanoTime();
+        }
+      }
+    }
+
     /// Ratis answers a failed read by starting another appender, silently and for ever.
     @Override
     public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(
         long callId, boolean heartbeat) throws RaftLogIOException {
       try {
-        return super.newAppendEntriesRequest(callId, heartbeat);
+        AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);
+        if (request != null) {
+          largestBytes.accumulateAndGet(request.getSerializedSize(), Math::max);
+        }
+        return request;
       } catch (RaftLogIOException unreadable) {
         onUnreadableLog.accept(unreadable.toString());
         throw unreadable;
@@ -156,8 +215,11 @@ final class FilteredRpc implements RpcType {
 
     @Override
     public GrpcServicesImpl getServerRpc() {
-      Object filtered = getServer().getRaftServer().getServerRpc();
-      return (GrpcServicesImpl) ((Outgoing) Proxy.getInvocationHandler(filtered)).rpc();
+      return outgoing().rpc();
+    }
+
+    private Outgoing outgoing() {
+      return (Outgoing) Proxy.getInvocationHandler(getServer().getRaftServer().getServerRpc());
     }
 
     @Override

@@ -42,8 +42,7 @@ import reach.sketch.Sharding;
 final class Voters implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
   static final Address CLIENT = new Address("client", 1);
-  private static final VoterSettings BRISK =
-      new VoterSettings(200, 4 << 20, Duration.ofMillis(500));
+  static final VoterSettings BRISK = new VoterSettings(200, 4 << 20, Duration.ofMillis(500));
 
   /// Pairs of voter names, sender first, whose Raft requests are refused.
   private static final Set<List<String>> CUTS = ConcurrentHashMap.newKeySet();
@@ -79,6 +78,11 @@ final class Voters implements AutoCloseable {
   }
 
   Voters(Path root, int count, VoterSettings settings) throws IOException {
+    this(root, count, settings, "127.0.0.1");
+  }
+
+  /// @param host where the voters call each other. They listen on 127.0.0.1.
+  Voters(Path root, int count, VoterSettings settings, String host) throws IOException {
     this.settings = settings;
     this.root = root;
     servers = new Voter[count];
@@ -89,8 +93,8 @@ final class Voters implements AutoCloseable {
     for (int i = 0; i < count; i++) {
       held.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
       int port = held.getLast().getLocalPort();
-      members.add(new Member("v" + port, List.of(Role.CATALOG), "d", "127.0.0.1", port - 2));
-      authority.issue("v" + port, "127.0.0.1", root.resolve("secrets" + i));
+      members.add(new Member("v" + port, List.of(Role.CATALOG), "d", host, port - 2));
+      authority.issue("v" + port, host, root.resolve("secrets" + i));
     }
     for (ServerSocket socket : held) {
       socket.close();
