@@ -83,6 +83,7 @@ public final class DeputyCatalog implements Catalog {
                 Deputy.SUBMIT, CatalogProtocol.encodeList(commands), HEDGE_DELAY, deadline),
             CommitResult::fromBytes,
             () -> voters.submitAll(commands, deadline));
+    deputies.noteClusterRuns();
     knownLength.accumulateAndGet(receipt.nameLogLength(), Math::max);
     return receipt;
   }

@@ -9,6 +9,7 @@ import reach.cluster.Role;
 import reach.manifest.BlockPage;
 import reach.manifest.ManifestClient;
 import reach.runtime.Deputies;
+import reach.runtime.DeputyCalls;
 import reach.runtime.Host;
 import reach.runtime.LongPoll;
 import reach.runtime.Loop;
@@ -16,7 +17,7 @@ import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
 /// Keeps a log node's [TailCache] current by long polls. Deputies poll the catalog's leader, and
-/// other log nodes poll deputies, if the cluster has any.
+/// other log nodes poll deputies, if the cluster has any and until the node gives up on them.
 final class TailFollower implements AutoCloseable {
 
   private final Host host;
@@ -24,7 +25,13 @@ final class TailFollower implements AutoCloseable {
   private final TailCache tail;
   private final Deputies deputies;
   private final List<Member> ownDeputies;
+  private final DeputyCalls calls;
   private final Loop loop;
+
+  /// Whether nothing has been answered since a poll of the deputies failed.
+  private boolean failing;
+
+  private Deadline nextLookUp;
 
   private TailFollower(Host host, ManifestClient manifest, TailCache tail) {
     this.host = host;
@@ -33,6 +40,8 @@ final class TailFollower implements AutoCloseable {
     deputies = new Deputies(host.config());
     Member self = host.config().self();
     ownDeputies = deputies.all().contains(self) ? List.of() : deputies.of(self);
+    calls = new DeputyCalls(host.config(), host.hedger());
+    nextLookUp = host.scheduler().after(Duration.ZERO);
     loop = Loop.onEveryNode(host, "log-tail");
   }
 
@@ -62,15 +71,24 @@ final class TailFollower implements AutoCloseable {
   }
 
   private BlockPage poll(long after) {
-    if (!ownDeputies.isEmpty()) {
+    if (ownDeputies.isEmpty() || (calls.areGivenUp() && !nextLookUp.passed())) {
+      return poll(manifest.leaderFirst(), BlockPage.POLL_METHOD, Timing.LEADER_HEDGE_DELAY, after);
+    }
+    if (!failing && !calls.areGivenUp()) {
+      long begun = host.scheduler().clock().nanos();
       try {
         return poll(ownDeputies, BlockPage.DEPUTY_POLL_METHOD, Timing.RELAY_HEDGE_DELAY, after);
       } catch (Refusal _) {
-        // A look-up goes to the voters themselves once the deputies have failed for long enough.
-        return manifest.page(after, host.scheduler().after(LongPoll.HOLD));
+        calls.waitedSince(BlockPage.DEPUTY_METHOD, begun);
+        failing = true;
       }
     }
-    return poll(manifest.leaderFirst(), BlockPage.POLL_METHOD, Timing.LEADER_HEDGE_DELAY, after);
+    // Unlike an idle poll, a look-up shows whether the deputies reach the leader. It goes to the
+    // voters themselves once they have failed for long enough.
+    nextLookUp = host.scheduler().after(Timing.IDLE_PERIOD);
+    BlockPage page = manifest.page(after, host.scheduler().after(LongPoll.HOLD));
+    failing = false;
+    return page;
   }
 
   private BlockPage poll(List<Member> servers, String method, Duration delay, long after) {

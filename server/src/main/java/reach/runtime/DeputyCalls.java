@@ -1,9 +1,7 @@
 package reach.runtime;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -21,31 +19,44 @@ public final class DeputyCalls {
   /// How long deputies may fail while none answers a ping.
   private static final Duration SILENT_TRUST = Duration.ofSeconds(3);
 
-  /// Until the first answer they get this many times as long, since the cluster may be starting.
-  private static final int STARTING_FACTOR = 10;
-
   private static final int DELAYS_PER_ATTEMPT = 4;
 
   private final Hedger hedger;
   private final Scheduler scheduler;
   private final List<Member> deputies;
-
-  /// When each method was first called since a deputy last answered it. By method, since a deputy
-  /// that is cut off from the voters still answers from its cache.
-  private final Map<String, Long> waitingSince = new HashMap<>();
-
-  private boolean everAnswered;
+  private final DeputyTrust trust;
 
   public DeputyCalls(NodeConfig config, Hedger hedger) {
     this.hedger = hedger;
     scheduler = hedger.scheduler();
     deputies = new Deputies(config).of(config.self());
+    trust = hedger.deputyTrust();
+  }
+
+  /// Notes that the catalog has answered this node, which ends the patience for a start.
+  public void noteClusterRuns() {
+    trust.noteClusterRuns();
+  }
+
+  /// Counts a wait in vain for the deputies, outside [#ask], against their next call of a method.
+  public void waitedSince(String method, long nanos) {
+    trust.waiting(method, nanos);
+  }
+
+  /// Whether this node has lately given up on its deputies.
+  public boolean areGivenUp() {
+    return trust.isLost();
   }
 
   /// @param read makes the result of a deputy's reply
   /// @param direct gets the same result from the voters
   public <T> T ask(Hedger.Call call, Function<byte[], T> read, Supplier<T> direct) {
     if (deputies.isEmpty()) {
+      return direct.get();
+    }
+    // Deputies that answer a ping again get their next chance.
+    if (!isTrusted(call.method()) && areSilent()) {
+      deputies.forEach(deputy -> hedger.pingRarely(deputy.rpc()));
       return direct.get();
     }
     Predicate<Reason> worthRetrying = reason -> reason.retryable() && isTrusted(call.method());
@@ -73,20 +84,15 @@ public final class DeputyCalls {
             deputies,
             new Hedger.Call(
                 call.method(), call.request(), call.delay(), call.maxDelay(), deadline));
-    answered(call.method());
+    trust.answered(call.method());
     return reply;
   }
 
-  private synchronized void answered(String method) {
-    waitingSince.remove(method);
-    everAnswered = true;
+  private boolean isTrusted(String method) {
+    return trust.holds(method, areSilent() ? SILENT_TRUST : Deputies.TRUST);
   }
 
-  private synchronized boolean isTrusted(String method) {
-    long now = scheduler.clock().nanos();
-    Duration trust =
-        deputies.stream().allMatch(hedger::isUnreachable) ? SILENT_TRUST : Deputies.TRUST;
-    long waited = now - waitingSince.computeIfAbsent(method, _ -> now);
-    return waited < trust.toNanos() * (everAnswered ? 1 : STARTING_FACTOR);
+  private boolean areSilent() {
+    return deputies.stream().allMatch(hedger::isUnreachable);
   }
 }

@@ -13,6 +13,7 @@ import reach.rpc.Transport;
 final class HealthTable {
   private final Transport transport;
   final Scheduler scheduler;
+  final DeputyTrust deputies;
   private final Map<Address, Liveness> nodes = new ConcurrentHashMap<>();
   private final Map<String, Map<Address, Peer>> peers = new ConcurrentHashMap<>();
   private final Map<String, LatencyEstimate> latencies = new ConcurrentHashMap<>();
@@ -21,6 +22,7 @@ final class HealthTable {
   HealthTable(Transport transport, Scheduler scheduler) {
     this.transport = transport;
     this.scheduler = scheduler;
+    deputies = new DeputyTrust(scheduler.clock());
   }
 
   Liveness liveness(Address node) {

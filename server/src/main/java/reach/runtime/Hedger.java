@@ -203,6 +203,15 @@ public final class Hedger {
     return health.liveness(node.rpc()).isUnreachable();
   }
 
+  /// Keeps [#isUnreachable] current for a node that is not being called.
+  public void pingRarely(Address node) {
+    health.liveness(node).pingRarely();
+  }
+
+  DeputyTrust deputyTrust() {
+    return health.deputies;
+  }
+
   /// A call's delay, grown to suit how slow its method has lately been.
   Duration delayOf(Call call) {
     return health.latency(call.method()).stretch(call.delay(), call.maxDelay());

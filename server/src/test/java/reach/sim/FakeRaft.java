@@ -12,6 +12,7 @@ import reach.catalog.Catalog;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.manifest.ManifestMachine;
+import reach.runtime.DeputyCalls;
 import reach.runtime.Host;
 import reach.runtime.Versioned;
 
@@ -131,6 +132,7 @@ final class FakeRaft {
   }
 
   Catalog client(Host host) {
+    var deputies = new DeputyCalls(host.config(), host.hedger());
     return new Catalog() {
       @Override
       public byte[] submit(byte[] command, Deadline deadline) {
@@ -139,7 +141,9 @@ final class FakeRaft {
           try {
             var to = (leader == null ? cluster.voters().getFirst() : leader).member.rpc();
             var reply = host.transport().call(to, SUBMIT, command, deadline.atMost(ATTEMPT));
-            return host.scheduler().get(reply, deadline, "the catalog");
+            byte[] outcome = host.scheduler().get(reply, deadline, "the catalog");
+            deputies.noteClusterRuns();
+            return outcome;
           } catch (Refusal retryable) {
             host.scheduler().pause(Duration.ofMillis(200));
           }

@@ -1,0 +1,82 @@
+package reach.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reach.sim.ScenarioTest.play;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reach.cluster.Member;
+import reach.manifest.BlockPage;
+import reach.runtime.Deputies;
+import reach.runtime.Versioned;
+import reach.sim.Cluster.Shape;
+
+/// Log nodes that lose all their deputies.
+class DeputiesGoneTest {
+  /// n0-n2 vote and take clients, n0-n9 keep blocks, and three of n3-n9 are deputies.
+  private static final Shape LARGE = new Shape(48, 3, 10, 6, 1, 1, 3);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logNodesFollowTheLeaderItselfUntilTheDeputiesAreBack(boolean killed) {
+    play(
+        LARGE,
+        cluster -> {
+          cluster.clients.busy = false;
+          List<SimNode> deputies =
+              cluster.named(
+                  new Deputies(cluster.nodes.getFirst().host.config())
+                      .all().stream().map(Member::name).toList());
+          SimNode log =
+              cluster.nodes.subList(3, 10).stream()
+                  .filter(node -> !deputies.contains(node))
+                  .findFirst()
+                  .orElseThrow();
+          for (SimNode deputy : deputies) {
+            if (killed) {
+              deputy.kill();
+            } else {
+              cluster.voters().forEach(v -> cluster.network.cut(deputy.toString(), v.toString()));
+            }
+          }
+          cluster.passSeconds(3); // The polls that were open have ended by then.
+          cluster.await("a batch", () -> cluster.onGateway(cluster.clients::ingest) > 0);
+          cluster.passSeconds(killed ? 15 : 35);
+
+          for (int i = 0; i < 20; i++) {
+            assertThat(timeToFollow(cluster, log)).isLessThan(Duration.ofSeconds(1));
+            cluster.pass(cluster.world.upToMillis(3_000));
+          }
+
+          cluster.network.heal();
+          deputies.stream().filter(deputy -> !deputy.isAlive()).forEach(SimNode::start);
+          cluster.passSeconds(15);
+          int polls = cluster.network.calls(BlockPage.DEPUTY_POLL_METHOD);
+          cluster.passSeconds(10);
+          assertThat(cluster.network.calls(BlockPage.DEPUTY_POLL_METHOD) - polls)
+              .as("idle polls of four log nodes")
+              .isGreaterThanOrEqualTo(16);
+          cluster.clients.busy = true;
+        });
+  }
+
+  /// From an acknowledgement until a log node can pass the block's record on.
+  private static Duration timeToFollow(Cluster cluster, SimNode log) {
+    long snapshot = cluster.onGateway(cluster.clients::ingest);
+    long start = cluster.world.nanos();
+    byte[] request = Versioned.write(new BlockPage.Poll(snapshot - 1, snapshot));
+    cluster.onGateway(
+        gateway -> {
+          var deadline = gateway.process.after(Duration.ofSeconds(9));
+          var reply =
+              gateway
+                  .host
+                  .transport()
+                  .call(log.member.rpc(), BlockPage.DEPUTY_POLL_METHOD, request, deadline);
+          return gateway.process.get(reply, deadline, "the log node");
+        });
+    return Duration.ofNanos(cluster.world.nanos() - start);
+  }
+}
