@@ -66,6 +66,9 @@ interface HedgePolicy {
 
   default void answered(long tookNanos) {}
 
+  /// Takes note of a node that had not answered when the call's time ran out.
+  default void timedOut(Peer peer) {}
+
   /// Takes note of a refusal, and says whether the node may be asked again in a later round.
   default boolean refused(Peer peer, Refusal refusal) {
     return true;

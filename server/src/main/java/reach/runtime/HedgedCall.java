@@ -237,6 +237,7 @@ final class HedgedCall<T> {
   }
 
   private Refusal timeout() {
+    open.forEach(attempt -> policy.timedOut(attempt.peer()));
     List<String> causes = new ArrayList<>();
     open.forEach(attempt -> causes.add(attempt.peer().address + " did not answer"));
     if (!lastTrouble.isEmpty()) {

@@ -67,6 +67,12 @@ final class LongPollPolicy implements HedgePolicy {
     }
   }
 
+  /// The next poll then begins with the servers that this one had no time for.
+  @Override
+  public void timedOut(Peer peer) {
+    peer.penalise();
+  }
+
   @Override
   public boolean refused(Peer peer, Refusal refusal) {
     peer.penalise();

@@ -55,7 +55,7 @@ public final class Hub {
     List<byte[]> replies = new ArrayList<>();
     Route.Receiver keep = (_, reply) -> replies.add(reply);
     routes
-        .directly(section, kind)
+        .asHub(section, kind)
         .deliver(errand, kind == Errand.Kind.ANSWERS ? keep : summing(section, errand, keep));
     WireWriter out = new WireWriter(replies.stream().mapToInt(reply -> reply.length + 10).sum());
     replies.forEach(out::writeBytes);

@@ -3,8 +3,12 @@ package reach.solver;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.cluster.Address;
 import reach.cluster.Member;
 import reach.cluster.Section;
@@ -16,6 +20,8 @@ import reach.runtime.Hedger;
 import reach.runtime.Scheduler;
 import reach.runtime.Timing;
 import reach.sketch.Sharding;
+import reach.stream.LocalReplicas;
+import reach.stream.StepServer;
 import reach.stream.StreamRoutes;
 
 /// How one node's rounds reach the groups: directly if they are few, and otherwise through a [Hub]
@@ -67,6 +73,12 @@ public final class Routes {
     return hops.flatMap(List::stream).distinct().toList();
   }
 
+  /// Lets a gateway without the shard role be its own last hub and relay.
+  public StepServer serveSelf() {
+    Hub.serve(this);
+    return StepServer.start(stream(), LocalReplicas.NONE);
+  }
+
   /// Rounds to every group.
   Gather gather(long snapshot, Deadline deadline) {
     return new Gather(sharding, this::toAll, snapshot, deadline);
@@ -81,11 +93,26 @@ public final class Routes {
   }
 
   private Route toAll(Errand.Kind kind) {
-    return isDirect() ? directly(all, kind) : throughHubs(kind);
+    return isDirect()
+        ? new DirectRoute(all, groupCaller(kind, group -> addresses(manifest.replicas(group))))
+        : throughHubs(kind);
   }
 
-  Route directly(Section groups, Errand.Kind kind) {
-    return new DirectRoute(groups, groupCaller(kind));
+  /// For a hub, which refuses as soon as it finds a group out of its reach, since another may not.
+  Route asHub(Section groups, Errand.Kind kind) {
+    groups.groups().forEach(group -> withinReach(group.first()));
+    return new DirectRoute(groups, groupCaller(kind, this::withinReach));
+  }
+
+  private List<Address> withinReach(int group) {
+    List<Member> replicas = manifest.replicas(group);
+    if (!replicas.isEmpty() && replicas.stream().allMatch(hedger::isUnreachable)) {
+      replicas.forEach(replica -> hedger.pingRarely(replica.rpc()));
+      throw new Refusal(
+          Reason.UNAVAILABLE,
+          "%s reaches no replica of %s".formatted(self, sharding.describe(group)));
+    }
+    return addresses(replicas);
   }
 
   private Route throughHubs(Errand.Kind kind) {
@@ -93,8 +120,12 @@ public final class Routes {
     int weight = HUB_WEIGHT * weightOf(kind);
     return new HubRoute(
         sections,
-        (part, message, deadline) ->
-            hedger.callReplica(() -> hubsOf(part, table), Hub.METHOD, message, weight, deadline),
+        (part, message, deadline) -> {
+          Deadline usual = scheduler().after(Timing.BRIEF_TIMEOUT);
+          Supplier<List<Address>> candidates =
+              () -> usual.passed() ? lastHubsOf(part, table) : hubsOf(part, table);
+          return hedger.callReplica(candidates, Hub.METHOD, message, weight, deadline);
+        },
         table::group);
   }
 
@@ -105,18 +136,31 @@ public final class Routes {
 
   private List<Address> hubsOf(Section section, HubTable table) {
     List<Address> spares = addresses(table.spares(section));
-    return spares.stream().filter(hedger::trusts).count() > 1
-        ? spares
-        : Stream.concat(
-                spares.stream(), addresses(manifest.replicas(table.group(section))).stream())
-            .toList();
+    if (spares.stream().filter(hedger::trusts).count() > 1) {
+      return spares;
+    }
+    List<Address> replicas = addresses(manifest.replicas(table.group(section)));
+    List<Address> others =
+        replicas.stream().anyMatch(hedger::trusts) ? replicas : lastHubsOf(section, table);
+    return Stream.concat(spares.stream(), others.stream()).distinct().toList();
   }
 
-  private Gather.Caller groupCaller(Errand.Kind kind) {
+  /// For when the usual hubs are late or refuse. A spare may be cut off from all but the gateways,
+  /// and shard nodes from each other, so the last hub is the gateway itself.
+  private List<Address> lastHubsOf(Section section, HubTable table) {
+    return Stream.concat(
+            manifest.replicas(table.group(section)).stream(),
+            manifest.gateways().stream().filter(gateway -> gateway.name().equals(self)))
+        .map(Member::rpc)
+        .distinct()
+        .toList();
+  }
+
+  private Gather.Caller groupCaller(Errand.Kind kind, IntFunction<List<Address>> replicas) {
     return (group, request, deadline) -> {
       byte[] message = new GroupCall(group, request).toBytes();
       return hedger.callReplica(
-          () -> addresses(manifest.replicas(group)),
+          () -> replicas.apply(group),
           GroupCall.METHOD,
           message,
           weightOf(kind),

@@ -25,7 +25,8 @@ import reach.runtime.Watermark;
 /// A section's relays are the replicas of one of its groups, so one is left as long as every group
 /// is. A server does its work once for all its readers, so solvers keep together, a dozen to a
 /// server. Further dozens use other groups' replicas. Shard nodes that hold no replica come before
-/// all of these, as far as they go.
+/// all of these, as far as they go. The last relay is the solver's own node, since shard nodes may
+/// be cut off from each other.
 public final class StreamRoutes {
   static final int MAX_DIRECT = 8;
   private static final int SOLVERS_PER_SERVER = 12;
@@ -101,6 +102,9 @@ public final class StreamRoutes {
       if (relay < RELAYS_PER_SPARE * free.size()) {
         servers.addFirst(free.get(relay % free.size()).rpc());
       }
+      manifest.gateways().stream()
+          .filter(gateway -> gateway.name().equals(self))
+          .forEach(gateway -> servers.add(gateway.rpc()));
     }
     // A spare may have got a replica since the spares were listed.
     return servers.stream().distinct().toList();

@@ -6,9 +6,12 @@ import java.util.List;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
+import reach.cluster.Role;
 import reach.manifest.ManifestReader.Head;
 import reach.question.Step;
 import reach.stream.Follower;
+import reach.stream.LocalReplicas;
+import reach.stream.StepServer;
 import reach.stream.StreamRoutes;
 
 /// A gateway's end of the stream. It rebuilds each snapshot's set of batches from the steps, and
@@ -33,6 +36,9 @@ final class SimSolver implements Follower.State {
     var routes =
         new StreamRoutes(
             cluster.groups(), gateway.manifest, gateway.host.hedger(), gateway.member.name());
+    if (!gateway.member.has(Role.SHARD)) {
+      StepServer.start(routes, LocalReplicas.NONE);
+    }
     follower = new Follower(routes, gateway.manifest, this);
     follower.start();
   }

@@ -96,6 +96,28 @@ class StreamScenarioTest {
   }
 
   @Test
+  void stepsArriveThoughShardNodesCannotReachEachOther() {
+    play(
+        RELAYED,
+        cluster -> {
+          rest(cluster);
+          List<SimNode> shards = cluster.nodes.subList(3, 30);
+          for (SimNode from : shards) {
+            shards.stream()
+                .filter(to -> !to.equals(from))
+                .forEach(to -> cluster.network.cut(from.toString(), to.toString()));
+          }
+          cluster.passSeconds(3);
+          for (int i = 0; i < 20; i++) {
+            assertThat(timeToFollow(cluster)).isLessThan(Duration.ofSeconds(7));
+            cluster.pass(cluster.world.upToMillis(3_000));
+          }
+          cluster.network.heal();
+          cluster.clients.busy = true;
+        });
+  }
+
+  @Test
   void noStepIsPassedOnWhileAGroupIsMissing() {
     play(
         RELAYED,

@@ -77,7 +77,9 @@ final class GrowingCluster implements ManifestReader, AutoCloseable {
 
   StandingSizes start(Member gateway) {
     var names = FixedNames.of(IntStream.rangeClosed(0, GROUPS).mapToObj(i -> "s" + i).toList());
-    return new StandingSizes(routesOf(gateway), names, _ -> {}, new SimpleMeterRegistry());
+    Routes routes = routesOf(gateway);
+    servers.add(routes.serveSelf());
+    return new StandingSizes(routes, names, _ -> {}, new SimpleMeterRegistry());
   }
 
   Routes routesOf(Member node) {

@@ -178,6 +178,22 @@ class ManyGatewaysTest {
   }
 
   @Test
+  void aGatewayIsItsOwnHubWhileShardNodesCannotReachEachOther() {
+    for (Member from : cluster.shardNodes()) {
+      cluster.shardNodes().forEach(to -> cluster.network.cut(from.rpc(), to.rpc()));
+    }
+    expectACountThroughHubs();
+  }
+
+  /// The steps are gone, so the one gateway that is left has to count.
+  void expectACountThroughHubs() {
+    cluster.sizes.subList(0, LAST).forEach(StandingSizes::close);
+    cluster.gateways().subList(0, LAST).forEach(gateway -> cluster.network.kill(gateway.rpc()));
+    cluster.growTo(5_000);
+    expectTrueSizesFrom(LAST);
+  }
+
+  @Test
   void lostGroupIsNamedWhetherOrNotItHoldsTheHubs() {
     cluster.replicas(17).forEach(node -> cluster.network.pause(node.rpc()));
     cluster.growTo(2);
