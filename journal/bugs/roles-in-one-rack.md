@@ -6,11 +6,12 @@
 
 **Cause.** Hosts were taken from each domain in turn, and shards were dealt last. By then the small domains were used up.
 
-**Fix.** `Seating` places three shard nodes, three log nodes, the voters and two gateways first, each in the domain that has the fewest of its role. The other shard nodes come next. Nodes that
-have their roles already count. Where every host is its own domain, each gets the roles that it did before.
+**Fix.** `Seating` starts from that dealing, and lets two hosts trade their roles while that lessens what the loss of a domain can do. In order, it wants shards in three domains, the log in three, most voters left,
+three log nodes left, a gateway left, and even shares. Nodes that have their roles already count. `configure` warns if most voters still share a domain.
 
-**Option that lost.** Swapping hosts while a weighted score of spread improves. On paper, every set of weights that I tried gave a small rack's last place to a second shard node, and left most voters in one rack.
+**Failed try.** The first fix seated each role's first few nodes in turn, and then the rest. An independent test of it found that four equal racks got log nodes in only three, and that racks of 3, 3 and 2 got
+three voters in one. 0.5.0 did better in both. Trading from 0.5.0's dealing cannot do worse than it, by that order.
 
-**Cost.** In racks of equal size, a new cluster's hosts can get other roles than 0.5.0 gave them. Existing nodes keep theirs.
+**Cost.** With racks of 10, 2 and 2 there are too few places for all. The data is spread and most voters are not, where 0.5.0 did the reverse.
 
-**Tests.** `SuggestedRolesTest.dataIsSpreadOverThreeRacksOfAnySizes` and `shardsTakeWhatIsLeftOfSmallRacks`.
+**Tests.** In `SuggestedRolesTest`: `dataIsSpreadOverThreeRacksOfAnySizes`, `theLossOfOneRackStopsNeitherTheCatalogNorIngestWhereThatCanBeHad` and `shardsTakeWhatIsLeftOfSmallRacks`.

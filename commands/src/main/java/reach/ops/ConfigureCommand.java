@@ -118,6 +118,7 @@ public final class ConfigureCommand implements Callable<Integer> {
   private void report(Blueprint blueprint) {
     PrintWriter err = spec.commandLine().getErr();
     warnIfShort(err, blueprint, Role.CATALOG, 5, 3);
+    warnOfVoterMajority(err, blueprint);
     warnIfShort(err, blueprint, Role.LOG, 4, 3);
     warnIfShort(err, blueprint, Role.SHARD, 4, 3);
     warnIfShort(err, blueprint, Role.GATEWAY, 2, 2);
@@ -144,6 +145,23 @@ public final class ConfigureCommand implements Callable<Integer> {
       out.println(
           "Give every other node just its new secrets/node.pem and node.key, and restart them one at a time.");
     }
+  }
+
+  /// With fewer than three domains, another warning says so.
+  private static void warnOfVoterMajority(PrintWriter err, Blueprint blueprint) {
+    long voters = Blueprint.count(blueprint.members(), Role.CATALOG);
+    var byDomain =
+        blueprint.members().stream()
+            .filter(member -> member.has(Role.CATALOG))
+            .collect(Collectors.groupingBy(Member::domain, Collectors.counting()));
+    byDomain.forEach(
+        (domain, there) -> {
+          if (byDomain.size() >= 3 && 2 * there > voters) {
+            err.printf(
+                "warning: %s has %d of the %d catalog nodes, so nothing is answered without it%n",
+                domain, there, voters);
+          }
+        });
   }
 
   private static void warnIfShort(

@@ -1,5 +1,7 @@
 package reach.ops;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,15 +37,18 @@ final class SuggestedRoles {
     listed.stream().filter(m -> !m.roles().isEmpty()).forEach(m -> roles.put(m.name(), m.roles()));
     List<Role> taken =
         listed.stream().flatMap(m -> roles.getOrDefault(m.name(), List.of()).stream()).toList();
-    List<Member> open = listed.stream().filter(m -> !roles.containsKey(m.name())).toList();
+    List<Member> open =
+        acrossDomains(listed.stream().filter(m -> !roles.containsKey(m.name())).toList());
 
     RoleCounts all = dense ? denseCountsFor(listed.size()) : countsFor(listed.size());
     boolean votersChosen = !existing.isEmpty() || taken.contains(Role.CATALOG);
     RoleCounts wanted = (votersChosen ? all.withoutCatalog() : all).less(taken);
     List<List<Role>> dealt =
         dense ? wanted.dealWithLogOnShardsTo(open.size()) : wanted.dealTo(open.size());
-    List<Member> settled = withRoles(listed, roles);
-    roles.putAll(Seating.of(open, dealt, settled));
+    List<List<Role>> seated = Seating.improve(open, dealt, withRoles(listed, roles));
+    for (int i = 0; i < open.size(); i++) {
+      roles.put(open.get(i).name(), seated.get(i));
+    }
     return withRoles(listed, roles);
   }
 
@@ -78,5 +83,15 @@ final class SuggestedRoles {
     int shards = Math.max(usual.shard(), nodes - usual.catalog() - gateways);
     int logs = Math.max(usual.log(), Math.min(shards, MOST_SHARED_LOGS));
     return new RoleCounts(usual.catalog(), logs, gateways, shards);
+  }
+
+  /// One host from each failure domain in turn, which spreads each role if they are alike in size.
+  private static List<Member> acrossDomains(List<Member> hosts) {
+    Map<String, Integer> seen = new HashMap<>();
+    Map<Member, Integer> rank = new HashMap<>();
+    hosts.forEach(host -> rank.put(host, seen.merge(host.domain(), 1, Integer::sum)));
+    List<Member> order = new ArrayList<>(hosts);
+    order.sort(Comparator.comparing(host -> rank.getOrDefault(host, 0)));
+    return order;
   }
 }

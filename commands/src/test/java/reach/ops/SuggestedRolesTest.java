@@ -86,6 +86,26 @@ class SuggestedRolesTest {
   }
 
   @Test
+  void theLossOfOneRackStopsNeitherTheCatalogNorIngestWhereThatCanBeHad() {
+    for (List<Member> hosts : List.of(racks(3, 3, 3, 3), racks(4, 4, 4, 4), racks(9, 3, 3, 3))) {
+      assertThat(perRack(SuggestedRoles.fill(hosts, List.of(), false), Role.LOG)).containsOnly(1L);
+    }
+    for (List<Member> hosts : List.of(racks(3, 3, 2), racks(1, 3, 3), racks(1, 1, 1, 3))) {
+      assertThat(perRack(SuggestedRoles.fill(hosts, List.of(), false), Role.CATALOG))
+          .allMatch(voters -> voters <= 2);
+    }
+  }
+
+  @Test
+  void aThousandHostsInUnevenRacksAreSpread() {
+    int[] sizes = IntStream.range(0, 40).map(rack -> rack == 0 ? 415 : 15).toArray();
+    List<Member> members = SuggestedRoles.fill(racks(sizes), List.of(), false);
+
+    assertThat(perRack(members, Role.SHARD)).hasSize(40);
+    assertThat(perRack(members, Role.CATALOG)).hasSizeGreaterThan(2);
+  }
+
+  @Test
   void shardsTakeWhatIsLeftOfSmallRacks() {
     List<Member> members = SuggestedRoles.fill(racks(12, 6, 6), List.of(), false);
 
