@@ -8,6 +8,8 @@
 
 **Fix.** The folder is resolved from the process's working folder, and through links. `down` then also takes each node's lock, so it fails if a process that it cannot see still has the data.
 
+**Failed try.** Resolving the path alone. An independent test pointed a link at another cluster after the node's start, and `down` stopped the wrong node. So the lock that a process has open decides, once it has one.
+
 **Cost.** None.
 
 **Tests.** In `ClusterIT`: `upAndDownKnowANodeThatWasStartedByARelativePath` and `downFailsWhileAProcessThatItCannotFindHoldsANodesData`.

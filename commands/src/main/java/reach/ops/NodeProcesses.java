@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,7 +17,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import reach.base.Deadline;
+import reach.node.NodeFile;
 
 /// Starts, finds and stops the processes of nodes on this machine.
 ///
@@ -113,9 +116,21 @@ final class NodeProcesses {
         : Optional.empty();
   }
 
-  /// A node that was started by hand may name its folder by a relative path, or through a link.
+  /// A node that was started by hand may name its folder by a relative path, or through a link that
+  /// has since been pointed elsewhere. So once it holds its lock, that says where it runs.
   private static Path realFolder(ProcessHandle process, String named) {
-    return real(Path.of("/proc", String.valueOf(process.pid()), "cwd").resolve(named));
+    Path own = Path.of("/proc", String.valueOf(process.pid()));
+    Path byName = real(own.resolve("cwd").resolve(named));
+    try (Stream<Path> open = Files.list(own.resolve("fd"))) {
+      return open.map(NodeProcesses::real)
+          .filter(file -> file.endsWith(Path.of(ClusterFolder.DATA, "lock")))
+          .map(lock -> lock.resolve("../..").normalize())
+          .filter(folder -> Files.exists(folder.resolve(NodeFile.NAME)))
+          .findAny()
+          .orElse(byName);
+    } catch (IOException | UncheckedIOException hiddenOrGone) {
+      return byName;
+    }
   }
 
   /// The one name of a folder, or the given one if it is gone.

@@ -133,9 +133,10 @@ class ClusterIT extends WithCluster {
   void upAndDownKnowANodeThatWasStartedByARelativePath() throws Exception {
     up("--nodes", 1, "--port", TestPorts.reserve()).succeeded();
     run("down").succeeded();
+    Path link = Files.createSymbolicLink(temp.resolve("current"), node(0));
     Process byHand =
-        new ProcessBuilder(Path.of("reach").toAbsolutePath().toString(), "node", "./n0/")
-            .directory(node(0).getParent().toFile())
+        new ProcessBuilder(Path.of("reach").toAbsolutePath().toString(), "node", "./current/")
+            .directory(temp.toFile())
             .redirectErrorStream(true)
             .redirectOutput(temp.resolve("by-hand.log").toFile())
             .start();
@@ -143,6 +144,8 @@ class ClusterIT extends WithCluster {
       await()
           .atMost(Duration.ofMinutes(2))
           .until(() -> Files.readString(temp.resolve("by-hand.log")).contains("is listening"));
+      Files.delete(link);
+      Files.createSymbolicLink(link, temp);
       up().succeeded();
       assertThat(pids()).containsExactly(byHand.pid());
       assertThat(run("down").succeeded()).contains("Nodes stopped: 1");
