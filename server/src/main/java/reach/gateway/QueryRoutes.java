@@ -40,6 +40,9 @@ record QueryRoutes(Queries queries, ClusterName cluster) {
 
   Reply search(Exchange exchange) {
     Search search = Search.parse(Objects.requireNonNullElse(exchange.context().queryString(), ""));
-    return Reply.ok(queries.search(search.prefix(), search.limit()).withCluster(cluster.get()));
+    return Reply.ok(
+        exchange
+            .solve(When.NOW, deadline -> queries.search(search.prefix(), search.limit(), deadline))
+            .withCluster(cluster.get()));
   }
 }

@@ -5,8 +5,10 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import reach.admission.AdmissionQueue;
 import reach.admission.HeapShares;
 import reach.admission.MemoryPool;
@@ -15,6 +17,7 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.plan.WorkLimit;
+import reach.runtime.Timing;
 
 /// Runs each query within a reservation of memory.
 ///
@@ -63,9 +66,18 @@ final class QueryScheduler {
     }
   }
 
-  /// @param work runs on a platform thread, perhaps more than once
   <A> A run(AdmissionQueue queue, Deadline deadline, Function<WorkLimit, A> work) {
-    return new Task(queue, deadline).run(work);
+    return run(queue, deadline, Optional::empty, work);
+  }
+
+  /// @param obstacle what holds up the queries ahead, if it is not load; it must not block
+  /// @param work runs on a platform thread, perhaps more than once
+  <A> A run(
+      AdmissionQueue queue,
+      Deadline deadline,
+      Supplier<Optional<Refusal>> obstacle,
+      Function<WorkLimit, A> work) {
+    return new Task(queue, deadline, obstacle).run(work);
   }
 
   /// Ends a run that must wait for a larger reservation.
@@ -82,6 +94,7 @@ final class QueryScheduler {
     private final long arrivalNanos = System.nanoTime();
     private final Deadline deadline;
     private final Duration reserve;
+    private final Supplier<Optional<Refusal>> obstacle;
     private AdmissionQueue queue;
     private long wantedBytes = FIRST_BYTES;
     private boolean metLongQueue;
@@ -94,7 +107,8 @@ final class QueryScheduler {
     @SuppressWarnings("NullAway.Init") // Set before each run.
     private AdmissionQueue.Reservation reservation;
 
-    Task(AdmissionQueue queue, Deadline deadline) {
+    Task(AdmissionQueue queue, Deadline deadline, Supplier<Optional<Refusal>> obstacle) {
+      this.obstacle = obstacle;
       this.queue = queue;
       this.deadline = deadline;
       reserve = deadline.remaining().dividedBy(TIME_PER_RESERVE);
@@ -129,6 +143,10 @@ final class QueryScheduler {
 
     @Override
     public Duration checkWait(Duration waited) {
+      if (waited.compareTo(Timing.UPKEEP_PERIOD) > 0 && obstacle.get().isPresent()) {
+        checkDeadline("other queries to end");
+        return deadline.nextCheck();
+      }
       metLongQueue |= queue.waiting() >= LONG_QUEUE;
       if (metLongQueue && deadline.remaining().compareTo(reserve) <= 0) {
         throw new Refusal(
@@ -162,7 +180,7 @@ final class QueryScheduler {
     /// cannot.
     @Override
     public void checkpoint() {
-      deadline.check("the query to end");
+      checkDeadline("the query to end");
       long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
       if (cpuNanos > SMALL_CPU_TIME.toNanos() && !moveToLarge() && !staysThoughSlow) {
         staysThoughSlow = queue.equals(plans) && slowPlans.tryAcquire();
@@ -170,6 +188,18 @@ final class QueryScheduler {
           throw noRoomAmongLarge();
         }
       }
+    }
+
+    private void checkDeadline(String awaited) {
+      if (deadline.passed()) {
+        obstacle
+            .get()
+            .ifPresent(
+                cause -> {
+                  throw new Refusal(cause.reason(), cause.detail());
+                });
+      }
+      deadline.check(awaited);
     }
 
     /// Says whether it is among the large queries now.

@@ -40,6 +40,7 @@ public final class Solver implements Queries, AutoCloseable {
   private final Names names;
   private final StandingSizes sizes;
   private final PastSizes past;
+  private final RollCall rollCall;
   private final MeterRegistry meters;
   private final DistributionSummary rounds;
   private final QueryScheduler scheduler;
@@ -57,6 +58,7 @@ public final class Solver implements Queries, AutoCloseable {
     this.meters = meters;
     manifest = routes.manifest;
     sizes = new StandingSizes(routes, names, syncNames, meters);
+    rollCall = new RollCall(routes);
     past = new PastSizes(sizes, routes);
     scheduler = new QueryScheduler(plansAtOnce, Runtime.getRuntime().maxMemory(), meters);
     rounds =
@@ -135,6 +137,7 @@ public final class Solver implements Queries, AutoCloseable {
     return scheduler.run(
         queue,
         deadline,
+        () -> rollCall.missing(head.snapshot()),
         limit -> {
           stages.ended("queue");
           Query<A> query = parse.apply(limit);

@@ -76,6 +76,18 @@ class TimeoutTest extends WithGateway {
   }
 
   @Test
+  void aSearchHasTheRequestsClockLikeAnyQuery() throws IOException {
+    try (var _ =
+        server.raw(
+            "GET /v1/segments HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n\r\n"
+                .formatted(TestGateway.TOKEN))) {
+      await().until(() -> !server.deadlines.isEmpty());
+      assertThat(server.deadlines.getFirst().clock()).isInstanceOf(RequestClock.class);
+    }
+    await().until(() -> server.deadlines.getFirst().passed());
+  }
+
+  @Test
   void aClientThatSendsItsNextRequestEarlyStillGetsItsAnswer() throws IOException {
     server.beforeAnswer = released::join;
     try (Socket socket = plan(TOKEN, HOUR_MS, "keep-alive")) {

@@ -339,6 +339,29 @@ class SolverTest {
     refusal(plan(1).when(BRIEFLY), Reason.UNAVAILABLE).hasMessageContaining("shard 1");
   }
 
+  @Test
+  void plansThatQueueBehindThoseWithoutAShardAreToldItsNameToo() {
+    commit();
+    assertThat(solver.plan(plan(1).request()).reach()).isEqualTo(300);
+    shardOne =
+        (_, _) -> {
+          throw new Refusal(Reason.UNAVAILABLE, "it is down");
+        };
+    Ask patient = plan(1).when(new When(null, null, 9_000));
+    IntStream.range(0, 2 * QueryScheduler.LONG_QUEUE)
+        .mapToObj(
+            _ ->
+                CompletableFuture.runAsync(
+                    () ->
+                        refusal(patient, Reason.UNAVAILABLE)
+                            .hasMessageContaining("no answer from shard"),
+                    Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+    shardOne = this::honestly;
+    assertThat(solver.plan(plan(1).request()).reach()).isEqualTo(300);
+  }
+
   /// Makes a snapshot that one shard lacks, and returns its slices.
   private byte[][] applyWithoutShardOne() {
     byte[][] slices = nextSlices();
