@@ -38,6 +38,7 @@ import reach.catalog.Catalog;
 public final class NameLog implements Closeable {
   private static final byte[] HEADER = {'R', 'N', 'A', 'M', 1, 0, 0, 0};
   private static final int FRAME_BYTES = 8;
+  private static final int SECTOR_BYTES = 512;
   private static final int READ_BYTES = 2 << 20;
 
   /// The heap holds the offset of one entry in this many.
@@ -71,11 +72,13 @@ public final class NameLog implements Closeable {
     }
   }
 
-  /// Changes nothing, and refuses as [#open] would.
+  /// Changes nothing, and refuses as [#open] would. It also refuses later entries that are damaged
+  /// as no crash leaves them, which [#open] only drops.
   public static void verify(Path path, String clusterId, long synced) throws IOException {
     if (Files.exists(path)) {
       try (NameLog log = new NameLog(path, clusterId, "r")) {
         log.scan(synced);
+        log.verifyUnsynced();
       }
     } else if (synced > 0) {
       throw new Refusal(Reason.DAMAGED, path + " is missing");
@@ -155,6 +158,45 @@ public final class NameLog implements Closeable {
     if (length < synced) {
       throw damaged(length);
     }
+  }
+
+  /// A crash can cut what was not synced, or leave sectors of zeros in it.
+  private synchronized void verifyUnsynced() throws IOException {
+    try (InputStream in = stream()) {
+      byte[] header = in.readNBytes(HEADER.length);
+      if (!Arrays.equals(header, HEADER)) {
+        if (header.length == HEADER.length && !Arrays.equals(header, new byte[HEADER.length])) {
+          throw damaged(0);
+        }
+        return;
+      }
+      in.skipNBytes(endOffset - HEADER.length);
+      for (byte[] entry; (entry = readEntry(in, length)) != null; ) {
+        advance(entry);
+      }
+    }
+    try (InputStream in = stream()) {
+      in.skipNBytes(endOffset);
+      byte[] rest = in.readNBytes(FRAME_BYTES + Catalog.MAX_NAME_ENTRY_BYTES);
+      if (rest.length >= FRAME_BYTES && !mayBeTorn(rest)) {
+        throw damaged(length);
+      }
+    }
+  }
+
+  /// @param rest the file from the first entry that is not whole
+  private boolean mayBeTorn(byte[] rest) {
+    int size = ByteBuffer.wrap(rest).order(ByteOrder.LITTLE_ENDIAN).getInt();
+    if (size > rest.length - FRAME_BYTES && size <= Catalog.MAX_NAME_ENTRY_BYTES) {
+      return true;
+    }
+    for (int from = 0, to; from < rest.length; from = to) {
+      to = (int) Math.min(rest.length, from + SECTOR_BYTES - (endOffset + from) % SECTOR_BYTES);
+      if (Arrays.equals(rest, from, to, new byte[to - from], 0, to - from)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private synchronized void dropUnscanned() throws IOException {

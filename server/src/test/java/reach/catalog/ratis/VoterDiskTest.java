@@ -85,6 +85,26 @@ final class VoterDiskTest {
   }
 
   @Test
+  void namesPastTheCheckpointMayBeTornButNotChanged() throws IOException {
+    Path names = dir.resolve("names");
+    int synced = (int) Files.size(names);
+    try (VoterDisk disk = VoterDisk.open(dir, "test")) {
+      disk.names().put(2, "unsynced".getBytes(UTF_8));
+    }
+    byte[] whole = Files.readAllBytes(names);
+    for (int end = synced; end <= whole.length; end++) {
+      Files.write(names, Arrays.copyOf(whole, end));
+      VoterDisk.verify(dir, "test");
+    }
+    Files.write(names, Arrays.copyOf(Arrays.copyOf(whole, synced), whole.length));
+    VoterDisk.verify(dir, "test");
+
+    whole[whole.length - 1] ^= 1;
+    Files.write(names, whole);
+    assertDamaged("test");
+  }
+
+  @Test
   void aWriteTornAtAnyByteIsNotDamage() throws IOException {
     byte[] whole = segment(6, 8);
     for (int i = 0; i < whole.length; i++) {

@@ -58,6 +58,7 @@ public final class Conversion implements AutoCloseable {
   private double importedShare;
 
   private long importedPairs;
+  private boolean startedOver;
 
   Conversion(Path dir, String identity, int stepPairs, LongSupplier freeBytes) throws IOException {
     this.dir = dir;
@@ -115,6 +116,22 @@ public final class Conversion implements AutoCloseable {
   ///
   /// @throws IOException if the disk fails, or has no room for the rest of the current file
   public boolean step() throws IOException {
+    try {
+      return advance();
+    } catch (Refusal refusal) {
+      if (refusal.reason() != Reason.DAMAGED || progress.files() > 0 || startedOver) {
+        throw refusal;
+      }
+      // No old file has been deleted yet. If they are sound, only the new store is lost.
+      close();
+      verifyOldFiles();
+      startedOver = true;
+      SafeFiles.deleteTree(result());
+      return true;
+    }
+  }
+
+  private boolean advance() throws IOException {
     LsmStore target = store == null ? resume() : store;
     if (remainingFiles().isEmpty()) {
       close();
@@ -130,14 +147,18 @@ public final class Conversion implements AutoCloseable {
 
   /// Checks every byte of the old files that are left and of the new store, and changes nothing.
   public void verify() throws IOException {
+    verifyOldFiles();
+    // Before the first round has ended, a crash may have left the new store without an index.
+    if (progress.files() > 0 || Files.exists(result().resolve(OldIndex.FILE))) {
+      LsmStore.verify(result(), identity);
+    }
+  }
+
+  private void verifyOldFiles() throws IOException {
     for (OldIndex.Entry file : remainingFiles()) {
       try (OldRun old = OldRun.open(dir, file)) {
         old.checkEveryPage();
       }
-    }
-    // Before the first round has ended, a crash may have left the new store without an index.
-    if (progress.files() > 0) {
-      LsmStore.verify(result(), identity);
     }
   }
 

@@ -191,6 +191,21 @@ class ConversionTest {
   }
 
   @Test
+  void damageToTheNewStoreInTheFirstRoundIsFoundAndCostsOnlyThatRound() throws IOException {
+    Path index;
+    try (Conversion conversion = conversion(dir)) {
+      conversion.step();
+      index = conversion.result().resolve("index");
+    }
+    byte[] damaged = Files.readAllBytes(index);
+    damaged[damaged.length / 2] ^= 1;
+    Files.write(index, damaged);
+
+    assertRefused(Reason.DAMAGED, () -> conversion(dir).verify());
+    finishAndCheck(dir);
+  }
+
+  @Test
   void losingTheConvertedPartIsDamageAndNotAnEmptyStore() throws IOException {
     SafeFiles.deleteTree(convertFiles(dir, 2));
     assertRefused(Reason.DAMAGED, () -> finishAndCheck(dir));
