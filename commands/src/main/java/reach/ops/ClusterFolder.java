@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.base.Json;
 import reach.cluster.Authority;
@@ -35,6 +34,10 @@ final class ClusterFolder {
   private static final String BLUEPRINT = "blueprint.json";
   private static final String LISTING = "cluster.json";
   static final String DATA = "data";
+
+  /// The mode bit of a folder such as `/tmp`.
+  private static final int STICKY = 01000;
+
   private static final String SECRETS = "secrets";
 
   /// @param stopped whether `down` has ended the processes; their pids stay, as numbers
@@ -145,18 +148,17 @@ final class ClusterFolder {
     }
   }
 
-  /// Refuses to overwrite files that are not ours, and makes a folder of our own private.
+  /// Refuses to overwrite files that are not ours, and makes the folder private.
   private void claim() throws IOException {
     for (String name : List.of("nodes", LISTING, "token", "ca.key", "ca.pem")) {
       require(
           !Files.exists(dir.resolve(name)),
           "%s holds no cluster, but has a '%s' that a new one would replace".formatted(dir, name));
     }
-    try (Stream<Path> files = Files.list(dir)) {
-      if (files.allMatch(file -> file.endsWith("lock"))) {
-        Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwx------"));
-      }
-    }
+    require(
+        ((int) Files.getAttribute(dir, "unix:mode") & STICKY) == 0,
+        dir + " is shared among users, and cannot hold a cluster's secrets; name a folder in it");
+    Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwx------"));
   }
 
   private void buildNode(Member member, Blueprint blueprint, Authority authority, String founders) {

@@ -73,6 +73,16 @@ class ConfigureTest {
   }
 
   @Test
+  void aFolderThatHasOtherFilesIsMadePrivateToo() throws IOException {
+    Files.writeString(Files.createDirectory(dir()).resolve("notes.txt"), "");
+    Files.setPosixFilePermissions(dir(), PosixFilePermissions.fromString("rwxr-xr-x"));
+    configure(HOSTS);
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dir())))
+        .isEqualTo("rwx------");
+  }
+
+  @Test
   void onlyTheOwnerCanReadAnything() throws IOException {
     Files.createDirectory(dir());
     Outcome outcome = configure(HOSTS);

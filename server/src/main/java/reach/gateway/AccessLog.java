@@ -11,6 +11,7 @@ import java.util.logging.FileHandler;
 import java.util.logging.Formatter;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
+import java.util.regex.Pattern;
 import org.eclipse.jetty.server.CustomRequestLog;
 import org.eclipse.jetty.server.RequestLog;
 
@@ -24,6 +25,11 @@ final class AccessLog implements AutoCloseable {
       "%{yyyy-MM-dd'T'HH:mm:ss.SSSXXX|UTC}t %{client}a %{"
           + TOKEN
           + "}attr \"%m %U\" %s %I %O %{ms}T";
+
+  /// Unless the request succeeded, what it gave as a token's name may be a secret.
+  private static final Pattern UNCONFIRMED_TOKEN_NAME =
+      Pattern.compile("/v1/tokens/[^\"]*(?=\" (?!200 ))");
+
   private static final int FILE_BYTES = 16 << 20;
   private static final int FILES = 8;
   private static final int WAITING_LINES = 10_000;
@@ -54,9 +60,14 @@ final class AccessLog implements AutoCloseable {
   RequestLog forJetty() {
     var log =
         new CustomRequestLog(
-            line -> writer.execute(() -> files.publish(new LogRecord(Level.INFO, line))), FORMAT);
+            line -> writer.execute(() -> files.publish(new LogRecord(Level.INFO, masked(line)))),
+            FORMAT);
     log.setIgnorePaths(new String[] {"/healthz", "/readyz"});
     return log;
+  }
+
+  private static String masked(String line) {
+    return UNCONFIRMED_TOKEN_NAME.matcher(line).replaceFirst("/v1/tokens/-");
   }
 
   @Override

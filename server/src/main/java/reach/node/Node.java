@@ -11,6 +11,8 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -130,6 +132,11 @@ public final class Node implements AutoCloseable {
         .description("Time since this node last heard from the catalog's leader")
         .register(meters);
     measureProcess(network);
+    if (config.self().has(Role.CATALOG)) {
+      Instant expiry = Credentials.ofNode(config.secrets()).expiry();
+      own(new Loop(host.scheduler(), "certificate"))
+          .start(new CertificateWatch(expiry, InstantSource.system()));
+    }
   }
 
   private BooleanSupplier startVoter(

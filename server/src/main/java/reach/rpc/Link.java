@@ -8,12 +8,16 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -43,6 +47,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean flushDue;
   private boolean unanswered;
   private int silentTicks;
+  private Instant peerExpiry = Instant.MAX;
 
   Link(EventLoop loop, Shared shared) {
     this.loop = loop;
@@ -193,8 +198,20 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
       reject("another node, " + node + ", listens there");
     } else {
       greeted = true;
+      peerExpiry = certifiedUntil();
       flushSoon();
     }
+  }
+
+  /// TLS checks a certificate only in the handshake, and a link can last for years.
+  private Instant certifiedUntil() {
+    SslHandler encryption = channel == null ? null : channel.pipeline().get(SslHandler.class);
+    if (encryption == null) {
+      return Instant.MAX;
+    }
+    var peer =
+        (X509Certificate) Uncheck.get(encryption.engine().getSession()::getPeerCertificates)[0];
+    return peer.getNotAfter().toInstant();
   }
 
   /// Closes a moment later, so that our own greeting gets out and the peer learns the cause too.
@@ -251,7 +268,9 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
   /// A link that expects something and has heard nothing for a whole tick is probed, and closed if
   /// nothing comes back. Any other is left alone, because a probe costs as much as a call.
   private void tick() {
-    if (greeted && !unanswered && !hasCalls() && outbox.isEmpty() && arriving.isEmpty()) {
+    if (greeted && Instant.now().isAfter(peerExpiry)) {
+      close("its certificate has expired");
+    } else if (greeted && !unanswered && !hasCalls() && outbox.isEmpty() && arriving.isEmpty()) {
       silentTicks = 0;
     } else if (++silentTicks > SILENT_TICKS) {
       close("it was silent for " + SILENT_TICKS * shared.tickMillis() + " ms");

@@ -20,16 +20,20 @@ class AccessLogTest extends WithGateway {
     get("/v1/segments?prefix=private", secret);
     get("/v1/tokens", secret);
     get("/v1/snapshot", "wrong");
+    server.send(server.request("/v1/tokens/" + secret).DELETE());
+    server.send(server.request("/v1/tokens/ana").DELETE());
 
     await()
         .untilAsserted(
             () ->
                 assertThat(Files.readString(dir.resolve("access/0.log")))
-                    .hasLineCount(4)
+                    .hasLineCount(6)
                     .contains(
                         "127.0.0.1 (founding) \"POST /v1/tokens\" 201 ",
                         " ana \"GET /v1/segments\" 200 ",
                         " ana \"GET /v1/tokens\" 403 ",
+                        "\"DELETE /v1/tokens/-\" 404 ",
+                        "\"DELETE /v1/tokens/ana\" 200 ",
                         " - \"GET /v1/snapshot\" 401 ")
                     .doesNotContain(secret, "private"));
   }

@@ -40,6 +40,7 @@ class NettyTransportTest {
   private final CountDownLatch release = new CountDownLatch(1);
   private final AtomicReference<Deadline> held = new AtomicReference<>();
   private Path secrets;
+  private Authority authority;
   private Address address;
   private NettyTransport server;
   private NettyTransport caller;
@@ -47,7 +48,8 @@ class NettyTransportTest {
   @BeforeEach
   void start() throws IOException {
     secrets = folder.resolve("secrets");
-    Authority.create("one").issue("n0", "127.0.0.1", secrets);
+    authority = Authority.create("one");
+    authority.issue("n0", "127.0.0.1", secrets);
     try (ServerSocket free = listener()) {
       address = new Address("127.0.0.1", free.getLocalPort(), "n0");
     }
@@ -198,6 +200,20 @@ class NettyTransportTest {
     release.countDown();
 
     assertThat(call.join()).isEmpty();
+  }
+
+  @Test
+  void anOpenLinkEndsWhenItsPeersCertificateExpires() throws IOException {
+    Path brief = folder.resolve("brief");
+    authority.issue("n1", "127.0.0.1", brief);
+    authority.certify("n1", "127.0.0.1", brief, Duration.ofSeconds(15));
+    NettyTransport expiring = transport("one", brief, 1_000);
+    assertThat(call(expiring, "echo", HELLO).join()).isEqualTo(HELLO);
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> call(expiring, "echo", HELLO).handle((_, failure) -> failure != null).join());
+    assertThat(refusalOf(call(expiring, "echo", HELLO))).hasMessageContaining("cannot reach");
   }
 
   @Test

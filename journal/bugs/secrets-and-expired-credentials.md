@@ -1,0 +1,15 @@
+# A secret in the access log, an open folder, and credentials that outlived their end
+
+**Found by** an independent test of the operator's tools. The project's own records had the revoked token.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A secret that was given to `token revoke` in place of a name was logged. | The log has each path. | A token's name is logged only if the request succeeded. | `AccessLogTest` |
+| `ca.key` lay in a folder of mode 755. | Only an empty folder was made private. | Any is, and a shared one such as `/tmp` is refused. | `ConfigureTest.aFolderThatHasOtherFilesIsMadePrivateToo` |
+| A node with an expired certificate went on answering. | TLS checks it only in the handshake. | A link closes when its peer's certificate expires. A voter also stops, since Ratis keeps its own connections. | `NettyTransportTest.anOpenLinkEndsWhenItsPeersCertificateExpires`, `CertificateWatchTest` |
+| A revoked token read the metrics of a node that had been paused during the revocation, once most voters had stopped. | With most voters stopped, a node goes by the tokens that it last heard of. | **Open.** | `MonitorTokenTest`, expected to fail |
+
+**The open one.** Two fixes were weighed, and neither built. Asking the voters that still run for a newer view fails when those that saw the revocation are the ones that stopped. Trusting tokens only on a node that was in touch until the
+voters stopped is whole, but needs every node to watch the voters. It also blinds monitoring when voters hang before they die.
+
+**Cost.** All certificates from one `configure` end together, so a cluster whose alert was ignored stops at that moment, and not at its next restart.
