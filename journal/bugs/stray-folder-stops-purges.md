@@ -8,6 +8,8 @@
 
 **Fix.** It counts the folders that it makes: replicas, `incoming` and `restoring`. A copy that an operator keeps there under another name is like a copy anywhere else, which no erasure reaches.
 
+**Failed try.** The first fix took any name like `2027-10` for a replica's, as an independent test of it showed. The number must be one of the cluster's groups. The same test saw a stray `0-1.tar` deleted with its group's old folders, which no longer happens.
+
 **Also checked.** The log's folder goes by the names of blocks, and passes over anything else.
 
 **Cost.** None.

@@ -46,7 +46,8 @@ final class CleanMark {
     long bootBefore = boot.get();
     List<Replica> open = placed.stream().flatMap(group -> replicas.find(group).stream()).toList();
     long through = 0;
-    if (open.size() == placed.size() && folders.countDurably() == open.size()) {
+    if (open.size() == placed.size()
+        && folders.countDurably(node.host().config().sharding().groups()) == open.size()) {
       through = Long.MAX_VALUE;
       for (Replica replica : open) {
         through = Math.min(through, replica.store().use(Store::cleanThrough));

@@ -50,14 +50,15 @@ public final class ReplicaFolders {
 
   /// How many folders there are that the node made, of any kind. A power loss cannot bring back one
   /// that is not counted. Other entries, such as a volume's `lost+found`, are not its to purge.
-  int countDurably() throws IOException {
+  int countDurably(int groups) throws IOException {
     disk.createFolder(root);
     disk.sync(root);
-    return (int) disk.list(root).stream().filter(this::isOwn).count();
+    return (int) disk.list(root).stream().filter(name -> isOwn(name, groups)).count();
   }
 
-  private boolean isOwn(String name) {
-    return NAME.matcher(name).matches()
+  private boolean isOwn(String name, int groups) {
+    var parts = NAME.matcher(name);
+    return (parts.matches() && Integer.parseInt(parts.group(1)) < groups)
         || List.of(staging(), restoring()).contains(root.resolve(name));
   }
 
@@ -91,7 +92,9 @@ public final class ReplicaFolders {
   void delete(int group, Optional<Path> keep) throws IOException {
     for (String name : disk.list(root)) {
       Path folder = root.resolve(name);
-      if (name.startsWith(group + "-") && !keep.equals(Optional.of(folder))) {
+      if (name.startsWith(group + "-")
+          && NAME.matcher(name).matches()
+          && !keep.equals(Optional.of(folder))) {
         // Moved aside first, so that a crash cannot leave a part that looks like a replica.
         clearStage();
         disk.rename(folder, staging());

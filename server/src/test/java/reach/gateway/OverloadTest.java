@@ -21,6 +21,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.eclipse.jetty.server.handler.GracefulHandler;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import reach.admission.HeapShares;
 
@@ -32,6 +33,12 @@ class OverloadTest extends WithGateway {
   private static final String SMALL_BATCH = "segment,household\na,1\n";
 
   private final CompletableFuture<Void> released = new CompletableFuture<>();
+
+  /// The gateway's own first request is counted for a moment after its answer.
+  @BeforeEach
+  void awaitIdle() {
+    await().atMost(PATIENCE).until(() -> requestsInProgress() == 0);
+  }
 
   @AfterEach
   void release() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.apache.commons.io.function.Uncheck;
@@ -58,8 +59,9 @@ class CorrectionsTest {
           cluster.onGateway(
               _ -> {
                 for (SimNode node : cluster.holders(0)) {
-                  Uncheck.run(
-                      () -> node.host.disk().createFolder(SimNode.SHARDS.resolve("lost+found")));
+                  for (String stray : List.of("lost+found", "2027-10")) {
+                    Uncheck.run(() -> node.host.disk().createFolder(SimNode.SHARDS.resolve(stray)));
+                  }
                 }
                 return true;
               });
