@@ -31,6 +31,7 @@ import reach.catalog.recovery.history.IncarnationTracker;
 import reach.catalog.recovery.history.LossRecorder;
 import reach.catalog.recovery.history.PendingForks;
 import reach.catalog.voter.LatencyMonitor;
+import reach.catalog.voter.LinkProbe;
 import reach.catalog.voter.Voter;
 import reach.catalog.voter.VoterSettings;
 import reach.cluster.Credentials;
@@ -102,6 +103,7 @@ public final class Node implements AutoCloseable {
     // Only recovery calls across incarnations of the catalog. Every role uses the fenced `host`.
     Host unfenced = Host.of(config, network, meters);
     Broadcast.relay(unfenced);
+    LinkProbe.serve(unfenced);
     IncarnationTracker tracker =
         own(
             IncarnationTracker.start(
@@ -115,6 +117,8 @@ public final class Node implements AutoCloseable {
     var routes = new Routes(config.sharding(), manifest, host.hedger(), config.self().name());
     if (config.self().has(Role.SHARD)) {
       Hub.serve(routes);
+    } else if (config.self().has(Role.GATEWAY)) {
+      own(routes.serveSelf());
     }
 
     tracker.serveMarks(manifest);
@@ -158,7 +162,8 @@ public final class Node implements AutoCloseable {
     Transport clients = coordinator.clientTransport();
     voter.start(clients);
     coordinator.start();
-    LatencyMonitor latency = own(LatencyMonitor.start(unfenced, voter, manifest::gateways));
+    LatencyMonitor latency =
+        own(LatencyMonitor.start(unfenced, voter, role -> manifest.layout().ring(role)));
     own(
         Controller.start(
             unfenced.with(clients), manifest, machine, voter::isLeader, latency::warnings));
@@ -189,7 +194,10 @@ public final class Node implements AutoCloseable {
     // A missing group holds up every solver, so lag counts against health and not readiness.
     Supplier<Duration> lag = () -> solver.lag(manifest.progress().snapshot());
     BooleanSupplier healthy =
-        () -> lag.get().compareTo(MAX_SOLVER_LAG) < 0 && othersReady.getAsBoolean();
+        () ->
+            lag.get().compareTo(MAX_SOLVER_LAG) < 0
+                && othersReady.getAsBoolean()
+                && manifest.lostQuorum().isEmpty();
     Gauge.builder("reach.sizes.lag.seconds", () -> lag.get().toMillis() / 1e3)
         .description("How long this gateway has known of a snapshot that its sizes lack")
         .register(meters);
@@ -241,6 +249,10 @@ public final class Node implements AutoCloseable {
         return Optional.of(
             "this node has not heard from the catalog's leader for %d s. `reach status` names the voters that are down."
                 .formatted(manifest.leaderSilence().toSeconds()));
+      }
+      Optional<String> lostQuorum = manifest.lostQuorum();
+      if (lostQuorum.isPresent()) {
+        return lostQuorum;
       }
       if (storage.agent().hasFailingDisk()) {
         return Optional.of("this node's disk is full, fails or hangs");

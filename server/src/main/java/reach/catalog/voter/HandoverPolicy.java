@@ -7,6 +7,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntBinaryOperator;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +20,14 @@ import reach.base.Clock;
 /// A voter is slow if its best of the last few samples is much worse than another's worst. If the
 /// lead itself makes a voter slow, the next leader is slow from the start. So after a handover a
 /// leader waits for long, unless it has first been quick in office.
+///
+/// A voter that is cut off, by its [Links], counts as slow too. The cluster may be down for as long
+/// as it leads, so its wait is short.
 final class HandoverPolicy {
   static final int SAMPLES = 4;
   static final Duration PROVEN_AFTER = Duration.ofSeconds(30);
   static final Duration HOLD_DOWN = Duration.ofMinutes(5);
+  static final Duration CUT_OFF_HOLD_DOWN = Duration.ofSeconds(10);
 
   /// A voter that has taken no sample for this long was paused, or out of touch. The others then
   /// measured a time that it did not, and may have been slow only because it was missing.
@@ -28,26 +35,33 @@ final class HandoverPolicy {
 
   /// What a voter tells the others.
   ///
-  /// @param votersReached how many of the others answered its last round
-  /// @param worst of its last samples, if it has enough and they had no gap
+  /// @param votersReached the others that answered its last round
+  /// @param worst of its last samples, if it has enough, they had no gap and it is not cut off
+  /// @param fewest of its last samples, if it has enough and they had no gap
   /// @param slowness why it is slow, if it is
   /// @param handover its own, within the last [#HOLD_DOWN]
   record Report(
       String voter,
-      int votersReached,
+      List<String> votersReached,
       @Nullable Latency worst,
+      @Nullable Links fewest,
       @Nullable String slowness,
       @Nullable Handover handover) {}
 
   record Handover(long secondsAgo, String cause) {}
 
+  /// One round's measurements.
+  record Sample(Latency latency, Links links) {}
+
   private final String self;
   private final int voters;
   private final Clock clock;
-  private final Deque<Latency> samples = new ArrayDeque<>();
+  private final Deque<Sample> samples = new ArrayDeque<>();
   private List<Report> others = List.of();
   private Optional<String> slowness = Optional.empty();
-  private int votersReached;
+  private Optional<String> cutOff = Optional.empty();
+  private List<String> votersReached = List.of();
+  private long linkedNanos;
   private boolean proven;
   private long quickSinceNanos;
   private long sampleNanos;
@@ -65,14 +79,16 @@ final class HandoverPolicy {
     this.clock = clock;
     quickSinceNanos = clock.nanos();
     sampleNanos = quickSinceNanos;
+    linkedNanos = quickSinceNanos;
     heldUntilNanos = quickSinceNanos;
   }
 
   /// Takes one round's results, and says whether this voter must hand over now.
   ///
-  /// @param reached how many other voters answered at all
+  /// @param reached the other voters that answered at all
   /// @param heard from those of them that have caught up
-  synchronized boolean update(Latency sample, int reached, List<Report> heard, boolean leads) {
+  synchronized boolean update(
+      Sample sample, List<String> reached, List<Report> heard, boolean leads) {
     others = heard;
     votersReached = reached;
     samplesSinceGap = isInGap() ? 1 : Math.min(SAMPLES, samplesSinceGap + 1);
@@ -81,14 +97,21 @@ final class HandoverPolicy {
     if (samples.size() > SAMPLES) {
       samples.removeFirst();
     }
-    slowness = findSlowness();
+    cutOff = findCutOff();
+    slowness = cutOff.or(this::findSlowness);
+    if (!leads || cutOff.isEmpty()) {
+      linkedNanos = clock.nanos();
+    }
     if (!leads || slowness.isPresent()) {
       quickSinceNanos = clock.nanos();
     }
     proven = leads && (proven || since(quickSinceNanos).compareTo(PROVEN_AFTER) >= 0);
-    boolean othersCanElect = heard.stream().anyMatch(other -> other.votersReached > voters / 2);
+    boolean othersCanElect = heard.stream().anyMatch(this::canBeElected);
     reports().map(Report::handover).filter(Objects::nonNull).forEach(this::holdDownAfter);
-    boolean heldDown = !proven && since(heldUntilNanos).isNegative();
+    boolean heldDown =
+        !proven
+            && since(heldUntilNanos).isNegative()
+            && since(linkedNanos).compareTo(CUT_OFF_HOLD_DOWN) < 0;
     if (!leads || slowness.isEmpty() || !othersCanElect || heldDown) {
       return false;
     }
@@ -100,10 +123,12 @@ final class HandoverPolicy {
 
   synchronized Report report() {
     Duration age = since(handoverNanos);
+    boolean steady = samplesSinceGap >= SAMPLES && !isInGap();
     return new Report(
         self,
         votersReached,
-        samplesSinceGap < SAMPLES || isInGap() ? null : extreme(Math::max).orElse(null),
+        steady && cutOff.isEmpty() ? latency(Math::max).orElse(null) : null,
+        steady ? links(Math::min).orElse(null) : null,
         slowness.orElse(null),
         handoverCause != null && age.compareTo(HOLD_DOWN) < 0
             ? new Handover(age.toSeconds(), handoverCause)
@@ -126,6 +151,11 @@ final class HandoverPolicy {
     return List.copyOf(lines);
   }
 
+  /// Whether another voter reaches a majority without this one.
+  private boolean canBeElected(Report other) {
+    return other.votersReached.stream().filter(voter -> !voter.equals(self)).count() >= voters / 2;
+  }
+
   private boolean isInGap() {
     return since(sampleNanos).compareTo(LONGEST_GAP) > 0;
   }
@@ -140,22 +170,35 @@ final class HandoverPolicy {
   }
 
   private Optional<String> findSlowness() {
-    return extreme(Math::min)
-        .flatMap(
-            best ->
-                others.stream()
-                    .flatMap(
-                        other ->
-                            other.worst == null
-                                ? Stream.<String>empty()
-                                : best.slowBeside(other.voter, other.worst).stream())
-                    .findFirst());
+    return latency(Math::min).flatMap(best -> besideOthers(Report::worst, best::slowBeside));
   }
 
-  private Optional<Latency> extreme(LongBinaryOperator pick) {
-    return samples.size() < SAMPLES
-        ? Optional.empty()
-        : samples.stream().reduce((a, b) -> a.combine(b, pick));
+  private Optional<String> findCutOff() {
+    return links(Math::max).flatMap(most -> besideOthers(Report::fewest, most::cutOffBeside));
+  }
+
+  /// The first finding from comparing with a figure of each other voter that has it.
+  private <T> Optional<String> besideOthers(
+      Function<Report, @Nullable T> figure, BiFunction<String, T, Optional<String>> compare) {
+    return others.stream()
+        .flatMap(
+            other ->
+                Optional.ofNullable(figure.apply(other))
+                    .flatMap(theirs -> compare.apply(other.voter, theirs))
+                    .stream())
+        .findFirst();
+  }
+
+  private Optional<Latency> latency(LongBinaryOperator pick) {
+    return enoughSamples().map(Sample::latency).reduce((a, b) -> a.combine(b, pick));
+  }
+
+  private Optional<Links> links(IntBinaryOperator pick) {
+    return enoughSamples().map(Sample::links).reduce((a, b) -> a.combine(b, pick));
+  }
+
+  private Stream<Sample> enoughSamples() {
+    return samples.size() < SAMPLES ? Stream.empty() : samples.stream();
   }
 
   private Duration since(long nanos) {

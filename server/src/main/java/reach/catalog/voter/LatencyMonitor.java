@@ -11,7 +11,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.commons.io.function.IORunnable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,13 +22,15 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.voter.HandoverPolicy.Report;
 import reach.cluster.Member;
+import reach.cluster.Role;
 import reach.rpc.Transport;
 import reach.runtime.Host;
 import reach.runtime.Loop;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
-/// Measures a voter's [Latency] once a second, and keeps a slow voter from leading.
+/// Measures a voter's [Latency] and [Links] once a second, and keeps a slow or cut-off voter from
+/// leading.
 ///
 /// A slow leader steps down, and slow voters do not stand in the first seconds of that election.
 /// Both only delay or repeat elections, so a wrong measurement cannot harm Raft's safety.
@@ -43,29 +47,31 @@ public final class LatencyMonitor implements AutoCloseable {
 
   private final Host host;
   private final Voter voter;
-  private final Supplier<List<Member>> gateways;
+  private final Function<Role, List<Member>> ring;
+  private final LinkProbe links;
   private final HandoverPolicy policy;
   private final FileChannel probe;
   private final Executor diskThread;
   private final Loop loop;
   private CompletableFuture<?> syncing = CompletableFuture.completedFuture(null);
 
-  private LatencyMonitor(Host host, Voter voter, Supplier<List<Member>> gateways)
+  private LatencyMonitor(Host host, Voter voter, Function<Role, List<Member>> ring)
       throws IOException {
     probe = FileChannel.open(host.config().data().resolve("probe"), CREATE, WRITE, DELETE_ON_CLOSE);
     this.host = host;
     this.voter = voter;
-    this.gateways = gateways;
+    this.ring = ring;
+    links = new LinkProbe(host, ring);
     policy =
         new HandoverPolicy(host.name(), host.config().voters().size(), host.scheduler().clock());
     diskThread = host.scheduler().pool("disk-probe", 1);
     loop = new Loop(host.scheduler(), "latency-monitor");
   }
 
-  /// @param gateways in the same order on every voter
-  public static LatencyMonitor start(Host host, Voter voter, Supplier<List<Member>> gateways)
+  /// @param ring a role's nodes, in the same order on every voter
+  public static LatencyMonitor start(Host host, Voter voter, Function<Role, List<Member>> ring)
       throws IOException {
-    var monitor = new LatencyMonitor(host, voter, gateways);
+    var monitor = new LatencyMonitor(host, voter, ring);
     host.transport().serve(METHOD, (_, _) -> monitor.answer());
     host.transport()
         .serve(
@@ -100,9 +106,13 @@ public final class LatencyMonitor implements AutoCloseable {
         host.config().voters().stream().filter(v -> !v.name().equals(host.name())).toList();
     var reports = others.stream().map(other -> call(other, METHOD, end)).toList();
     var toVoters = ping(others, end);
-    Latency sample = measure(toVoters, end);
-    int reached =
-        (int) toVoters.stream().filter(ping -> millis(ping, end) < PERIOD.toMillis()).count();
+    Supplier<Links> linked = links.begin(end);
+    var sample = new HandoverPolicy.Sample(measure(toVoters, end), linked.get());
+    List<String> reached =
+        IntStream.range(0, others.size())
+            .filter(i -> millis(toVoters.get(i), end) < PERIOD.toMillis())
+            .mapToObj(i -> others.get(i).name())
+            .toList();
     reports.forEach(call -> host.scheduler().await(call, end));
     List<Report> heard =
         reports.stream()
@@ -130,7 +140,7 @@ public final class LatencyMonitor implements AutoCloseable {
 
   private Latency measure(List<CompletableFuture<Long>> toVoters, Deadline end) {
     var disk = timed(this::sync);
-    var toGateways = ping(gateways.get().stream().limit(GATEWAYS_ASKED).toList(), end);
+    var toGateways = ping(ring.apply(Role.GATEWAY).stream().limit(GATEWAYS_ASKED).toList(), end);
     long[] voterMillis = toVoters.stream().mapToLong(t -> millis(t, end)).sorted().toArray();
     return new Latency(
         millis(disk, end),

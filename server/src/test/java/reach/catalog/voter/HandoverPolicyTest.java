@@ -6,12 +6,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reach.catalog.voter.HandoverPolicy.Report;
+import reach.cluster.Member;
+import reach.cluster.Role;
 
 /// Five voters' policies, a second at a time. A handover goes to the next voter.
 class HandoverPolicyTest {
@@ -19,11 +23,16 @@ class HandoverPolicyTest {
   private static final Latency SLOW = new Latency(450, 1, 1);
   private static final long SEED = 5;
 
+  /// The voters, and three log nodes.
+  private static final List<String> NAMES = IntStream.range(0, 8).mapToObj(i -> "n" + i).toList();
+
   private long nanos;
   private int leader;
   private int answering = 5;
-  private final List<HandoverPolicy> voters =
-      IntStream.range(0, 5).mapToObj(i -> new HandoverPolicy("n" + i, 5, () -> nanos)).toList();
+  private List<HandoverPolicy> voters = policies(5);
+
+  /// Whether one node cannot call another.
+  private BiPredicate<Integer, Integer> blocked = (_, _) -> false;
 
   @ParameterizedTest
   @CsvSource({"450,1,1,its disk", "3,300,300,the voters", "3,1,1000,the gateways"})
@@ -96,6 +105,64 @@ class HandoverPolicyTest {
     assertThat(run(280, voter -> voter == leader ? SLOW : QUICK)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aLeaderThatCannotBeCalledHandsOver(int count) {
+    voters = policies(count);
+    answering = count;
+    assertThat(run(10, _ -> QUICK)).isEmpty();
+    blocked = (_, to) -> to == 0;
+    assertThat(run(600, _ -> QUICK)).containsExactly(HandoverPolicy.SAMPLES);
+  }
+
+  @Test
+  void aLeaderThatIsCutOffFromTheLogNodesHandsOverAndSaysWhy() {
+    assertThat(run(10, _ -> QUICK)).isEmpty();
+    blocked = (from, to) -> from == 0 && to >= 5;
+    assertThat(run(60, _ -> QUICK)).containsExactly(HandoverPolicy.SAMPLES);
+    assertThat(voters.get(leader).warnings())
+        .anySatisfy(line -> assertThat(line).startsWith("n0 handed over").contains("0 log nodes"));
+  }
+
+  @Test
+  void aRecentHandoverHoldsACutOffLeaderDownOnlyBriefly() {
+    assertThat(run(10, voter -> voter == 0 ? SLOW : QUICK)).hasSize(1);
+    blocked = (_, to) -> to == 1;
+    assertThat(run(15, _ -> QUICK)).hasSize(1);
+  }
+
+  @Test
+  void deadNodesAndASingleBrokenLinkMoveNoLead() {
+    blocked = (_, to) -> to >= 5;
+    assertThat(run(60, _ -> QUICK)).isEmpty();
+    blocked = (from, to) -> from == 0 && to == 5;
+    assertThat(run(60, _ -> QUICK)).isEmpty();
+  }
+
+  @Test
+  void aCutOffVoterIsNoStandardForASlowLeader() {
+    blocked = (from, to) -> from == 4 && to >= 5;
+    assertThat(run(10, _ -> QUICK)).isEmpty();
+    assertThat(run(60, voter -> voter == 4 ? QUICK : SLOW)).isEmpty();
+  }
+
+  private List<HandoverPolicy> policies(int count) {
+    return NAMES.stream()
+        .limit(count)
+        .map(name -> new HandoverPolicy(name, count, () -> nanos))
+        .toList();
+  }
+
+  private Links linksOf(int voter) {
+    return Links.to(
+        IntStream.range(0, NAMES.size())
+            .filter(i -> i < answering || i >= 5)
+            .filter(i -> i == voter || !(blocked.test(voter, i) || blocked.test(i, voter)))
+            .mapToObj(
+                i -> new Member("n" + i, List.of(i < 5 ? Role.CATALOG : Role.LOG), "d", "h", 1))
+            .toList());
+  }
+
   /// Returns the seconds, from 1, at which a leader handed over.
   private List<Integer> run(int seconds, IntFunction<Latency> latency) {
     List<Integer> handovers = new ArrayList<>();
@@ -105,8 +172,12 @@ class HandoverPolicyTest {
       boolean handedOver = false;
       for (int i = 0; i < answering; i++) {
         List<Report> heard = new ArrayList<>(reports);
+        int self = i;
         heard.remove(i);
-        handedOver |= voters.get(i).update(latency.apply(i), heard.size(), heard, i == leader);
+        heard.removeIf(report -> blocked.test(self, NAMES.indexOf(report.voter())));
+        var sample = new HandoverPolicy.Sample(latency.apply(i), linksOf(i));
+        List<String> reached = heard.stream().map(Report::voter).toList();
+        handedOver |= voters.get(i).update(sample, reached, heard, i == leader);
       }
       if (handedOver) {
         handovers.add(second);
