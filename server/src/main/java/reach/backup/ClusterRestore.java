@@ -107,7 +107,7 @@ final class ClusterRestore {
             new Command.BeginRestore(
                 manifest.layout().view().version(),
                 backup.id(),
-                backup.snapshot(),
+                Restore.scatter(backup.snapshot(), node.host().scheduler().randomLong()),
                 backup.specNumber(),
                 backup.spec().upgraded()));
     return state();

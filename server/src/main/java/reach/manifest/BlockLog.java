@@ -1,5 +1,6 @@
 package reach.manifest;
 
+import java.util.Collections;
 import static reach.base.Checks.invariant;
 import static reach.base.Checks.require;
 import static reach.manifest.BlockId.COMMIT_WINDOW_MILLIS;
@@ -34,6 +35,9 @@ final class BlockLog {
 
   /// Bounds the catalog's memory while a dead replica pins the log.
   static final int MAX_BLOCKS = 500_000;
+
+  /// Replicas cannot leap, so each number that is skipped is an empty snapshot for them to apply.
+  static final int SKIPPED_AFTER_LOSS = 100_000;
 
   private record Committed(long snapshot, int checksum) {}
 
@@ -96,6 +100,15 @@ final class BlockLog {
   long appendEmpty() {
     append(Block.EMPTY);
     return snapshot();
+  }
+
+  /// Uses up the numbers that lost commits may have had, unless that has only just been done.
+  void skipLost() {
+    if (blocks.size() < SKIPPED_AFTER_LOSS
+        || blocks.subList(blocks.size() - SKIPPED_AFTER_LOSS, blocks.size()).stream()
+            .anyMatch(Block::addsPairs)) {
+      blocks.addAll(Collections.nCopies(SKIPPED_AFTER_LOSS, Block.EMPTY));
+    }
   }
 
   private void append(Block block) {

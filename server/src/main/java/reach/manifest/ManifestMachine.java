@@ -229,8 +229,10 @@ public final class ManifestMachine implements StateMachine {
         timeline = timeline.from(log.snapshot(), newestSpec());
       }
       case Command.Found(String id, var spec) -> found(id, spec);
-      case Command.RecordLoss(long era) -> change(ViewChanges.recordLoss(layout.view(), era));
-      case Command.Fork(String id) -> history = found(id, null).fork(id, log.snapshot());
+      case Command.RecordLoss(long era) ->
+          renaming(strict, () -> change(ViewChanges.recordLoss(layout.view(), era)));
+      case Command.Fork(String id) ->
+          renaming(strict, () -> history = found(id, null).fork(id, log.snapshot()));
     }
     return Result.NONE;
   }
@@ -321,6 +323,21 @@ public final class ManifestMachine implements StateMachine {
     log.restartAt(origin);
     timeline = timeline.from(origin, new ActiveSpec(begin.specNumber(), origin, begin.spec()));
     change(layout.view().withRestore(restore));
+  }
+
+  /// Records a loss. If that is news, it ends every pin, also those that name no cluster. An empty
+  /// cluster stays at snapshot 0.
+  private void renaming(boolean strict, Runnable record) {
+    Optional<String> before = clusterName();
+    record.run();
+    if (strict && log.snapshot() > 0 && !clusterName().equals(before)) {
+      log.skipLost();
+      timeline = timeline.from(log.snapshot(), newestSpec());
+    }
+  }
+
+  private Optional<String> clusterName() {
+    return history().map(known -> layout.view().clusterName(known.id()));
   }
 
   private Restore restoreAt(long origin) {

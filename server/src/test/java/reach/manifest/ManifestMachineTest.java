@@ -252,9 +252,9 @@ class ManifestMachineTest {
     apply(new Command.Fork("c"));
     var restored = fresh();
     restored.restore(machine.save());
+    var second = new History.Ancestor("c", 2 + BlockLog.SKIPPED_AFTER_LOSS);
     assertThat(restored.history())
-        .contains(
-            new History("d", List.of(new History.Ancestor("a", 1), new History.Ancestor("c", 2))));
+        .contains(new History("d", List.of(new History.Ancestor("a", 1), second)));
     restored.restore(fresh().save());
     assertThat(restored.history()).isEmpty();
   }

@@ -76,7 +76,11 @@ class DataEngineersWeekIT extends WithModel {
     refreshAndApplyDeltas(events);
     assertMatchesModel();
     assertThat(run("restore", "--from", place).err()).contains("the cluster is not empty");
-    assertThat(run("backup", "--to", place).succeeded()).startsWith("Saved snapshot 10995116");
+    try (ReachClient client = client()) {
+      long newest = client.snapshot();
+      assertThat(newest).isGreaterThan(1L << 40);
+      assertThat(run("backup", "--to", place).succeeded()).startsWith("Saved snapshot " + newest);
+    }
   }
 
   /// The files still name households that have opted out, as vendors' files do.

@@ -140,7 +140,8 @@ public final class HistoryCoordinator implements AutoCloseable {
     if (!voter.ready()) {
       return Timing.URGENT_PERIOD;
     }
-    losses.settle(voter.lineage(), command -> leads() && commit(command));
+    // A fork comes first, since it must name the last snapshot from before any were skipped.
+    losses.settle(voter.lineage(), command -> leads() && forks.isEmpty() && commit(command));
     announceEra();
     makeWayIfLeftBehind();
     return machine.history().isEmpty() && survivor == null
