@@ -124,7 +124,7 @@ final class BlockCommitter {
   }
 
   private List<String> storeOnce(byte[] block, Deadline deadline) {
-    Layout layout = manifest.layout();
+    Layout layout = manifest.currentLayout(deadline);
     int copies = layout.copies(Role.LOG);
     Duration delay = LogNode.hedgeDelay(block.length);
     // In a bulk load, large blocks queue for seconds. Copying or resending them then would

@@ -1,6 +1,5 @@
 package reach.manifest;
 
-import java.util.Collections;
 import static reach.base.Checks.invariant;
 import static reach.base.Checks.require;
 import static reach.manifest.BlockId.COMMIT_WINDOW_MILLIS;
@@ -8,6 +7,7 @@ import static reach.manifest.BlockId.COMMIT_WINDOW_MILLIS;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

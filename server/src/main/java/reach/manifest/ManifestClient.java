@@ -360,6 +360,15 @@ public final class ManifestClient implements ManifestReader {
     return layout;
   }
 
+  /// The layout, read from the catalog first if this node has never had one from it, or has been
+  /// told of a newer. The founders alone may be too few to count a block's copies by.
+  public Layout currentLayout(Deadline deadline) {
+    if (!hadOutcome || layoutIsOld()) {
+      head(deadline);
+    }
+    return layout;
+  }
+
   /// The newest progress heard of.
   public Progress progress() {
     return progress;

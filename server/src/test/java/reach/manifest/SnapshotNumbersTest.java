@@ -1,10 +1,10 @@
 package reach.manifest;
 
-import java.util.HashSet;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.runtime.Versioned;
@@ -60,7 +60,8 @@ class SnapshotNumbersTest {
 
   @Test
   @ExpectedToFail(
-      value = "after a loss of over 100,000 snapshots, the numbers of the later ones are used again",
+      value =
+          "after a loss of over 100,000 snapshots, the numbers of the later ones are used again",
       withExceptions = AssertionError.class)
   void noNumberIsUsedAgainHoweverManySnapshotsWereLost() {
     ManifestMachine machine = founded("first");
