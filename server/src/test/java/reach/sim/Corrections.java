@@ -159,6 +159,9 @@ final class Corrections implements Invariant {
 
   private void checkPurged(SimNode node, long erasure) {
     for (Path file : node.volume.files(SimNode.LOG).keySet()) {
+      if (file.getFileName().toString().equals("log.probe")) {
+        continue;
+      }
       BlockId block = BlockId.parse(file.getFileName().toString().substring(0, 32)).orElseThrow();
       check(
           block.bornMillis() > committedAtMillis.get(erasure),
