@@ -8,6 +8,8 @@
 
 **Fix.** A node has one `DeputyTrust`. The long patience ends with the catalog's first answer, and when one kind of call gives up, all do. A log node then polls the leader, and tries the deputies with a look-up every 5 s. An idle poll would not do for that, since a deputy that is cut off answers it. Deputies that answer no ping are not asked at all.
 
+**Failed tries.** With only that, the first count still came 24 s after the deputies were killed. They were also the three log nodes that the replicas ask, and a replica left those only on the leader's word, which comes through the deputies. It goes by its own pings too.
+
 **The same mistake elsewhere.** Commits, new names and the calls at a start each waited in turn. They share the trust.
 
 **What is left.** Deputies that are cut off from the voters cost a gateway 20 s, and then the log nodes about as long, since each finds out only when it has work.

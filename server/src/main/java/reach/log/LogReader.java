@@ -3,10 +3,13 @@ package reach.log;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import reach.base.Deadline;
 import reach.base.Refusal;
+import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.ManifestClient;
 import reach.runtime.Host;
@@ -75,7 +78,7 @@ public final class LogReader {
   }
 
   private SliceReply poll(int group, long after, int skip, int limit) {
-    var ring = manifest.layout().ringFrom(Role.LOG, bands.bandOf(group), bands.count());
+    List<Member> servers = serversOf(group);
     // On a slow link, a hedge only sends the same bytes over it again.
     Duration delay = limit < SliceServer.BAND_BYTES ? Timing.MAX_HEDGE_DELAY : HEDGE_DELAY;
     var poll =
@@ -85,9 +88,23 @@ public final class LogReader {
             manifest.newest(),
             wanted -> Versioned.write(new Request(group, after, wanted, skip, limit)),
             delay);
-    return SliceReply.fromBytes(
-        host.hedger()
-            .awaitPoll(manifest.silentLast(ring).stream().limit(CANDIDATES).toList(), poll));
+    try {
+      return SliceReply.fromBytes(host.hedger().awaitPoll(servers, poll));
+    } catch (Refusal refusal) {
+      servers.forEach(server -> host.hedger().pingRarely(server.rpc()));
+      throw refusal;
+    }
+  }
+
+  /// The leader's word on silent nodes is not enough: it may reach them, or come through them.
+  private List<Member> serversOf(int group) {
+    var ring = manifest.layout().ringFrom(Role.LOG, bands.bandOf(group), bands.count());
+    List<Member> unreachable = ring.stream().filter(host.hedger()::isUnreachable).toList();
+    unreachable.forEach(server -> host.hedger().pingRarely(server.rpc()));
+    return manifest.silentLast(ring).stream()
+        .sorted(Comparator.comparing(unreachable::contains))
+        .limit(CANDIDATES)
+        .toList();
   }
 
   private static byte[] joined(byte[] start, byte[] rest) {

@@ -5,9 +5,11 @@ import static reach.sim.ScenarioTest.play;
 
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.cluster.Member;
+import reach.cluster.Role;
 import reach.manifest.BlockPage;
 import reach.runtime.Deputies;
 import reach.runtime.Versioned;
@@ -58,6 +60,29 @@ class DeputiesGoneTest {
           assertThat(cluster.network.calls(BlockPage.DEPUTY_POLL_METHOD) - polls)
               .as("idle polls of four log nodes")
               .isGreaterThanOrEqualTo(16);
+          cluster.clients.busy = true;
+        });
+  }
+
+  /// The deputies also relay the heartbeats, so the leader is slow to say which nodes are silent.
+  @Test
+  void aReplicaLeavesThreeDeadLogNodesWithoutTheLeadersWord() {
+    play(
+        LARGE,
+        cluster -> {
+          cluster.clients.busy = false;
+          SimNode replica = cluster.holders(0).getFirst();
+          List<Member> ring = replica.manifest.layout().ring(Role.LOG);
+          // Only this node is cut off, so the leader never calls those three silent.
+          ring.subList(0, 3).stream()
+              .map(Member::name)
+              .forEach(log -> cluster.network.cut(replica.toString(), log));
+          cluster.passSeconds(3);
+          long last = cluster.onGateway(cluster.clients::ingest);
+          cluster.passSeconds(10);
+          var report = cluster.on(replica, node -> node.roles.shards().orElseThrow().report());
+          assertThat(report.claim(0).orElseThrow().applied()).isEqualTo(last);
+          cluster.network.heal();
           cluster.clients.busy = true;
         });
   }
