@@ -103,15 +103,24 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
     long snapshot = needed.after();
     for (Block block : needed.blocks()) {
       snapshot++;
-      if (block.addsPairs() && block.holders().stream().noneMatch(this::keepsItsBlocks)) {
+      long at = snapshot;
+      if (block.addsPairs() && block.holders().stream().noneMatch(node -> keeps(node, at))) {
         return Optional.of(withoutBlock(snapshot, block));
       }
     }
     return Optional.empty();
   }
 
-  private boolean keepsItsBlocks(String node) {
-    return observation.hasAllBlocks(node) || (shownBefore && observation.log(node).isEmpty());
+  /// A node that is being given further blocks lacks those, and still has its others. What its
+  /// report leaves open is presumed as for a silent node.
+  private boolean keeps(String node, long snapshot) {
+    return observation
+        .log(node)
+        .map(
+            log ->
+                !log.lacking().contains(snapshot)
+                    && (shownBefore || log.missing() == log.lacking().size()))
+        .orElse(shownBefore);
   }
 
   private Optional<ShardReport.Claim> claim(String node, int group) {

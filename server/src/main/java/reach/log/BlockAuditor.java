@@ -7,6 +7,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +43,8 @@ final class BlockAuditor {
   /// The result of the last audit.
   ///
   /// @param epoch the manifest's at that audit; 0 before the first
-  record Findings(long epoch, int missing) {}
+  /// @param lacking the snapshots of the missing blocks, or of the first of them if they are many
+  record Findings(long epoch, int missing, Set<Long> lacking) {}
 
   private final Host host;
   private final ManifestClient manifest;
@@ -48,7 +52,7 @@ final class BlockAuditor {
   private final BlockFetcher fetcher;
   private final ArrayDeque<BlockId> toScrub = new ArrayDeque<>();
   private volatile long oldestMillis;
-  private volatile Findings findings = new Findings(0, 0);
+  private volatile Findings findings = new Findings(0, 0, Set.of());
 
   BlockAuditor(Host host, ManifestClient manifest, BlockFiles files, BlockFetcher fetcher) {
     this.host = host;
@@ -119,9 +123,13 @@ final class BlockAuditor {
 
   /// Blocks written since the inventory, or copied since the audit, are not missing.
   private int publish(Audit audit) {
-    long arrived =
-        audit.missing().stream().filter(missing -> files.isSound(missing.block().id())).count();
-    findings = new Findings(audit.epoch(), audit.missingCount() - (int) arrived);
+    Set<Long> lacking =
+        audit.missing().stream()
+            .filter(missing -> !files.isSound(missing.block().id()))
+            .map(Audit.Missing::snapshot)
+            .collect(Collectors.toCollection(TreeSet::new));
+    int arrived = audit.missing().size() - lacking.size();
+    findings = new Findings(audit.epoch(), audit.missingCount() - arrived, lacking);
     return findings.missing();
   }
 

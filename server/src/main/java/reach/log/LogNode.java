@@ -3,6 +3,7 @@ package reach.log;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import reach.base.Deadline;
 import reach.cluster.NodeConfig;
 import reach.manifest.ManifestClient;
@@ -25,7 +26,14 @@ public final class LogNode implements AutoCloseable {
   ///
   /// @param auditedEpoch the manifest's epoch when its files were last compared with it
   /// @param missing the blocks that it should keep and lacks a sound copy of
-  public record Report(long auditedEpoch, int missing, long bytes, boolean diskFailing) {}
+  /// @param lacking the snapshots of those blocks, as far as its last audit has listed them
+  public record Report(
+      long auditedEpoch, int missing, Set<Long> lacking, long bytes, boolean diskFailing) {
+    /// A report that lists none of the missing blocks.
+    public Report(long auditedEpoch, int missing, long bytes, boolean diskFailing) {
+      this(auditedEpoch, missing, Set.of(), bytes, diskFailing);
+    }
+  }
 
   private final ManifestClient manifest;
   private final BlockFiles files;
@@ -102,7 +110,8 @@ public final class LogNode implements AutoCloseable {
   public Report report() {
     BlockAuditor.Findings findings = auditor.findings();
     int missing = Math.max(findings.missing(), files.hasDamage() ? 1 : 0);
-    return new Report(findings.epoch(), missing, files.bytes(), probe.isFailing());
+    return new Report(
+        findings.epoch(), missing, findings.lacking(), files.bytes(), probe.isFailing());
   }
 
   /// This node has no file of a block that was born before this catalog time, and will take none.
