@@ -44,6 +44,12 @@ groups:
         annotations:
           summary: A data disk is over 90% full, or will be full within four hours.
 
+      - alert: ReachHouseholdsFilling
+        expr: reach_shard_households_share > 0.75
+        labels: {severity: warning}
+        annotations:
+          summary: Households take over 75% of a shard node's room for them. At 100%, no pairs can be added.
+
       # Voters that are silent, and not stopped, make issued tokens fail too.
       - alert: ReachNodeDown
         expr: up == 0 and on (job) last_over_time(reach_version[1d])

@@ -1,12 +1,17 @@
 package reach.admission;
 
+import reach.store.engine.SharedHeap;
+
 /// How a gateway's heap is divided. An eighth is left for the collector and everything else.
 public final class HeapShares {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /// All requests, their answers and the work on them. With the default heap it holds the longest
-  /// plan together with the most that a plan may work with.
-  public static final MemoryPool REQUESTS = new MemoryPool(HEAP_BYTES / 16 * 10);
+  /// plan together with the most that a plan may work with. The households of a shard role on the
+  /// same node come out of it.
+  public static final MemoryPool REQUESTS =
+      new MemoryPool(
+          () -> Math.max(HEAP_BYTES / 8, HEAP_BYTES / 16 * 10 - SharedHeap.householdBytes()));
 
   /// The segments' sizes at pinned snapshots. As much again is left for the present sizes, which
   /// take 4 bytes for each segment.

@@ -5,17 +5,23 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /// The memory that several queues share, so that their budgets can add up to more than there is.
 /// Only a request that is larger than the whole pool exceeds it, and that one is alone in it.
 ///
 /// The pool is also the lock of its queues.
 public final class MemoryPool {
-  private final long limitBytes;
+  private final LongSupplier limitBytes;
   private final Set<AdmissionQueue> withWaiters = new LinkedHashSet<>();
   private long heldBytes;
 
   public MemoryPool(long limitBytes) {
+    this(() -> limitBytes);
+  }
+
+  /// @param limitBytes may change, but only the next change in a queue acts on that
+  MemoryPool(LongSupplier limitBytes) {
     this.limitBytes = limitBytes;
   }
 
@@ -25,7 +31,7 @@ public final class MemoryPool {
 
   /// Whether a request that holds `held` may hold `total` instead.
   boolean fits(long held, long total) {
-    return total <= held || heldBytes == held || heldBytes - held + total <= limitBytes;
+    return total <= held || heldBytes == held || heldBytes - held + total <= limitBytes.getAsLong();
   }
 
   void add(long bytes) {

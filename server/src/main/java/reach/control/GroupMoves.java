@@ -34,16 +34,20 @@ final class GroupMoves {
   private final Observation observation;
   private final Layout layout;
   private final Set<String> gone;
+  private final Capacity capacity;
   private final List<Member> targets;
-  private final Map<String, Integer> load = new HashMap<>();
+
+  /// By node, the groups that it is to keep.
+  private final Map<String, List<Integer>> kept = new HashMap<>();
 
   /// By node, the bytes of the copies that it has yet to make.
   private final Map<String, Long> promisedBytes = new HashMap<>();
 
   private final List<Move> moves = new ArrayList<>();
 
-  private GroupMoves(Observation observation, Set<String> gone) {
+  private GroupMoves(Observation observation, Set<String> gone, Capacity capacity) {
     this.observation = observation;
+    this.capacity = capacity;
     this.gone = gone;
     layout = observation.layout();
     targets =
@@ -54,8 +58,8 @@ final class GroupMoves {
   }
 
   /// @param gone the shard nodes that have been silent, or unable to write, for `dead_seconds`
-  static List<Move> plan(Observation observation, Set<String> gone) {
-    var plan = new GroupMoves(observation, gone);
+  static List<Move> plan(Observation observation, Set<String> gone, Capacity capacity) {
+    var plan = new GroupMoves(observation, gone, capacity);
     observation.groups().forEach(plan::repair);
     if (plan.moves.isEmpty() && observation.groups().allMatch(plan::isSettled)) {
       plan.rebalance();
@@ -123,6 +127,7 @@ final class GroupMoves {
     }
     return targets.stream()
         .filter(node -> !holders.contains(node.name()) && roomOn(node.name()) >= needed)
+        .filter(node -> capacity.hasRoom(node.name(), group, keptBy(node.name())))
         .min(
             Comparator.comparing((Member node) -> layout.sharesDomain(node, staying))
                 .thenComparingInt(node -> loadOf(node.name()))
@@ -196,7 +201,14 @@ final class GroupMoves {
   }
 
   private void count(int group, Placement placement, int sign) {
-    placement.future().forEach(node -> load.merge(node, sign, Integer::sum));
+    for (String node : placement.future()) {
+      List<Integer> groups = kept.computeIfAbsent(node, _ -> new ArrayList<>());
+      if (sign > 0) {
+        groups.add(group);
+      } else {
+        groups.remove(Integer.valueOf(group));
+      }
+    }
     for (String node : placement.keepers()) {
       if (observation.shard(node).flatMap(shard -> shard.claim(group)).isEmpty()) {
         promisedBytes.merge(node, sign * observation.bytesOf(group), Long::sum);
@@ -210,7 +222,11 @@ final class GroupMoves {
   }
 
   private int loadOf(@Nullable String node) {
-    return load.getOrDefault(node, 0);
+    return keptBy(node).size();
+  }
+
+  private List<Integer> keptBy(@Nullable String node) {
+    return kept.getOrDefault(node, List.of());
   }
 
   private static List<String> without(List<String> nodes, @Nullable String left) {

@@ -35,7 +35,8 @@ final class Reconciler {
       List<String> silentLogs,
       boolean backedUp,
       Heartbeat.Totals totals,
-      Optional<String> unservable) {}
+      Optional<String> unservable,
+      Capacity.Verdict room) {}
 
   private final Host host;
   private final ManifestClient manifest;
@@ -47,6 +48,7 @@ final class Reconciler {
   private final FailureDetector silentLogs;
   private final FailureDetector goneLogs;
   private final FailureDetector goneShards;
+  private final Capacity capacity = new Capacity();
   private Optional<PreviousRound> last = Optional.empty();
   private Deadline notBefore;
   private Deadline continuousUntil;
@@ -89,11 +91,15 @@ final class Reconciler {
     List<Member> logs = nodes.stream().filter(node -> node.has(Role.LOG)).toList();
     Set<String> silent = silentLogs.update(logs, answers::containsKey);
     var holders = BlockCopies.plan(observation, goneLogs.update(logs, observation::keepsBlocks));
+    Capacity.Verdict room = capacity.update(observation);
     var moves =
-        GroupMoves.plan(observation, goneShards.update(nodes, observation::hasWorkingShardDisk));
+        GroupMoves.plan(
+            observation, goneShards.update(nodes, observation::hasWorkingShardDisk), capacity);
     Optional<String> unservable =
         new Servability(observation, host.config().sharding(), unservable().isEmpty()).obstacle();
-    ClusterStatus status = Statuses.of(host.config(), observation, !moves.isEmpty(), unservable);
+    ClusterStatus status =
+        Statuses.of(host.config(), observation, !moves.isEmpty(), unservable)
+            .withWarnings(room.warnings());
     retired.update(status);
     statusLog.update(status, observation);
     last =
@@ -101,9 +107,10 @@ final class Reconciler {
             new PreviousRound(
                 observation,
                 List.copyOf(silent),
-                Truncation.isBackedUp(observation),
+                Truncation.isBackedUp(observation) || room.mustWait(),
                 totals(status),
-                unservable));
+                unservable,
+                room));
 
     long covered = Truncation.coveredThrough(observation);
     if (covered > state.progress().truncated()) {
@@ -153,7 +160,8 @@ final class Reconciler {
             state.layout().view().version(),
             last.map(PreviousRound::silentLogs).orElse(List.of()),
             last.map(PreviousRound::backedUp).orElse(false),
-            unservable().orElse(null));
+            unservable().orElse(null),
+            last.isPresent() ? last.get().room().full() : manifest.full().orElse(null));
     return new Heartbeat(
         bulletin,
         state.boots().getOrDefault(node, 0L),

@@ -100,6 +100,9 @@ public final class BlockWriter {
     return manifest.whileServable(
         deadline,
         () -> {
+          if (request.bringsHouseholds()) {
+            manifest.requireRoom();
+          }
           var answer = appendTime.record(() -> blocks.get(waiting, weight(waiting), deadline));
           return host.scheduler().get(requireNonNull(answer), deadline, "the log");
         });

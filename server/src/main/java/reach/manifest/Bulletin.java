@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 /// @param backedUp whether some group is so far behind the log that ingest should wait
 /// @param unservable why a batch could not be served if it were acknowledged now; absent if it
 ///   could
+/// @param full why the shard nodes have no room for more households; absent if they have
 public record Bulletin(
     String leader,
     Progress progress,
     long viewVersion,
     List<String> silentLogs,
     boolean backedUp,
-    @Nullable String unservable) {}
+    @Nullable String unservable,
+    @Nullable String full) {}

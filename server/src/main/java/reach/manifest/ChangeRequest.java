@@ -74,6 +74,11 @@ public record ChangeRequest(
     EXPIRED
   }
 
+  /// Whether it is a batch that adds pairs, at once or to a load.
+  public boolean bringsHouseholds() {
+    return effect == null ? kinds != null && kinds.contains(Kind.ADDS) : effect instanceof Stage;
+  }
+
   /// Whether no other request may share this one's block. An opening takes the block's number, and
   /// an ending must come clearly before or after each batch of its load.
   public boolean needsOwnBlock() {

@@ -52,7 +52,7 @@ public final class ManifestClient implements ManifestReader {
   private volatile Layout layout;
   private volatile Progress progress = Progress.START;
   private volatile Bulletin bulletin =
-      new Bulletin("", Progress.START, 0, List.of(), false, UNCHECKED);
+      new Bulletin("", Progress.START, 0, List.of(), false, UNCHECKED, null);
   private volatile Deadline bulletinExpiry;
   private volatile Deadline tokensExpiry;
   private volatile Deadline contactExpiry;
@@ -320,7 +320,13 @@ public final class ManifestClient implements ManifestReader {
     Bulletin old = bulletin;
     bulletin =
         new Bulletin(
-            old.leader(), old.progress(), old.viewVersion(), old.silentLogs(), false, UNCHECKED);
+            old.leader(),
+            old.progress(),
+            old.viewVersion(),
+            old.silentLogs(),
+            false,
+            UNCHECKED,
+            old.full());
     eras.incrementAndGet();
   }
 
@@ -386,6 +392,19 @@ public final class ManifestClient implements ManifestReader {
   /// The newest snapshot that this node knows to exist. Whoever learns of one may raise it.
   public Watermark newest() {
     return newest;
+  }
+
+  /// Why the shard nodes have no room for more households, as the leader last said.
+  public Optional<String> full() {
+    return Optional.ofNullable(bulletin.full());
+  }
+
+  /// Refuses unless pairs may be added.
+  public void requireRoom() {
+    String cause = bulletin.full();
+    if (cause != null) {
+      throw new Refusal(Reason.UNAVAILABLE, "no pairs can be added, because " + cause);
+    }
   }
 
   /// Whether the leader has lately asked writers to wait for the shards.

@@ -54,6 +54,10 @@ final class GuardedStore {
         });
   }
 
+  long households() {
+    return store.households();
+  }
+
   /// Retires a store that must be replaced.
   void markUnusable(String why) {
     if (!isRetired()) {

@@ -87,6 +87,10 @@ public final class ShardNode implements AutoCloseable {
     Gauge.builder("reach.shard.lag", node, ShardNode::lag)
         .description("Snapshots by which this node's slowest replica is behind")
         .register(host.meters());
+    Gauge.builder(
+            "reach.shard.households.share", () -> HeldHouseholds.of(host, node.replicas).share())
+        .description("How much of this node's room for households is taken")
+        .register(host.meters());
     return node;
   }
 
@@ -209,7 +213,8 @@ public final class ShardNode implements AutoCloseable {
         diskHealth.isFailing() || probe.isFailing(),
         manager.spareBytes(),
         converting.description().orElse(null),
-        starting);
+        starting,
+        HeldHouseholds.of(host, replicas));
   }
 
   /// No shard file on this node holds a pair that was erased at or before this snapshot.

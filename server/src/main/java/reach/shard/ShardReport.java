@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /// @param spareBytes how much more its disk can take
 /// @param converting how far it has come in converting replicas from 0.3.0, while it does
 /// @param starting whether it has yet to open some of the replicas on its disk
+/// @param households those in its heap
 public record ShardReport(
     List<Claim> replicas,
     List<Integer> folders,
@@ -20,7 +21,8 @@ public record ShardReport(
     boolean diskFailing,
     long spareBytes,
     @Nullable String converting,
-    boolean starting) {
+    boolean starting,
+    HeldHouseholds households) {
 
   public Optional<Claim> claim(int group) {
     return replicas.stream().filter(claim -> claim.group() == group).findAny();

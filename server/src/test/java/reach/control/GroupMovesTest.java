@@ -28,7 +28,8 @@ class GroupMovesTest {
   @ParameterizedTest
   @CsvSource({"1, 100000, 16", "60, 100000, 4", "5000, 100000, 1", "10, 35, 3", "10, 10, 0"})
   void aWaveIsLimitedByItsCountItsBytesAndTheTargetsRoom(long groupMib, long spareMib, int moves) {
-    var wave = GroupMoves.plan(observation(groupMib << 20, spareMib << 20), Set.of());
+    var wave =
+        GroupMoves.plan(observation(groupMib << 20, spareMib << 20), Set.of(), new Capacity());
 
     assertThat(wave).hasSize(moves).allMatch(move -> "n3".equals(move.placement().incoming()));
     assertThat(wave).allMatch(move -> move.placement().holders().equals(HOLDERS));
@@ -46,7 +47,15 @@ class GroupMovesTest {
           IntStream.range(0, HOLDERS.contains(node) ? GROUPS : 0).boxed().toList();
       var claims = groups.stream().map(g -> new ShardReport.Claim(g, 9, 9, true, groupBytes));
       var shard =
-          new ShardReport(claims.toList(), groups, List.of(), false, spareBytes, null, false);
+          new ShardReport(
+              claims.toList(),
+              groups,
+              List.of(),
+              false,
+              spareBytes,
+              null,
+              false,
+              CapacityTest.ROOMY);
       answers.put(node, new Heartbeat.Report(BOOT, true, null, shard, Purging.Marks.UNKNOWN, "1"));
       boots.put(node, BOOT);
     }

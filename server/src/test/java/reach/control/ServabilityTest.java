@@ -38,7 +38,8 @@ class ServabilityTest {
   void nodesThatAreStartingAreNotTakenForOldDisks() {
     answer("n0", 9, 0);
     answer("n1", 3, 0);
-    var starting = new ShardReport(List.of(), List.of(), List.of(), false, 0, null, true);
+    var starting =
+        new ShardReport(List.of(), List.of(), List.of(), false, 0, null, true, CapacityTest.ROOMY);
     answers.put("n2", new Heartbeat.Report(BOOT, true, null, starting, Purging.Marks.UNKNOWN, "1"));
     assertThat(obstacle(false).orElseThrow()).endsWith("to start: n2.");
   }
@@ -70,7 +71,9 @@ class ServabilityTest {
 
   private void answer(String node, long applied, int missingBlocks) {
     var claim = new ShardReport.Claim(0, applied, applied, true, 0);
-    var shard = new ShardReport(List.of(claim), List.of(0), List.of(), false, 0, null, false);
+    var shard =
+        new ShardReport(
+            List.of(claim), List.of(0), List.of(), false, 0, null, false, CapacityTest.ROOMY);
     var log = new LogNode.Report(BOOT, missingBlocks, 0, false);
     answers.put(node, new Heartbeat.Report(BOOT, true, log, shard, Purging.Marks.UNKNOWN, "1"));
   }

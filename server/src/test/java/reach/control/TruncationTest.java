@@ -25,7 +25,9 @@ class TruncationTest {
 
   private void answer(String node, long boot, long position, boolean verified) {
     var claim = new ShardReport.Claim(0, position, position, verified, 0);
-    var shard = new ShardReport(List.of(claim), List.of(0), List.of(), false, 0, null, false);
+    var shard =
+        new ShardReport(
+            List.of(claim), List.of(0), List.of(), false, 0, null, false, CapacityTest.ROOMY);
     answers.put(node, new Heartbeat.Report(boot, true, null, shard, Purging.Marks.UNKNOWN, "1"));
   }
 
@@ -70,13 +72,21 @@ class TruncationTest {
     for (String node : List.of("n0", "n1", "n2")) {
       var claim = new ShardReport.Claim(0, 20, 20, false, 0);
       var shard =
-          new ShardReport(List.of(claim), List.of(0), List.of(), false, 0, "converting", false);
+          new ShardReport(
+              List.of(claim),
+              List.of(0),
+              List.of(),
+              false,
+              0,
+              "converting",
+              false,
+              CapacityTest.ROOMY);
       answers.put(node, new Heartbeat.Report(BOOT, true, null, shard, Purging.Marks.UNKNOWN, "1"));
     }
     assertThat(Truncation.coveredThrough(observation())).isZero();
     assertThat(Truncation.isBackedUp(observation())).isTrue();
     assertThat(observation().deletableGroups("n0")).isEmpty();
-    assertThat(GroupMoves.plan(observation(), Set.of())).isEmpty();
+    assertThat(GroupMoves.plan(observation(), Set.of(), new Capacity())).isEmpty();
     answer("n0", BOOT, 110, true);
     assertThat(Truncation.isBackedUp(observation())).isFalse();
   }

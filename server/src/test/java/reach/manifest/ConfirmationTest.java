@@ -66,7 +66,7 @@ class ConfirmationTest {
 
   @Test
   void aBatchThatOutlastsAnEraWaitsForTheNewLeaderToCheckTheShards() {
-    var servable = new Bulletin("n0", Progress.START, 0, List.of(), false, null);
+    var servable = new Bulletin("n0", Progress.START, 0, List.of(), false, null, null);
     manifest.hear(servable);
 
     assertThatThrownBy(

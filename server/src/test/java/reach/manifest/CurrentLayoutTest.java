@@ -29,7 +29,7 @@ class CurrentLayoutTest {
     for (int added = 1; added <= 2; added++) {
       var node = new Member("n" + added, List.of(Role.LOG), "rack", "localhost", 10 * added);
       machine.apply(Versioned.write(new Envelope(0, new Command.Boot(node, null))));
-      manifest.hear(new Bulletin("n0", Progress.START, added, List.of(), false, null));
+      manifest.hear(new Bulletin("n0", Progress.START, added, List.of(), false, null, null));
 
       Layout layout = manifest.currentLayout(Deadline.after(Duration.ofSeconds(60)));
 

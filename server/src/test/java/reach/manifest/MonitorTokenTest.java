@@ -59,7 +59,7 @@ class MonitorTokenTest {
   @Test
   void itIsRefusedIfTheLeaderHadAnnouncedAChangeThatTheNodeLacks() {
     long newer = manifest.layout().view().version() + 1;
-    manifest.hear(new Bulletin("n0", Progress.START, newer, List.of(), false, null));
+    manifest.hear(new Bulletin("n0", Progress.START, newer, List.of(), false, null, null));
     config.voters().forEach(voter -> network.kill(voter.rpc()));
     assertThatThrownBy(this::authenticate).isInstanceOf(Refusal.class);
   }

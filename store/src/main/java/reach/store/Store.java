@@ -85,6 +85,12 @@ public interface Store extends AutoCloseable {
   /// No file holds a pair of a household that was erased at or before this snapshot.
   long cleanThrough();
 
+  /// How many households it keeps in the heap, which is all that it has ever seen. It may be asked
+  /// once the store is closed.
+  default long households() {
+    return 0;
+  }
+
   /// The bytes that the store's files take.
   long diskBytes();
 

@@ -78,6 +78,17 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 11m
         exp_samples: [{labels: '{alertname="ReachDiskFilling"}', value: 1}]
+  - name: households fill a shard node
+    interval: 30s
+    input_series:
+      - {series: 'reach_shard_households_share{job="r", instance="a"}', values: '0.7+0x10 0.8+0x10'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="ReachHouseholdsFilling"}', value: 1}]
   - name: a node stops
     interval: 30s
     input_series:

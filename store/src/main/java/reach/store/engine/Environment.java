@@ -1,7 +1,6 @@
 package reach.store.engine;
 
 import java.security.SecureRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import reach.store.file.Disk;
@@ -11,9 +10,6 @@ import reach.store.file.Disk;
 /// @param salts gives a new random number for each file
 /// @param nanos a clock, which only paces purges
 record Environment(Disk disk, LongSupplier salts, LongSupplier nanos, Supplier<Limits> limits) {
-  /// The stores that share this process's heap.
-  static final AtomicInteger OPEN_STORES = new AtomicInteger();
-
   /// Each store's memtables are larger or smaller by a random share of up to this.
   private static final double MEMTABLE_SPREAD = 0.2;
 
@@ -26,8 +22,6 @@ record Environment(Disk disk, LongSupplier salts, LongSupplier nanos, Supplier<L
         Disk.REAL,
         random::nextLong,
         System::nanoTime,
-        () ->
-            Limits.of(Runtime.getRuntime().maxMemory(), OPEN_STORES.get())
-                .withMemtablesScaled(scale));
+        () -> SharedHeap.limitsOfAStore().withMemtablesScaled(scale));
   }
 }

@@ -56,7 +56,7 @@ public final class LsmStore implements Store {
     int cores = Runtime.getRuntime().availableProcessors();
     caches = Caches.of(() -> folder.limits().cachedInts(cores));
     answers = new Answers(this, folder.identity());
-    Environment.OPEN_STORES.incrementAndGet();
+    SharedHeap.add(tables);
   }
 
   /// Opens the store in a folder, or starts an empty one there.
@@ -229,6 +229,11 @@ public final class LsmStore implements Store {
   }
 
   @Override
+  public long households() {
+    return tables.households().count();
+  }
+
+  @Override
   public long diskBytes() {
     return views.index().files().values().stream().mapToLong(Long::longValue).sum();
   }
@@ -237,7 +242,7 @@ public final class LsmStore implements Store {
   public void close() {
     if (views.close()) {
       committer.awaitIdle();
-      Environment.OPEN_STORES.decrementAndGet();
+      SharedHeap.remove(tables);
     }
   }
 

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.sketch.Households;
@@ -39,6 +40,8 @@ public final class HouseholdTable {
 
   private final AtomicIntegerArray filled = new AtomicIntegerArray(BUCKETS);
 
+  private final AtomicLong total = new AtomicLong();
+
   /// In the order of their erasure.
   private final IntArrayList erased = new IntArrayList();
 
@@ -48,6 +51,11 @@ public final class HouseholdTable {
 
   HouseholdTable() {
     Arrays.setAll(indexLengths, bucket -> indexes[bucket].length);
+  }
+
+  /// How many households have a number.
+  public long count() {
+    return total.get();
   }
 
   public int numbersIn(int bucket) {
@@ -141,6 +149,7 @@ public final class HouseholdTable {
     }
     insert(index, position, slot);
     filled.setRelease(bucket, slot + 1);
+    total.setRelease(total.getPlain() + 1);
     return HouseholdNumbers.of(bucket, slot);
   }
 

@@ -1,0 +1,49 @@
+# Households filled a shard node's heap, with no refusal
+
+**Found by** an independent stress test. It loaded one segment with a million new IDs and deleted it, over and over. Every batch was acknowledged
+until a node died, after 6M IDs with a heap of 256 MB and 64M with the default, and nodes died again after each restart.
+
+**Cause.** A store numbers each household for good, in a table in the heap, after the acknowledgement. No gateway knew how full a table was. The memtables, caches
+and filters were shares of the whole heap, whatever the table took.
+
+**Fix, in part.**
+
+- Each shard node reports its replicas' households, and its limit (`HeldHouseholds`). The leader adds up each node's groups, by the largest count that any replica has
+  given, so a node that is behind or silent counts in full (`Capacity`). It warns from 75%. At 100% its bulletin has gateways refuse batches that add.
+- Near the limit, writers wait while the unapplied blocks could overfill a node.
+- A group is not moved to a node that it would overfill.
+- A store's other memory is sized by the heap that the households leave (`SharedHeap`), which also helps a node that is too full already to start.
+- The limit is never over 1.5 billion, so the refusal of a full bucket, which came after the acknowledgement, is not reached by chance.
+
+A gateway checks only once the leader has found batches servable, or one would slip in after each restart. The refusal is 503, since an operator can end it, and connectors must keep their rows.
+
+**Not taken.** A table in a mapped file would lift the limit, but every change of a degree would dirty a page, and a full disk would kill the process. Reusing
+the numbers of households that have left needs proof that no run, log, open load, cache or reader still has them.
+
+**Still open.**
+
+- Deleted households keep their room (`ForgettingTest`, expected to fail).
+- While no replica of a group is up, batches are taken without this bound, so that an outage does not stop ingest
+  (`CapacityTest.householdsAreBoundedWhileAllReplicasAreDown`, expected to fail).
+- Erasures and restores are never refused for room, and an erased ID that was never seen takes room too. A restoring node also opens a saved group beside its own.
+
+**Cost.** A full cluster refuses pairs of households that it knows, too. Some nodes that lived a little over the limit need a larger heap before they take more.
+
+**Tests.** `CapacityTest` and `FullHeapIT`.
+
+## What a shard node allocates
+
+| grows with | what | bound |
+|---|---|---|
+| households | their table | the limit above |
+| | a query's bitmaps | a few bits a household, on each query thread |
+| erasures | the erased households' numbers; a set of them while a load's runs are merged | within the households, and not reserved |
+| segments | sizes; a tally of all of them | 2 bytes each, and 100M names. The tally is not reserved. |
+| pairs | runs' first records | 0.2% of the files, and not reserved |
+| | Bloom filters, caches, sorted changes | shares of the heap |
+| changes | memtables | [two wait to be written](deletions-fill-replicas-heap.md) |
+| | later changes that a reader undoes | [a few generations](deletions-fill-replicas-heap.md) |
+| open loads | mappings | [only while read](open-loads-exhaust-mappings.md) |
+| a household's degree | its row | [pieces, and what the answer holds](giant-row-kills-replicas.md) |
+| a segment's size | its list | ranges of buckets |
+| a request | its segments, and its sketch | the caps on a message and on a sketch's weight, on each query thread |

@@ -1,0 +1,43 @@
+package reach.shard;
+
+import java.util.HashMap;
+import java.util.Map;
+import reach.cluster.Role;
+import reach.runtime.Host;
+
+/// The households that a node's replicas keep in its heap.
+///
+/// @param limit the most that the node has room for, in all its replicas together
+/// @param byGroup for each replica that is open
+public record HeldHouseholds(long limit, Map<Integer, Long> byGroup) {
+  /// What a node needs however few households it has.
+  private static final long FIXED_BYTES = 96 << 20;
+
+  /// Of the heap for each household, which takes about two thirds of that.
+  private static final int BYTES_EACH = 46;
+
+  /// A gateway on the same node needs room for the largest plan too.
+  private static final int BYTES_EACH_BESIDE_A_GATEWAY = 64;
+
+  /// Well under the 2^31 numbers that a store can give.
+  private static final long MOST = 1_500_000_000;
+
+  static HeldHouseholds of(Host host, Replicas replicas) {
+    Map<Integer, Long> byGroup = new HashMap<>();
+    for (Replica replica : replicas.working()) {
+      byGroup.put(replica.claim().group(), replica.store().households());
+    }
+    boolean gateway = host.config().self().has(Role.GATEWAY);
+    return new HeldHouseholds(limitOf(Runtime.getRuntime().maxMemory(), gateway), byGroup);
+  }
+
+  private static long limitOf(long heapBytes, boolean gateway) {
+    long room = Math.max(heapBytes - FIXED_BYTES, heapBytes / 2);
+    return Math.min(MOST, room / (gateway ? BYTES_EACH_BESIDE_A_GATEWAY : BYTES_EACH));
+  }
+
+  /// How much of the limit is taken, from 0 up.
+  double share() {
+    return (double) byGroup.values().stream().mapToLong(Long::longValue).sum() / (double) limit;
+  }
+}

@@ -1,0 +1,148 @@
+package reach.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import reach.manifest.Block;
+import reach.manifest.BlockId;
+import reach.manifest.BlockPage;
+import reach.manifest.Configs;
+import reach.manifest.Layout;
+import reach.manifest.ManifestMachine;
+import reach.manifest.Placement;
+import reach.manifest.Progress;
+import reach.manifest.View;
+import reach.shard.HeldHouseholds;
+import reach.shard.ShardReport;
+
+/// Group 0 is on n0, n1 and n2, and group 1 on n1, n2 and n3.
+class CapacityTest {
+  static final HeldHouseholds ROOMY = new HeldHouseholds(1 << 30, Map.of());
+
+  private static final long BOOT = 5;
+  private static final long APPLIED = 9;
+  private static final long LIMIT = 1_600;
+  private static final List<Placement> PLACEMENTS =
+      List.of(
+          Placement.settled(List.of("n0", "n1", "n2")),
+          Placement.settled(List.of("n1", "n2", "n3")));
+
+  private final Capacity capacity = new Capacity();
+  private final Map<String, Heartbeat.Report> answers = new HashMap<>();
+  private final List<Block> unapplied = new ArrayList<>();
+
+  @Test
+  void aWarningComesBeforeTheRefusalWhichALargerHeapEnds() {
+    allAnswer(LIMIT, 500);
+    assertThat(verdict()).isEqualTo(new Capacity.Verdict(null, false, List.of()));
+
+    allAnswer(LIMIT, 600);
+    assertThat(verdict().full()).isNull();
+    assertThat(verdict().warnings()).singleElement().asString().contains("75%", "on n1, n2.");
+
+    allAnswer(LIMIT, 800);
+    assertThat(verdict().full()).contains("of n1 have seen 1600 households");
+    assertThat(verdict().mustWait()).as("removals go on").isFalse();
+
+    allAnswer(2 * LIMIT, 800);
+    assertThat(verdict()).isEqualTo(new Capacity.Verdict(null, false, List.of()));
+  }
+
+  @Test
+  void aNodeThatIsBehindOrSilentIsJudgedByItsPeers() {
+    allAnswer(10 * LIMIT, 100);
+    answer("n1", LIMIT, 100);
+    assertThat(verdict().full()).isNull();
+
+    allAnswer(10 * LIMIT, 800);
+    answers.remove("n1");
+    assertThat(verdict().full()).contains("n1");
+    answer("n1", LIMIT, 100);
+    assertThat(verdict().full()).contains("n1");
+  }
+
+  @Test
+  void writersWaitWhileUnappliedBlocksCouldOverfillANode() {
+    allAnswer(LIMIT, 700);
+    commit(300);
+    assertThat(verdict().mustWait()).isFalse();
+    commit(20);
+    assertThat(verdict().mustWait()).isTrue();
+
+    unapplied.clear();
+    assertThat(verdict().mustWait()).isFalse();
+  }
+
+  @Test
+  void aGroupIsNotMovedToANodeWhoseHeapCannotHoldIt() {
+    allAnswer(2 * LIMIT, 1_000);
+    answers.remove("n0");
+    answer("n3", LIMIT, 1_000);
+    assertThat(verdict().full()).isNull();
+    assertThat(GroupMoves.plan(observation(), Set.of("n0"), capacity)).isEmpty();
+
+    answer("n3", 2 * LIMIT, 1_000);
+    assertThat(verdict().full()).isNull();
+    assertThat(GroupMoves.plan(observation(), Set.of("n0"), capacity)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "batches are taken without bound while no replica of a group is up",
+      withExceptions = AssertionError.class)
+  void householdsAreBoundedWhileAllReplicasAreDown() {
+    allAnswer(LIMIT, 700);
+    assertThat(verdict().full()).isNull();
+
+    answers.clear();
+    commit(100 * (int) LIMIT);
+    assertThat(verdict()).matches(verdict -> verdict.mustWait() || verdict.full() != null);
+  }
+
+  private void commit(int households) {
+    unapplied.add(new Block(new BlockId(0, unapplied.size()), 0, 12 * households, List.of()));
+  }
+
+  private void allAnswer(long limit, long eachGroup) {
+    List.of("n0", "n1", "n2", "n3").forEach(node -> answer(node, limit, eachGroup));
+  }
+
+  private void answer(String node, long limit, long eachGroup) {
+    Map<Integer, Long> held = new HashMap<>();
+    List<ShardReport.Claim> claims = new ArrayList<>();
+    for (int group = 0; group < PLACEMENTS.size(); group++) {
+      if (PLACEMENTS.get(group).holders().contains(node)) {
+        held.put(group, eachGroup);
+        claims.add(new ShardReport.Claim(group, APPLIED, APPLIED, true, 0));
+      }
+    }
+    var shard =
+        new ShardReport(
+            claims, List.of(), List.of(), false, 1, null, false, new HeldHouseholds(limit, held));
+    answers.put(node, new Heartbeat.Report(BOOT, true, null, shard, Purging.Marks.UNKNOWN, "1"));
+  }
+
+  private Capacity.Verdict verdict() {
+    return capacity.update(observation());
+  }
+
+  private Observation observation() {
+    Layout layout =
+        Layout.first(Configs.of(4, 4, PLACEMENTS.size()))
+            .with(new View(1, List.of(), List.of(), PLACEMENTS, List.of(), null, List.of()));
+    long newest = APPLIED + unapplied.size();
+    var state =
+        new ManifestMachine.State(
+            new Progress(newest, 0, APPLIED, 0, BOOT),
+            layout,
+            Map.of("n0", BOOT, "n1", BOOT, "n2", BOOT, "n3", BOOT),
+            new BlockPage(APPLIED, newest, List.copyOf(unapplied)));
+    return new Observation(state, answers, APPLIED);
+  }
+}
