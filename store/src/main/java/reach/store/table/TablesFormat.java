@@ -141,6 +141,8 @@ public final class TablesFormat {
 
   private static void readSizes(WireReader in, SizeTable table) {
     int segment = (int) in.readVarint() * PAGE;
+    // Even a page of empty segments counts as used, since an older snapshot has sizes in it.
+    table.add(segment, 0);
     int[] gaps = in.readPacked();
     int[] sizes = in.readPacked();
     for (int i = 0; i < gaps.length; i++) {
