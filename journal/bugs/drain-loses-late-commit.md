@@ -11,10 +11,13 @@ layout, and the writer puts the same changes into another block.
 
 The rule would change how an old log replays, and drop a snapshot that was acknowledged. So commands carry a number for their rules, and those of earlier releases, which have none, are judged as they were.
 
+**Failed try.** The first fix asked only whether a holder was draining at the commit. An independent test of it drained, emptied and undrained all three holders while the gateway was paused, and lost the batch
+again. So a commit also names the view on which its block was written, and is rejected if any drain has ended since.
+
 **Options that lost,** neither built. Having the gateway look at the layout again leaves the same window. Having the drain wait out the 60 s in which a block can be committed makes every drain slower, and rests on time.
 
 **Also checked.** A late `AddHolders` only adds a copy. A late `Place` can name a drained node as a group's next holder, but the old holder keeps its files until three others are verified.
 
-**Cost.** The blocks in flight when a drain begins are written twice.
+**Cost.** The blocks in flight when a drain begins or ends are written twice.
 
-**Tests.** `ManifestMachineTest`, for new and old commands, and `MembershipTest.aCommitThatComesAfterADrainNamesNoDrainedNode`, which also shows that ingest goes on.
+**Tests.** `ManifestMachineTest`, for new and old commands, and `MembershipTest.aCommitThatComesAfterADrainNamesNoDrainedNode` and `aCommitThatComesAfterADrainHasEndedIsRejectedAndIngestGoesOn`.

@@ -87,11 +87,13 @@ final class BlockCommitter {
     var id = new BlockId(manifest.progress().timeMillis(), host.scheduler().randomLong());
     byte[] bytes = BlockFormat.encode(id, parts);
     int checksum = BlockFormat.header(bytes, parts.slices().length).checksum();
+    long viewVersion = manifest.layout().view().version();
     List<String> holders = requireNonNull(syncTime.record(() -> store(bytes, deadline)));
     if (!wanted.getAsBoolean()) {
       return Optional.empty();
     }
-    var commit = new Command.Commit(new Block(id, checksum, bytes.length, holders), requests);
+    var commit =
+        new Command.Commit(new Block(id, checksum, bytes.length, holders), requests, viewVersion);
     Outcome outcome = requireNonNull(commitTime.record(() -> commitAndMark(commit, deadline)));
     if (outcome.verdicts().isEmpty()) {
       committedBytes.increment(bytes.length);

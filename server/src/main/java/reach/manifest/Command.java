@@ -19,7 +19,17 @@ public sealed interface Command {
   /// a verdict for each request. Sent only once every holder has synced the block.
   ///
   /// @param requests absent in the logs of release 0.3.0
-  record Commit(Block block, @Nullable List<ChangeRequest> requests) implements Command {}
+  /// @param viewVersion the view from before the block was written. It is rejected too if a drain
+  ///   has ended since. Absent before 0.6.0.
+  record Commit(
+      Block block,
+      @Nullable List<ChangeRequest> requests,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long viewVersion)
+      implements Command {
+    public Commit(Block block, @Nullable List<ChangeRequest> requests) {
+      this(block, requests, null);
+    }
+  }
 
   /// Changes nothing. The outcome has the verdict that the request would get now, and the contents
   /// of the open load that it would end. Its number is the fences' mark.

@@ -170,8 +170,13 @@ public final class ManifestMachine implements StateMachine {
         Verdict earlier = requests.refuse(key, reason, log.snapshot(), timeline.timeMillis());
         return new Result(0, List.of(earlier), null);
       }
-      case Command.Commit(Block block, var asked) -> {
-        return commit(block, asked == null ? List.of() : asked, strict);
+      case Command.Commit(Block block, var asked, var writtenOn) -> {
+        // A node counts as drained once no committed block names it, and may then have been
+        // emptied.
+        boolean misplaced =
+            (strict && block.holders().stream().anyMatch(layout::isDraining))
+                || (writtenOn != null && layout.view().hasEndedADrainSince(writtenOn));
+        return commit(block, asked == null ? List.of() : asked, misplaced);
       }
       case Command.Judge(ChangeRequest request) -> {
         return judge(request);
@@ -215,8 +220,10 @@ public final class ManifestMachine implements StateMachine {
       case Command.AddHolders(var holders) ->
           holders.forEach(holder -> log.addHolder(holder.snapshot(), holder.node()));
       case Command.Drain(String node) -> change(ViewChanges.drain(layout, node));
-      case Command.SetDraining(long decidedOn, String node, boolean draining) ->
-          change(ViewChanges.setDraining(layout, decidedOn, node, draining));
+      case Command.SetDraining(long decidedOn, String node, boolean draining) -> {
+        View next = ViewChanges.setDraining(layout, decidedOn, node, draining);
+        change(strict && !draining ? next.endingADrain() : next);
+      }
       case Command.AddToken(long decidedOn, Token token) ->
           change(ViewChanges.addToken(layout.view(), decidedOn, token));
       case Command.RevokeToken(Token token) ->
@@ -248,7 +255,7 @@ public final class ManifestMachine implements StateMachine {
   }
 
   /// A repeat of a rejected commit judges its requests afresh, so their verdicts need not be kept.
-  private Result commit(Block block, List<ChangeRequest> asked, boolean strict) {
+  private Result commit(Block block, List<ChangeRequest> asked, boolean misplaced) {
     long now = timeline.timeMillis();
     require(block.id().bornMillis() <= now, "a block from the future");
     OptionalLong earlier = log.earlierFate(block);
@@ -257,8 +264,6 @@ public final class ManifestMachine implements StateMachine {
     }
     Restore.admit(layout.view().restore(), asked);
     List<Verdict> verdicts = requests.judge(asked, now);
-    // A node counts as drained once no committed block names it, and may be gone by now.
-    boolean misplaced = strict && block.holders().stream().anyMatch(layout::isDraining);
     if (earlier.isPresent() || misplaced || !verdicts.stream().allMatch(Verdict.NEW::equals)) {
       log.reject(block);
       return new Result(BlockLog.REJECTED, verdicts, null);

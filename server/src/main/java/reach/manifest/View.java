@@ -15,6 +15,7 @@ import reach.cluster.Member;
 /// @param placements by group
 /// @param restore absent unless the cluster was filled from a backup
 /// @param lostEras those of the catalog's eras of which it is known to have lost commits
+/// @param undrainedIn the last version that ended a drain
 public record View(
     long version,
     List<Member> joined,
@@ -22,7 +23,20 @@ public record View(
     List<Placement> placements,
     List<Token> tokens,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Restore restore,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> lostEras) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> lostEras,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long undrainedIn) {
+
+  /// For a cluster in which no drain has ended.
+  public View(
+      long version,
+      List<Member> joined,
+      List<String> draining,
+      List<Placement> placements,
+      List<Token> tokens,
+      @Nullable Restore restore,
+      List<Long> lostEras) {
+    this(version, joined, draining, placements, tokens, restore, lostEras, null);
+  }
 
   public View {
     joined = List.copyOf(joined);
@@ -43,26 +57,41 @@ public record View(
   }
 
   View withJoined(List<Member> changed) {
-    return new View(version + 1, changed, draining, placements, tokens, restore, lostEras);
+    return new View(
+        version + 1, changed, draining, placements, tokens, restore, lostEras, undrainedIn);
   }
 
   View withDraining(List<String> changed) {
-    return new View(version + 1, joined, changed, placements, tokens, restore, lostEras);
+    return new View(
+        version + 1, joined, changed, placements, tokens, restore, lostEras, undrainedIn);
+  }
+
+  /// The same version, noted as one that has ended a drain.
+  View endingADrain() {
+    return new View(version, joined, draining, placements, tokens, restore, lostEras, version);
+  }
+
+  /// Whether a node may have been drained and emptied, and be in use again, since a version.
+  boolean hasEndedADrainSince(long earlier) {
+    return undrainedIn != null && undrainedIn > earlier;
   }
 
   View withPlacements(List<Placement> changed) {
-    return new View(version + 1, joined, draining, changed, tokens, restore, lostEras);
+    return new View(version + 1, joined, draining, changed, tokens, restore, lostEras, undrainedIn);
   }
 
   View withTokens(List<Token> changed) {
-    return new View(version + 1, joined, draining, placements, changed, restore, lostEras);
+    return new View(
+        version + 1, joined, draining, placements, changed, restore, lostEras, undrainedIn);
   }
 
   View withRestore(Restore changed) {
-    return new View(version + 1, joined, draining, placements, tokens, changed, lostEras);
+    return new View(
+        version + 1, joined, draining, placements, tokens, changed, lostEras, undrainedIn);
   }
 
   View withLostEras(List<Long> changed) {
-    return new View(version + 1, joined, draining, placements, tokens, restore, changed);
+    return new View(
+        version + 1, joined, draining, placements, tokens, restore, changed, undrainedIn);
   }
 }

@@ -75,6 +75,27 @@ class MembershipTest {
   }
 
   @Test
+  void aCommitThatComesAfterADrainHasEndedIsRejectedAndIngestGoesOn() {
+    play(
+        FOUR_OF_EACH,
+        cluster -> {
+          var late = new ArrayList<Block>();
+          cluster.raft.holding =
+              command -> command instanceof Command.Commit commit && late.add(commit.block());
+          cluster.await("a block", () -> !late.isEmpty());
+          Block block = late.getFirst();
+          SimNode replaced = cluster.node(block.holders().getFirst());
+          Operator.drain(cluster, replaced);
+          cluster.awaitHealthy();
+          Operator.undrain(cluster, replaced);
+          cluster.raft.holding = _ -> false;
+          cluster.raft.release();
+          assertThat(cluster.raft.truth.state().log().blocks()).doesNotContain(block);
+          assertThat(cluster.onGateway(cluster.clients::ingest)).isPositive();
+        });
+  }
+
+  @Test
   void aDrainedNodeThatDropsPacketsSlowsNoRoundAndIsSeenWhenItReturns() {
     play(
         FOUR_OF_EACH,
