@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.catalog.Lineage;
@@ -74,6 +75,33 @@ final class CommitMarkTest {
     assertThat(restarted.follow(NEW_ERA)).isFalse();
     assertThat(restarted.follow(new Lineage(List.of(), new LogPosition(3, 11)))).isTrue();
     assertThat(restarted.mayBeOld()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node that has lost both copies of its mark follows any catalog",
+      withExceptions = AssertionError.class)
+  void aNodeWithBothMarksDamagedStillRefusesACatalogThatLacksWhatItSaw() throws IOException {
+    CommitMarkStore before = marks(0);
+    before.sync(new LogPosition(3, 10), soon());
+    before.saveSpare();
+    Files.write(dir.resolve("history/n0/seen"), new byte[29]);
+    Files.write(dir.resolve("history/n0/spare"), new byte[29]);
+
+    assertThat(marks(0).follow(NEW_ERA)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "what a node has only read is not in its mark on disk until the next save",
+      withExceptions = AssertionError.class)
+  void aNodeThatIsKilledJustAfterAReplyRefusesACatalogThatLacksWhatItSaw() {
+    CommitMarkStore server = marks(0);
+    transport(0, server).serve("echo", (request, _) -> request);
+    server.see(new LogPosition(3, 10));
+    call(transport(1, marks(1)), "echo");
+
+    assertThat(marks(1).follow(NEW_ERA)).isFalse();
   }
 
   @Test
