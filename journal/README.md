@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one decision: the problem, the options with their numbers, the choice and the wrong guesses. An entry describes the code as it was
-then. [The manual](../README.md#documentation) describes it as it is.
+then. [The manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) have entries of their own.
 
 | topic | entries |
 |---|---|
@@ -28,3 +28,133 @@ Older entries use words that the code has since dropped:
 | roster | `Membership` |
 | roll call, survey, rounds | `Broadcast`, `Observation`, `Reconciler` |
 | ledger | `ManifestReader` |
+
+## Bugs
+
+Each entry records one bug: who found it, how it showed, its cause, its fix and its test. [The known issues](../README.md#known-issues) list what is still open.
+
+### Plans
+
+- [A plan in a local target stopped far short of `k`](bugs/plan-stops-short-in-target.md)
+- [A plan among 16,000 disjoint segments was never answered](bugs/plan-among-disjoint-segments-never-ends.md)
+- [With a high `sketch_pairs`, "exact greedy" dropped a third of the pool](bugs/small-pool-cut-short.md)
+- [Counting a plan exactly changed its picks](bugs/exact-count-changes-picks.md)
+- [Estimates were shown as exact, or above a known size](bugs/estimates-shown-as-exact.md)
+- [A near tie at a large step gave 81% of greedy](bugs/near-tie-leads-plan-astray.md)
+- [Some small inputs did not get exact greedy, or an exact reach](bugs/small-inputs-not-exact.md)
+- [The 99.9% bounds seemed to be missed at twice their rate](bugs/bounds-missed-too-often.md)
+- [A gateway that was catching up gave a pinned plan another answer](bugs/pin-at-lagging-gateway.md)
+- [After a restart, an older snapshot lacked the sizes of segments that were deleted since](bugs/old-sizes-missing-after-restart.md)
+- [With a group missing, most planners were told of an overload](bugs/missing-group-not-named.md)
+- [A long `all_of` ran on past its deadline, and stopped every query](bugs/long-all-of-outlives-deadline.md)
+
+### Segment names
+
+- [A gateway's disk could put batches into the wrong segments](bugs/damaged-names-renumber-segments.md)
+- [A gateway that was catching up refused good batches](bugs/lagging-gateway-refuses-batches.md)
+
+### The catalog and the log
+
+- [One voter's old disk overwrote the sound logs](bugs/old-voter-overwrites-sound-logs.md)
+- [A cluster that had grown started afresh on empty voters](bugs/grown-cluster-starts-afresh.md)
+- [A drain could lose a batch that was about to be committed](bugs/drain-loses-late-commit.md)
+- [A node at a dead node's address answered for both](bugs/one-node-answers-for-two.md)
+- [An old disk and an empty one were enough to go on without a batch](bugs/old-and-empty-disks-lose-a-batch.md)
+- [A confirmed revocation was undone by voters on old disks](bugs/confirmed-revocation-undone.md)
+- [A pin that named no cluster was answered from other data](bugs/pin-answered-from-other-data.md)
+- [A failed sync of the Raft log was forgotten](bugs/failed-raft-sync-forgotten.md)
+- [A power cut in one Raft write halted the catalog](bugs/torn-raft-write-halts-the-catalog.md)
+- [The name of a new Raft segment was not synced](bugs/raft-folder-not-synced.md)
+- [A damaged commit mark let a node of an abandoned line rejoin](bugs/damaged-mark-mixes-two-lines.md)
+- [Batches that waited through the voters' restart were acknowledged unchecked](bugs/batch-acknowledged-on-an-old-bulletin.md)
+- [A gateway that had just started could count copies by the founders](bugs/new-gateway-counts-copies-by-the-founders.md)
+- [A snapshot that was answered from but never acknowledged can get other contents](bugs/answered-snapshot-is-not-marked.md)
+
+### Late and repeated requests
+
+- [A refused deletion runs later](bugs/refused-deletion-runs-later.md)
+- [A change whose sender has gone undoes a later one](bugs/late-change-undoes-later-one.md)
+- [A deletion leaves a segment that it names](bugs/deletion-leaves-named-segment.md)
+- [A change that was made is said not to be](bugs/nothing-was-saved-after-saving.md)
+- [Rollouts, tokens and drains ignore their keys](bugs/settings-ignore-keys.md)
+- [A change ignores a query parameter that it does not know](bugs/unknown-parameter-is-ignored.md)
+- [The limit on specs refuses a roll-back](bugs/spec-limit-refuses-roll-back.md)
+- [A stalled upload got a final 400](bugs/stalled-upload-gets-final-refusal.md)
+- [A gateway's first requests could get a bare 500](bugs/first-requests-get-500.md)
+
+### Files and connectors
+
+- [A Parquet file with an empty row group was refused](bugs/parquet-empty-row-group-refused.md)
+- [A nested Parquet field was read in place of the ID column](bugs/parquet-nested-field-read-for-id.md)
+- [Parquet rows that say unsubscribed were added, depending on the writer](bugs/parquet-removals-in-long-column-added.md)
+- [A valid Parquet file loaded every row as one ID](bugs/parquet-wide-dictionary-reads-one-id.md)
+- [Of Parquet files joined in a pipe, only the first was read](bugs/joined-parquet-parts-read-in-part.md)
+- [A removal in a nested field was loaded as an add](bugs/nested-removal-loaded-as-add.md)
+- [A folder was misread by its names](bugs/folder-misread-by-its-names.md)
+- [A folder's data file was skipped for its name](bugs/folder-skips-data-file.md)
+- [A row was taken for the header, or for a title](bugs/row-taken-for-header.md)
+- [Lists that run on lost segments under a padded header](bugs/padded-header-drops-listed-segments.md)
+- [Text was refused as a tar archive](bugs/text-refused-as-another-format.md)
+- [A damaged gzip file left wrong pairs](bugs/damaged-gzip-leaves-wrong-pairs.md)
+- [A cut CSV or a flipped bit in Parquet made a replacement drop households](bugs/cut-or-flipped-file-drops-households.md)
+- [An erasure of a changed ID succeeded and erased nobody](bugs/erasure-of-changed-id-erases-nobody.md)
+- [Digests in two cases counted twice, and an erasure missed half](bugs/digests-in-two-cases-count-twice.md)
+- [The Kafka consumer drops good messages](bugs/kafka-consumer-drops-good-messages.md)
+- [Streams held back or dropped their first rows, and named pipes sent nothing](bugs/streams-hold-back-first-rows.md)
+- [Mistakes that load, or match nothing](bugs/mistakes-that-load-or-match-nothing.md)
+
+### Backups
+
+- [An empty cluster was backed up over the real backups](bugs/empty-cluster-backed-up-over-real-backups.md)
+- [A rolled-back cluster's backup was pruned at once](bugs/rolled-back-clusters-backup-is-pruned.md)
+- [A backup succeeded with chunks on a node's own disk](bugs/backup-lands-on-a-nodes-own-disk.md)
+- [Backups to S3 reused a damaged chunk](bugs/damaged-s3-chunk-is-reused.md)
+- [A prune's late deletion took a chunk from a later backup](bugs/late-deletion-breaks-a-later-backup.md)
+- [Restoring an older backup brought erased households back](bugs/older-restore-undoes-erasures.md)
+- [A failed backup's list stopped restores and prunes](bugs/failed-backups-list-stops-restores.md)
+- [A full place could not be pruned, and a stopped prune blocked backups](bugs/full-place-and-stopped-prune.md)
+- [A cluster whose gateways were drained could not be backed up](bugs/drained-gateways-cannot-back-up.md)
+- [A mount that hung on one node hung the backup](bugs/hung-mount-hangs-a-backup.md)
+- [A lone restore said that another had taken over](bugs/restore-says-another-has-taken-over.md)
+- [S3 keys went over plain HTTP, and a profile could choose the server](bugs/s3-keys-and-endpoints.md)
+
+### Memory
+
+- [Households filled a shard node's heap, with no refusal](bugs/households-fill-shard-heap.md)
+- [A node with every role died at 45M households](bugs/node-with-every-role-dies.md)
+- [Open loads used up a node's memory mappings](bugs/open-loads-exhaust-mappings.md)
+- [Deletions filled the heap of a replica that was catching up, or had a reader open](bugs/deletions-fill-replicas-heap.md)
+- [One household in every segment let a few counts kill all three replicas](bugs/giant-row-kills-replicas.md)
+- [Plans and searches over millions of segments of one size killed a gateway](bugs/tied-sizes-kill-gateway.md)
+- [Idle connections took 1.1 GB of a gateway's heap](bugs/idle-connections-fill-gateway-heap.md)
+
+### Outages and waits
+
+- [A leader that could not be called kept office](bugs/leader-that-cannot-be-called-keeps-office.md)
+- [A gateway that could call nobody stayed ready](bugs/gateway-that-can-call-nobody-stays-ready.md)
+- [Silent Raft connections outlasted an outage](bugs/silent-raft-connections-outlast-an-outage.md)
+- [One hung or broken disk stopped all ingest](bugs/bad-disk-stops-ingest.md)
+- [A replica behind a slow link never caught up](bugs/slow-link-never-catches-up.md)
+- [Restarted nodes took boot numbers for ever](bugs/restarted-nodes-take-boot-numbers-for-ever.md)
+- [Cut-off hubs and relays stopped plans](bugs/cut-off-hubs-and-relays-stop-plans.md)
+- [Plans kept waiting once the deputies were gone](bugs/plans-wait-without-deputies.md)
+- [Blocks were reported lost with all their holders up](bugs/blocks-reported-lost-with-all-holders-up.md)
+- [One failure can cost more than 3 s](bugs/one-failure-costs-over-three-seconds.md)
+
+### Access
+
+- [A revoked token worked for as long as it held a request open](bugs/revoked-token-holds-request-open.md)
+- [A secret in the access log, an open folder, and credentials that outlived their end](bugs/secrets-and-expired-credentials.md)
+
+### The page
+
+- [The page hid a cancelled run, lost a form on reload, and blamed the wrong box](bugs/page-hides-cancelled-run.md)
+- [The page lost exclusions, and showed old answers as the new question's](bugs/page-loses-exclusions.md)
+
+### Operators' tools
+
+- [`configure` could put every shard node in one rack](bugs/roles-in-one-rack.md)
+- [`lost+found` in `data/shards` stopped every purge](bugs/stray-folder-stops-purges.md)
+- [`/readyz` was 200 on a shard node that was far behind](bugs/ready-while-behind.md)
+- [`down` succeeded and left a node running](bugs/down-leaves-node-running.md)
+- [`check` passed an overwritten name log, and a damaged half-converted replica](bugs/check-passes-damage.md)
