@@ -158,3 +158,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [`/readyz` was 200 on a shard node that was far behind](bugs/ready-while-behind.md)
 - [`down` succeeded and left a node running](bugs/down-leaves-node-running.md)
 - [`check` passed an overwritten name log, and a damaged half-converted replica](bugs/check-passes-damage.md)
+
+### The manual
+
+- [The manual contradicted itself in eleven places](bugs/manual-contradicts-itself.md)
