@@ -69,6 +69,9 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Batches that waited through the voters' restart were acknowledged unchecked](bugs/batch-acknowledged-on-an-old-bulletin.md)
 - [A gateway that had just started could count copies by the founders](bugs/new-gateway-counts-copies-by-the-founders.md)
 - [A snapshot that was answered from but never acknowledged can get other contents](bugs/answered-snapshot-is-not-marked.md)
+- [A replica that is ahead of the catalog is used](bugs/replica-ahead-is-used.md)
+- [Some copies of a voter's files pass for whole](bugs/old-copies-pass-for-whole.md)
+- [A node that was drained while dead halts a rebuilt cluster](bugs/drained-node-halts-rebuilt-cluster.md)
 
 ### Late and repeated requests
 

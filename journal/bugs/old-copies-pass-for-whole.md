@@ -1,0 +1,11 @@
+# Some copies of a voter's files pass for whole
+
+This bug is open.
+
+**Found by** an independent test of the fixes to the catalog.
+
+**How it showed.** With copies from 0.5.0, or copies written over the existing files, the voters went on without an acknowledged batch while the only other node was away.
+
+**Cause,** from reading. [The stamp in `joined`](old-and-empty-disks-lose-a-batch.md) is empty in older releases, and does not change when the file is written over.
+
+**Test.** `VoterDiskTest.aCopyFromBeforeTheUpgradeIsSuspect` is expected to fail.
