@@ -1,6 +1,7 @@
 package reach.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.PlanRequest;
 import reach.sketch.SketchSpec;
 import reach.study.Lab;
@@ -53,6 +55,28 @@ class CutListTest {
   void equalBlocksAreChosenInStagesIfASmallerSampleIsTooNoisy() throws IOException {
     addBlocks("s/", metro(400_000), 0, 1_000, 400, 0);
     assertThat(score(Ask.plan(200), SketchSpec.DEFAULT).quality()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a long column bounds the sample, so the plan is refused",
+      withExceptions = AssertionError.class)
+  void longColumnDoesNotKeepTheSampleTooSmall() {
+    checkBesideALongColumn(Ask.plan(500));
+  }
+
+  @Test
+  void norDoesALongColumnThatIsIncluded() {
+    checkBesideALongColumn(Ask.plan(500).including("s/large"));
+  }
+
+  /// The blocks need a sample on which the large segment's column is too long to hold.
+  private void checkBesideALongColumn(Ask ask) {
+    int[] metro = metro(115_000);
+    data.add("s/large", Arrays.copyOf(metro, 52_500));
+    addBlocks("s/", metro, 52_500, 2_500, 25, 20);
+    Lab.Score score = assertDoesNotThrow(() -> score(ask, SketchSpec.DEFAULT));
+    assertThat(score.quality()).isEqualTo(1);
   }
 
   @Test

@@ -54,6 +54,60 @@ class NearTieTest {
     check(1);
   }
 
+  /// The race has far more segments than can be tried, and only the halves complete each other.
+  @Test
+  @ExpectedToFail(value = "a crowded race is cut by name", withExceptions = AssertionError.class)
+  void namesDoNotDecideWhoInACrowdedRaceIsTried() throws IOException {
+    // Otherwise the halves would win as the largest candidates.
+    int[] bought = data.fresh(41_000);
+    data.add("bought", bought).add("resold", bought);
+    addHalves("z/", 40_000, 40, 10);
+    checkPlanOf(
+        2, new Budgets(20_000, 20, 64, 15_000, 1_000_000, 1_800_000, 600_000, 1_500, 5_000));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a racer that shares four fifths with the pick counts as its copy",
+      withExceptions = AssertionError.class)
+  void betterSideMayLookLikeThePick() throws IOException {
+    data.add("bought", data.fresh(100));
+    int[] women = data.fresh(200_000);
+    int[] men = data.fresh(160_000);
+    data.add("women", women).add("men", men).add("other", data.fresh(50_000));
+    data.add("model", Arrays.copyOf(women, 164_000), Arrays.copyOf(men, 35_990));
+    checkPlanOf(3, Ask.SMALL_BUDGETS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ties at small steps are not tried, and their losses add up",
+      withExceptions = AssertionError.class)
+  void manySmallTiesDoNotAddUp() throws IOException {
+    data.add("bought", data.fresh(100));
+    for (int region = 0; region < 30; region++) {
+      addHalves("region/" + region + "/", 5_000 + 100 * region, 4, 3);
+    }
+    PlanRequest request = Ask.plan(60).noneOf("bought").request();
+    try (Lab lab = new Lab(data.source(), dir)) {
+      for (long seed = 0; seed < 8; seed++) {
+        double quality = lab.score(request, Ask.seeded(seed)).quality();
+        assertThat(quality).as("quality at seed %d", seed).isGreaterThanOrEqualTo(0.95);
+      }
+    }
+  }
+
+  /// Two halves of some households, and random models of them that are smaller by `gap`.
+  private void addHalves(String prefix, int half, int models, int gap) {
+    int[] all = data.fresh(2 * half);
+    data.add(prefix + "f", Arrays.copyOf(all, half));
+    data.add(prefix + "m", Arrays.copyOfRange(all, half, all.length));
+    Random random = new Random(half);
+    for (int i = 0; i < models; i++) {
+      data.add("model/" + prefix + i, Arrays.copyOf(IntArrays.shuffle(all, random), half - gap));
+    }
+  }
+
   /// @param laterRows the size of the second and third rows
   /// @param resold how many segments are larger than a row, but hold nobody in the target
   private void addTie(int before, int row, int laterRows, int resold) {
@@ -79,11 +133,14 @@ class NearTieTest {
   }
 
   private void check(int before) throws IOException {
-    PlanRequest request = Ask.plan(before + 3).noneOf("bought").request();
+    checkPlanOf(before + 3, Ask.SMALL_BUDGETS);
+  }
+
+  private void checkPlanOf(int k, Budgets budgets) throws IOException {
+    PlanRequest request = Ask.plan(k).noneOf("bought").request();
     try (Lab lab = new Lab(data.source(), dir)) {
       for (long seed = 0; seed < 20; seed++) {
-        Lab.Score score =
-            lab.score(request, lab.plan(request, Ask.seeded(seed), Ask.SMALL_BUDGETS));
+        Lab.Score score = lab.score(request, lab.plan(request, Ask.seeded(seed), budgets));
         assertThat(score.quality()).as("quality at seed %d", seed).isGreaterThan(0.98);
       }
     }
