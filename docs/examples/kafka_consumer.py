@@ -45,8 +45,6 @@ class Copier:
         self.reach, self.consumer = reach, consumer
         # A mark that was read while this consumer still had its partitions.
         self.mark = reach.mark()
-        # The case that Reach takes digests in, once it has refused one.
-        self.recase = None
 
     def take_over(self, _consumer, _partitions):
         """Bars any batch that the partitions' last owner still has on its way."""
@@ -76,32 +74,26 @@ class Copier:
         cases = cases_of(rows)
         while rows:
             try:
-                return self.reach.ingest(map(self.recased, rows), self.marks(messages))
+                return self.reach.ingest(rows, self.marks(messages))
             except Refused as refusal:
                 details = [bad["detail"] for bad in refusal.bad_rows] or [str(refusal)]
                 # The words are looked for after any quoted ID, which may hold them too.
                 if any("in another case" in detail.rsplit('"')[-1] for detail in details):
-                    lengths = {len(row[1]) for row in rows}
-                    if cases:
-                        self.recase = cases.pop(0)
-                    elif len(lengths) > 1:
+                    lengths = {digest_length(row) for row in rows}
+                    if len(lengths) > 1:
                         # Reach keeps one case for each length, and takes one in each batch.
                         for length in lengths:
-                            self.save_rows([row for row in rows if len(row[1]) == length], messages)
+                            self.save_rows([row for row in rows if digest_length(row) == length], messages)
                         return
-                    else:
+                    if not cases:
                         raise
+                    case = cases.pop(0)
+                    rows = [(segment, case(household), op) for segment, household, op in rows]
                 elif refusal.bad_rows:
                     for bad in reversed(refusal.bad_rows):
                         skip(rows.pop(bad["line"] - 2), bad["detail"])  # Line 1 is the header.
                 else:
                     raise
-
-    def recased(self, row):
-        segment, household, op = row
-        if self.recase and DIGEST.fullmatch(household):
-            household = self.recase(household)
-        return segment, household, op
 
     def run(self, topic):
         self.consumer.subscribe([topic], on_assign=self.take_over)
@@ -113,6 +105,11 @@ class Copier:
                 # Only now, so that a crash repeats messages and never loses one.
                 self.commit()
                 self.mark = mark
+
+
+def digest_length(row):
+    """The length of a household that is a digest or UUID, and 0 for any other."""
+    return len(row[1]) if DIGEST.fullmatch(row[1]) else 0
 
 
 def cases_of(rows):

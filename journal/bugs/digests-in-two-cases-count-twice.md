@@ -15,6 +15,11 @@ is the remedy in a cluster of upper case. A backup carries the cases to its rest
 **Dropped.** Folding at the gateway needs no refusal. But a cluster that holds upper case would then count each household twice, miss its removals, and take in
 households that were erased in upper case. One case for all lengths would refuse lower-case email digests beside Apple's upper-case device IDs, which cannot collide.
 
+**A failed try.** At first, letters of both cases were a third case that could be settled. An independent test of the fix sent one such digest to a new cluster, which then refused
+every good one for good, and the Kafka consumer stopped. Such a digest settles nothing (`DigestCaseTest.aDigestWithLettersOfBothCasesSettlesNothing`). Refusing it outright would stop
+feeds that earlier releases took, and leave the consumer to drop it or to guess the cluster's case. So one that comes before its length has a case is stored as written, and is
+another household than its folded form (`anEarlyDigestInMixedCaseIsNotCountedApart`, expected to fail).
+
 **Open.** Only fingerprints are stored, and they do not show a case. So digests from an earlier release or its backups, or sent with `verbatim_ids` settle nothing, and the
 first checked batch after them does. Households that are already stored in both cases count twice until one is removed.
 

@@ -26,7 +26,8 @@ public record DigestCases(long bits) {
     return (bits & other.lengths()) == other.bits;
   }
 
-  /// Adds the lengths that are new, and refuses one that is known in another case.
+  /// Adds the lengths that are new, and refuses one that is known in another case. Digests with
+  /// letters of both cases add nothing, since no other sender could be held to that.
   public DigestCases with(DigestCases later) {
     long differing = (bits ^ later.bits) & lengths() & later.lengths();
     if (differing != 0) {
@@ -34,14 +35,13 @@ public record DigestCases(long bits) {
       throw new Refusal(
           Reason.MALFORMED,
           "the households are digests or UUIDs in another case than the cluster's, so each would count twice; "
-              + switch (kept) {
-                case LOWER -> "put them in lower case, as `reach load --fold-case` does";
-                case UPPER -> "put them in upper case, as `reach load --upper-case` does";
-                default -> "write them in mixed case like the earlier ones";
-              }
+              + (kept == LOWER
+                  ? "put them in lower case, as `reach load --fold-case` does"
+                  : "put them in upper case, as `reach load --upper-case` does")
               + ", or keep them apart with verbatim_ids=true or --verbatim-ids");
     }
-    return new DigestCases(bits | later.bits);
+    long mixed = (later.bits & later.bits >>> 1 & EACH_LENGTH) * BOTH;
+    return new DigestCases(bits | (later.bits & ~mixed));
   }
 
   /// Both bits of each length that has a case.

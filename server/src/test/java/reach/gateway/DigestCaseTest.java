@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,22 @@ class DigestCaseTest extends WithGateway {
     problem(add(server, "", DIGEST + "\ns,NULL"), 400);
     json(add(server, "", upper(DIGEST)), 200);
     problem(remove(DIGEST), 400);
+  }
+
+  @Test
+  void aDigestWithLettersOfBothCasesSettlesNothing() {
+    json(add(server, "", "A" + DIGEST.substring(1)), 200);
+    json(add(server, "", upper(DIGEST)), 200);
+    assertThat(problem(add(server, "", "A" + DIGEST.substring(1)), 400)).contains("--upper-case");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a digest in mixed case that comes before its length has a case is kept as written",
+      withExceptions = AssertionError.class)
+  void anEarlyDigestInMixedCaseIsNotCountedApart() {
+    assertThat(List.of(add(server, "", "B" + DIGEST.substring(1)), add(server, "", DIGEST)))
+        .anyMatch(answer -> answer.statusCode() == 400);
   }
 
   @Test

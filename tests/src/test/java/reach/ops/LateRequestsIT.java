@@ -110,6 +110,33 @@ class LateRequestsIT extends WithCluster {
     assertThat(count(spaced)).isEqualTo(1);
   }
 
+  @Test
+  void theConsumerLeavesEachLengthOfDigestInItsOwnCase() throws Exception {
+    String device = "123E4567-E89B-12D3-A456-42661417400";
+    String email = "b36a83".repeat(10) + "955";
+    // Like pairs from an earlier release, these settle no case.
+    Path earlier =
+        Files.writeString(
+            temp.resolve("earlier.csv"),
+            "segment,household\ndevices,%s1\ndevices,%s2\n".formatted(device, device));
+    run("load", "--verbatim-ids", earlier).succeeded();
+    publish(Stream.of(message("odd", "A" + email.substring(1) + 0, "add")));
+    consumer(gateway);
+    awaitOffset(1);
+    Stream<String> devices =
+        Stream.of(message("devices", device + 1, "remove"), message("devices", device + 2, "add"));
+    Stream<String> emails =
+        IntStream.range(0, 5).mapToObj(n -> message("emails", email + n, "add"));
+    publish(Stream.concat(devices, emails));
+    awaitOffset(8);
+    publish(Stream.of(message("emails", "B" + email.substring(1) + 0, "remove")));
+    awaitOffset(9);
+
+    assertThat(count("odd")).isEqualTo(1);
+    assertThat(count("devices")).isEqualTo(1);
+    assertThat(count("emails")).isEqualTo(4);
+  }
+
   private static String message(String segment, String household, String op) {
     return Json.MAPPER.writeValueAsString(
         Map.of("segment", segment, "household", household, "op", op));
