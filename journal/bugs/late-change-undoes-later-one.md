@@ -28,6 +28,18 @@ Commands from older releases do not move the mark. Voters replay them from diffe
 The Kafka consumer has a further case: one that is alive but has lost its partitions would renew its fence. So it uses only marks that it read before a
 commit that Kafka took from it, and a consumer that is given partitions counts as a new sender.
 
+## Failed tries
+
+An independent test of the fix found two holes in it.
+
+**One block.** All of a block's requests were judged on the table as it was before the block. A held copy that came 3 ms after its successor shared its block, and undid it in
+21 of 30 rounds. `RequestTables.judge` goes through them in order, on a copy of the table. The other tables need no such care: a block has no key twice, and a load ends in a block of its own.
+
+**Another cluster.** Every cluster's mark began at 0, so a copy from before a rebuild passed once the new mark had caught up, and deleted restored pairs. A loss of commits used
+marks again in the same way. The mark leaps by a hash of the cluster's name at its founding, a restore's end and a loss, and all before the leap counts as forgotten. Naming the
+cluster in the header would have changed every client, and missed a restore. The cost is one 412 for a change that is under way at a leap. Since a rebuilt cluster's marks can be lower
+for good, `Sender` lowers its `began` once, or it would pass for a new sender at every change.
+
 ## What stays open
 
 **A change with no fence that a proxy holds.** A gateway gets the same bytes at the same time on an open connection, whether they were sent just now or before the
@@ -35,6 +47,7 @@ later change. In the first case they must be saved. So no fix is possible, short
 
 **A fenced change under contention.** After a 412 it yields only to senders that began since, and after five to none. If a proxy then holds it and its sender
 goes, it can undo a change of the others. Closing this needs the catalog to know which pairs a change touches, or to make other senders wait.
+A limit on a fence's age was weighed. One short enough to matter would refuse each slow upload five times, and a copy that is held for less would still pass.
 
 `LateCopiesTest` has a test of each that is expected to fail.
 
@@ -45,5 +58,5 @@ request behind a change may have its connection closed after the first answer. Q
 
 ## Tests
 
-`LateRequestsIT` holds changes in a proxy, for `load` and the consumer. `LateCopiesTest` has every kind of change, `FencesTest` the rules, `ReachClientTest` the client, and
+`LateRequestsIT` holds changes in a proxy, for `load` and the consumer. `LateCopiesTest` has every kind of change, `FencesTest` the rules, `ReachClientTest` and `SenderTest` the client, and
 `GatewayViewTest.aBatchWhoseSenderGoesWhileItsBlockIsStoredIsLeftOutOfTheCommit` the last check.

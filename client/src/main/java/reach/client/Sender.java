@@ -13,16 +13,15 @@ final class Sender {
   private long began = -1;
   private Deadline crowded = Deadline.after(Duration.ZERO);
 
-  /// @param seen a mark that was just read. It is below earlier ones if the cluster was rebuilt.
+  /// @param seen a mark that was just read. It may be below earlier ones if the cluster was
+  ///   rebuilt.
   /// @param overtaken how often this change has been refused for its fence
   synchronized Fence fence(long seen, int overtaken) {
-    if (began < 0) {
-      began = seen;
-    }
+    began = began < 0 ? seen : Math.min(began, seen);
     if (overtaken > 0) {
       crowded = Deadline.after(CROWDED_FOR);
     }
-    return new Fence(seen, Math.min(began, seen), crowded.passed() ? 0 : Math.max(1, overtaken));
+    return new Fence(seen, began, crowded.passed() ? 0 : Math.max(1, overtaken));
   }
 
   /// Makes this client's later changes bar a change that it has given up on.

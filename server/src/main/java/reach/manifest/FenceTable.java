@@ -1,5 +1,6 @@
 package reach.manifest;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
 import java.util.Objects;
 import reach.api.Fence;
@@ -21,10 +22,17 @@ import reach.wire.WireWriter;
 ///     more       never
 ///
 /// It is always refused once a key from after its mark is forgotten, since that may be its own.
+/// The mark leaps when the cluster is founded, restored or loses changes, and all before a leap
+/// counts as forgotten.
 ///
 /// In a checkpoint it is the mark, and then two varints for each [Kind].
 final class FenceTable {
   static final int MOST_YIELDS = 5;
+
+  private static final long LEAST_LEAP = 1L << 32;
+
+  /// Five hundred leaps stay below 2^53, past which JavaScript cannot hold a mark.
+  private static final long LEAP_SPREAD = 1L << 44;
 
   private static final Verdict OVERTAKEN =
       Verdict.refuse(
@@ -41,6 +49,17 @@ final class FenceTable {
 
   long mark() {
     return mark;
+  }
+
+  FenceTable copy() {
+    var out = new WireWriter();
+    write(out);
+    return read(new WireReader(out.toBytes()));
+  }
+
+  /// Moves the mark far on, to numbers that a cluster of another name is all but sure not to use.
+  void leap(String cluster) {
+    mark += LEAST_LEAP + Math.floorMod(Hashing.xxh3_64().hashCharsToLong(cluster), LEAP_SPREAD);
   }
 
   /// @param forgottenThrough the mark of the newest key that is forgotten

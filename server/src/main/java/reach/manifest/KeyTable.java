@@ -114,6 +114,11 @@ final class KeyTable {
     return forgottenThrough;
   }
 
+  /// Notes that there may have been keys up to this mark that the table lacks.
+  void markForgotten(long mark) {
+    forgottenThrough = Math.max(forgottenThrough, mark);
+  }
+
   private boolean hasRoomFor(int joining, long nowMillis) {
     var oldest = entries.iterator();
     for (int excess = entries.size() + joining - MAX_KEYS; excess > 0; excess--) {
@@ -158,7 +163,7 @@ final class KeyTable {
   private void removeOldest() {
     Entry oldest = entries.removeFirst();
     tableOf(oldest.high()).remove(oldest);
-    forgottenThrough = oldest.mark();
+    markForgotten(oldest.mark());
   }
 
   private ObjectOpenCustomHashSet<Entry> tableOf(long high) {

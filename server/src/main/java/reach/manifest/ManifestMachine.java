@@ -234,8 +234,14 @@ public final class ManifestMachine implements StateMachine {
       case Command.FinishRestore(long origin) -> {
         change(layout.view().withRestore(restoreAt(origin).finishedAt(log.snapshot())));
         timeline = timeline.from(log.snapshot(), newestSpec());
+        barEarlierFences(strict);
       }
-      case Command.Found(String id, var spec) -> found(id, spec);
+      case Command.Found(String id, var spec) -> {
+        if (history == null) {
+          found(id, spec);
+          barEarlierFences(strict);
+        }
+      }
       case Command.RecordLoss(long era) ->
           renaming(strict, () -> change(ViewChanges.recordLoss(layout.view(), era)));
       case Command.Fork(String id) ->
@@ -335,9 +341,19 @@ public final class ManifestMachine implements StateMachine {
   private void renaming(boolean strict, Runnable record) {
     Optional<String> before = clusterName();
     record.run();
-    if (strict && log.snapshot() > 0 && !clusterName().equals(before)) {
+    if (clusterName().equals(before)) {
+      return;
+    }
+    barEarlierFences(strict);
+    if (strict && log.snapshot() > 0) {
       log.skipLost();
       timeline = timeline.from(log.snapshot(), newestSpec());
+    }
+  }
+
+  private void barEarlierFences(boolean strict) {
+    if (strict) {
+      requests.beginAnew(clusterName().orElse(""));
     }
   }
 

@@ -2,6 +2,7 @@ package reach.manifest;
 
 import static reach.base.Checks.require;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -27,17 +28,27 @@ record RequestTables(KeyTable keys, LoadTable loads, ErasureTable erasures, Fenc
     require(
         requests.size() == 1 || requests.stream().noneMatch(ChangeRequest::needsOwnBlock),
         "a block opens or ends a load beside other requests");
-    return requests.stream().map(request -> judge(request, names.size(), nowMillis)).toList();
+    // A block's changes take effect in their order, so each may undo those before it.
+    FenceTable soFar = fences.copy();
+    var verdicts = new ArrayList<Verdict>();
+    for (ChangeRequest request : requests) {
+      Verdict verdict = judge(request, soFar, names.size(), nowMillis);
+      if (verdict.equals(Verdict.NEW)) {
+        soFar.add(request);
+      }
+      verdicts.add(verdict);
+    }
+    return verdicts;
   }
 
   /// The key comes first, so a retry gets its first answer even if its load has ended since.
-  private Verdict judge(ChangeRequest request, int joiningKeys, long nowMillis) {
+  private Verdict judge(ChangeRequest request, FenceTable soFar, int joiningKeys, long nowMillis) {
     IdempotencyKey key = request.key();
     Verdict byKey = key == null ? Verdict.NEW : keys.judge(key, joiningKeys, nowMillis);
     if (!byKey.equals(Verdict.NEW)) {
       return byKey;
     }
-    Verdict byFence = fences.judge(request, keys.forgottenThrough());
+    Verdict byFence = soFar.judge(request, keys.forgottenThrough());
     if (!byFence.equals(Verdict.NEW)) {
       return byFence;
     }
@@ -85,6 +96,13 @@ record RequestTables(KeyTable keys, LoadTable loads, ErasureTable erasures, Fenc
       keys.addRefusal(key, moment(snapshot, nowMillis), reason);
     }
     return earlier;
+  }
+
+  /// Bars every fence that was not read from here on. Its copies may have ended, and been undone,
+  /// in changes that these tables never saw.
+  void beginAnew(String cluster) {
+    fences.leap(cluster);
+    keys.markForgotten(fences.mark());
   }
 
   private KeyTable.Moment moment(long snapshot, long nowMillis) {

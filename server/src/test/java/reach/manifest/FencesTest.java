@@ -11,6 +11,7 @@ import reach.api.Fence;
 import reach.base.Reason;
 import reach.manifest.ChangeRequest.Kind;
 import reach.runtime.Versioned;
+import reach.sketch.SketchSpec;
 
 /// Which late changes the catalog bars. Every command meets a machine that has just been restored
 /// from a checkpoint.
@@ -32,9 +33,14 @@ class FencesTest {
   }
 
   private Verdict commit(ChangeRequest request) {
+    return commitTogether(request).stream().findAny().orElse(Verdict.NEW);
+  }
+
+  /// The verdicts on a block that is rejected, and none for one that is committed.
+  private List<Verdict> commitTogether(ChangeRequest... requests) {
     var id = new BlockId(machine.progress().timeMillis(), ++nonce);
-    var commit = new Command.Commit(new Block(id, 1, 100, List.of("n0")), List.of(request));
-    return apply(commit).verdicts().stream().findAny().orElse(Verdict.NEW);
+    var commit = new Command.Commit(new Block(id, 1, 100, List.of("n0")), List.of(requests));
+    return apply(commit).verdicts();
   }
 
   private boolean isBarred(Kind kind, long seen, int overtaken) {
@@ -91,8 +97,92 @@ class FencesTest {
   }
 
   @Test
+  void aChangeYieldsToThoseBeforeItInItsBlock() {
+    for (Kind kind : List.of(ADDS, REMOVES)) {
+      for (int overtaken : List.of(0, 1)) {
+        long seen = mark();
+        ChangeRequest later = change(kind, new Fence(seen, seen, 0));
+        ChangeRequest held = change(kind.undoes(), new Fence(seen, 0, overtaken));
+
+        assertThat(commitTogether(later, held))
+            .extracting(Verdict::refused)
+            .containsExactly(null, Reason.OVERTAKEN);
+        assertThat(mark()).isEqualTo(seen);
+        assertThat(commitTogether(later, change(kind, new Fence(seen, seen, 0)))).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void aChangeThatIsLeftOutOfItsBlockBarsNoOther() {
+    commit(change(ADDS, null));
+    var stale = new Fence(0, 0, 0);
+    assertThat(commitTogether(change(REMOVES, stale), change(ADDS, stale)))
+        .extracting(Verdict::refused)
+        .containsExactly(Reason.OVERTAKEN, null);
+  }
+
+  @Test
+  void aMarkOfAnotherClusterStaysBarredAsChangesAreMade() {
+    byte[] empty = machine.save();
+    for (List<String> names : List.of(List.of("a", "b"), List.of("b", "a"))) {
+      machine.restore(empty);
+      apply(new Command.Found(names.getFirst()));
+      commit(change(ADDS, null));
+      long seen = mark();
+      machine.restore(empty);
+      apply(new Command.Found(names.getLast()));
+      assertBarredForGood(seen);
+    }
+  }
+
+  @Test
+  void aMarkFromBeforeALossStaysBarred() {
+    apply(new Command.Found("first"));
+    byte[] kept = machine.save();
+    for (Command loss : List.of(new Command.Fork("next"), new Command.RecordLoss(5))) {
+      machine.restore(kept);
+      commit(change(ADDS, null));
+      long seen = mark();
+      machine.restore(kept);
+      apply(loss);
+      assertBarredForGood(seen);
+    }
+  }
+
+  @Test
+  void aMarkFromBeforeARestoreStaysBarred() {
+    apply(new Command.Found("first"));
+    long seen = mark();
+    long view = machine.layout().view().version();
+    var begin = new Command.BeginRestore(view, "a", 5, 1, SketchSpec.DEFAULT);
+    apply(new Command.FinishRestore(apply(begin).progress().snapshot()));
+    assertBarredForGood(seen);
+  }
+
+  @Test
+  void forgettingAnOldKeyLetsNoLostMarkBackIn() {
+    apply(new Command.Found("first"));
+    commit(change(ADDS, null));
+    long seen = mark();
+    apply(new Command.Fork("next"));
+    apply(new Command.Tick(0, KeyTable.USUAL_MILLIS + 1, 60));
+    assertThat(isBarred(ADDS, seen, 0)).isTrue();
+  }
+
+  private void assertBarredForGood(long seen) {
+    for (int change = 0; change < 3; change++) {
+      assertThat(isBarred(REMOVES, seen, FenceTable.MOST_YIELDS)).isTrue();
+      assertThat(isBarred(ADDS, mark(), 0)).isFalse();
+    }
+  }
+
+  @Test
   void requestsOfOldReleasesLeaveTheMarkAlone() {
     commit(new ChangeRequest(new IdempotencyKey(1, 1, 1), null));
+    for (Command command : List.of(new Command.Found("first"), new Command.Fork("next"))) {
+      machine.apply(Versioned.write(new Envelope(0, command, null, null)));
+    }
     assertThat(mark()).isZero();
   }
 }
