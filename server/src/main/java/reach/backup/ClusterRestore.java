@@ -3,10 +3,8 @@ package reach.backup;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +62,7 @@ final class ClusterRestore {
   private Result run() {
     // Damage that is cheap to find should leave the cluster untouched.
     backup.groups().forEach(group -> SavedStore.load(archive, group.store()));
-    later.forEach(this::checkErasures);
+    later.check(job::check);
     Restore restore = begin();
     try {
       if (!restore.whole()) {
@@ -148,37 +146,26 @@ final class ClusterRestore {
     long origin = restore.origin();
     new GroupLoading(node, job, backup.groups().size(), "saved shard groups are loaded")
         .run(
-            groupsOf(backup, group -> !restore.loadedGroups().contains(group)),
-            group -> request(backup, group, origin, segments),
+            IntStream.range(0, backup.groups().size())
+                .filter(group -> !restore.loadedGroups().contains(group))
+                .boxed()
+                .toList(),
+            group ->
+                new GroupRestore.Request(
+                    location, backup.groups().get(group), backup.snapshot(), origin, segments),
             group -> submit(() -> new Command.AdvanceRestore(origin, group)));
   }
 
-  private void checkErasures(Backup newer) {
-    for (Backup.Group group : newer.groups()) {
-      job.check();
-      (newer.listsErasures() ? group.erased() : List.of(group.store())).forEach(archive::load);
-    }
-  }
-
-  private void addErasures(Backup newer, long origin) {
+  private void addErasures(LaterErasures.Part newer, long origin) {
+    List<Backup.Group> groups = newer.groups();
     String progress = "shard groups have the erasures up to snapshot " + newer.snapshot();
-    new GroupLoading(node, job, newer.groups().size(), progress)
+    new GroupLoading(node, job, groups.size(), progress)
         .run(
-            groupsOf(
-                newer,
-                group -> !newer.listsErasures() || !newer.groups().get(group).erased().isEmpty()),
-            group -> request(newer, group, origin, null),
+            IntStream.range(0, groups.size()).boxed().toList(),
+            group ->
+                new GroupRestore.Request(
+                    location, groups.get(group), newer.snapshot(), origin, null),
             _ -> {});
-  }
-
-  private static List<Integer> groupsOf(Backup saved, IntPredicate wanted) {
-    return IntStream.range(0, saved.groups().size()).filter(wanted).boxed().toList();
-  }
-
-  private GroupRestore.Request request(
-      Backup saved, int group, long origin, byte @Nullable [] segments) {
-    return new GroupRestore.Request(
-        location, saved.groups().get(group), saved.snapshot(), origin, segments);
   }
 
   /// Later erasures lower the count, so the manifest notes that it was right before them.

@@ -17,14 +17,14 @@ import reach.io.SafeFiles;
 /// they share a machine, all see the same bare folder, and only this memory tells it from the
 /// place.
 ///
-/// @param memory has an empty file for each place and mount point
+/// @param memory has an empty file for each mount point
 /// @param table the system's list of mounts. Only Linux has it, and without it nothing is known.
 record KnownMounts(Path memory, Path table) {
   static KnownMounts in(Path data) {
     return new KnownMounts(data.resolve("backup-mounts"), Path.of("/proc/self/mounts"));
   }
 
-  /// Refuses if a mount that this place was on is away, and remembers those that it is on.
+  /// Refuses if a known mount above this place is away, and remembers those that it is on.
   ///
   /// @param forget whether the place is meant to have moved
   void check(Path place, boolean forget) throws IOException {
@@ -39,7 +39,7 @@ record KnownMounts(Path memory, Path table) {
             .map(line -> line.split(" ", -1)[1].translateEscapes())
             .toList();
     for (Path folder : upFrom(real).toList()) {
-      byte[] key = (place + "\0" + folder).getBytes(UTF_8);
+      byte[] key = folder.toString().getBytes(UTF_8);
       Path note = memory.resolve(UUID.nameUUIDFromBytes(key).toString());
       if (mounted.contains(folder.toString())) {
         if (Files.notExists(note)) {
@@ -51,7 +51,7 @@ record KnownMounts(Path memory, Path table) {
       } else if (Files.exists(note)) {
         throw new Refusal(
             Reason.CONFLICT,
-            "%s is not mounted, as it was for earlier backups to %s. Mount it, or if the place has moved, add --take-over."
+            "%s is not mounted, as it was for earlier backups. Mount it, or if %s is meant to be without it, add --take-over."
                 .formatted(folder, place));
       }
     }

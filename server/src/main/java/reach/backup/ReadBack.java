@@ -26,7 +26,7 @@ final class ReadBack {
       List<Chunk> pages,
       @Nullable ListName list) {}
 
-  private record Reader(Member node, Role role) {}
+  record Reader(Member node, Role role) {}
 
   private ReadBack() {}
 
@@ -65,7 +65,13 @@ final class ReadBack {
   static void ask(
       Coordinator.Context node, String writer, int turn, Request request, Runnable check) {
     var refusal = new Refusal(Reason.UNAVAILABLE, "there is none");
-    for (Reader reader : readers(node, writer, turn, request.location())) {
+    for (Reader reader :
+        readers(
+            node.manifest().shardNodes(),
+            node.manifest().gateways(),
+            writer,
+            turn,
+            request.location())) {
       check.run();
       try {
         var _ = node.jobs().call(reader.node, method(reader.role), request, Boolean.class, check);
@@ -82,18 +88,20 @@ final class ReadBack {
         "no other node could read back what %s wrote: %s".formatted(writer, refusal.detail()));
   }
 
-  /// The writer itself comes last, and only if it is alone or the place is the same everywhere.
-  private static List<Reader> readers(
-      Coordinator.Context node, String writer, int turn, Location location) {
+  /// The writer itself comes last, and only if the place is the same everywhere or there is no
+  /// other shard node. A gateway holds no data, so a backup does not wait for one that is down.
+  static List<Reader> readers(
+      List<Member> shardNodes, List<Member> gateways, String writer, int turn, Location location) {
     List<Reader> all = new ArrayList<>();
-    node.manifest().shardNodes().forEach(each -> all.add(new Reader(each, Role.SHARD)));
+    shardNodes.forEach(each -> all.add(new Reader(each, Role.SHARD)));
     Collections.rotate(all, -turn);
-    node.manifest().gateways().stream()
-        .filter(gateway -> !node.manifest().shardNodes().contains(gateway))
+    gateways.stream()
+        .filter(gateway -> !shardNodes.contains(gateway))
         .forEach(each -> all.add(new Reader(each, Role.GATEWAY)));
     List<Reader> readers = new ArrayList<>(all);
     readers.removeIf(reader -> reader.node.name().equals(writer));
-    if (readers.isEmpty() || !location.namesFolder()) {
+    if (readers.stream().noneMatch(reader -> reader.role == Role.SHARD)
+        || !location.namesFolder()) {
       all.stream().filter(reader -> reader.node.name().equals(writer)).forEach(readers::add);
     }
     return readers;

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.archive.Archive;
@@ -46,11 +45,7 @@ public final class ReplicaBackup {
 
   private final Host host;
   private final ShardNode shards;
-
-  /// Sending takes a core and the disk's time, so a node sends one replica at a time.
-  private final Semaphore sending = new Semaphore(1);
-
-  private volatile @Nullable Job sender;
+  private final SendingTurns turns = new SendingTurns();
 
   private ReplicaBackup(Host host, ShardNode shards) {
     this.host = host;
@@ -73,20 +68,15 @@ public final class ReplicaBackup {
       request.generation().requireSeen(archive);
       var writer = new ChunkWriter(archive, request.generation(), reusable(request, archive));
       SavedStore saved;
-      while (!sending.tryAcquire()) {
+      String place = request.location().place();
+      while (!turns.tryTake(place, job)) {
         check(job, checkpoint);
-        Job ahead = sender;
-        if (ahead != null && ahead.hasStalled()) {
-          throw new Refusal(Reason.UNAVAILABLE, Jobs.STALLED);
-        }
         host.scheduler().pause(Timing.RETRY_PERIOD);
       }
-      sender = job;
       try {
         saved = SavedStore.send(checkpoint, identity, writer, () -> check(job, checkpoint));
       } finally {
-        sender = null;
-        sending.release();
+        turns.giveBack(place);
       }
       Tally sizes = pinned.sizes();
       List<Chunk> erased = SavedErasures.save(pinned.erased(), writer);

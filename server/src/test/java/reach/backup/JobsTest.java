@@ -141,6 +141,20 @@ class JobsTest {
   }
 
   @Test
+  void aJobThatHangsInOnePlaceHoldsUpNoOther() {
+    var turns = new SendingTurns();
+    assertThat(turns.tryTake("/hung", new Job(scheduler))).isTrue();
+    assertThat(turns.tryTake("/hung", new Job(scheduler))).isFalse();
+    skippedNanos.addAndGet(Job.STALL.toNanos());
+    var next = new Job(scheduler);
+    assertThat(turns.tryTake("/sound", next)).isTrue();
+    turns.giveBack("/sound");
+    assertThatThrownBy(() -> turns.tryTake("/hung", next)).hasMessageContaining("may hang");
+    turns.giveBack("/hung");
+    assertThat(turns.tryTake("/hung", next)).isTrue();
+  }
+
+  @Test
   void aFailureKeepsItsReasonAndNamesItsNode() {
     jobs.serve(
         "work",

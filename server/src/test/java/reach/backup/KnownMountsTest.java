@@ -31,4 +31,17 @@ class KnownMountsTest {
     mounts.check(place, true);
     mounts.check(place, false);
   }
+
+  @Test
+  void aMountIsKnownForEveryFolderUnderItAndNoOther(@TempDir Path temp) throws IOException {
+    Path mount = Files.createDirectory(temp.toRealPath().resolve("share"));
+    Path table = Files.writeString(temp.resolve("mounts"), ROOT + "nas:/x " + mount + " nfs rw\n");
+    var mounts = new KnownMounts(temp.resolve("memory"), table);
+    mounts.check(mount.resolve("january"), false);
+
+    Files.writeString(table, ROOT);
+    assertThatThrownBy(() -> mounts.check(mount.resolve("february"), false))
+        .hasMessageContaining(mount + " is not mounted");
+    mounts.check(mount.resolveSibling("share2"), false);
+  }
 }

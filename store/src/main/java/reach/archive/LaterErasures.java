@@ -1,55 +1,123 @@
 package reach.archive;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import reach.base.Reason;
 import reach.base.Refusal;
 
-/// The erasures that a place knows of from after one of its backups.
-///
-/// @param skipUnreadable whether the operator will do without those that cannot be read
-public record LaterErasures(Archive archive, ListName restored, boolean skipUnreadable) {
-  /// Whether the place has a later backup.
-  public boolean mayExist() {
-    return !laterLists().isEmpty();
-  }
-
-  private List<ListName> laterLists() {
-    return archive.lists().stream()
-        .filter(
-            list ->
-                list.series() > restored.series()
-                    || (list.series() == restored.series()
-                        && list.snapshot() > restored.snapshot()))
-        .toList();
-  }
-
-  /// Hands over the newest later backup of each series, since no erasure is forgotten within one.
-  /// If that one is skipped, the one before it stands in.
+/// The erasures that a place knows of from after one of its backups. Every later backup counts,
+/// since a cluster that was rolled back has forgotten some. So does one that has since gone from
+/// the listing, since a folder whose mount is away looks empty.
+public final class LaterErasures {
+  /// What one backup adds to those that are newer.
   ///
-  /// @param use refuses as `CONFLICT` if it cannot read a backup's erasures
-  public void forEach(Consumer<Backup> use) {
-    Set<Long> series = new HashSet<>();
-    for (ListName list : laterLists().reversed()) {
-      if (series.contains(list.series())) {
-        continue;
-      }
+  /// @param groups each has its new pages of erasures, or none if only its store tells
+  public record Part(long snapshot, List<Backup.Group> groups) {
+    private List<Chunk> chunks() {
+      return groups.stream()
+          .flatMap(
+              group ->
+                  (group.erased().isEmpty() ? List.of(group.store()) : group.erased()).stream())
+          .toList();
+    }
+  }
+
+  private final Archive archive;
+  private final ListName restored;
+  private final boolean skipUnreadable;
+  private final NavigableSet<ListName> later = new TreeSet<>();
+
+  /// Those whose erasures have been read in full, and so are never skipped.
+  private final Set<ListName> readable = new HashSet<>();
+
+  /// @param skipUnreadable whether the operator will do without those that cannot be read
+  public LaterErasures(Archive archive, ListName restored, boolean skipUnreadable) {
+    this.archive = archive;
+    this.restored = restored;
+    this.skipUnreadable = skipUnreadable;
+    if (!listAgain().contains(restored)) {
+      throw archive.missing(restored.path());
+    }
+  }
+
+  private List<ListName> listAgain() {
+    List<ListName> lists = archive.lists();
+    lists.stream().filter(list -> list.compareTo(restored) > 0).forEach(later::add);
+    return lists;
+  }
+
+  /// Whether the place has had a later backup.
+  public boolean mayExist() {
+    return !later.isEmpty();
+  }
+
+  /// Refuses for the damage that is cheap to find.
+  ///
+  /// @param step runs before each chunk is read
+  public void check(Runnable step) {
+    forEach(
+        part -> {
+          for (Chunk chunk : part.chunks()) {
+            step.run();
+            var _ = archive.load(chunk);
+          }
+        });
+  }
+
+  /// Hands over each later backup's part, newest first.
+  ///
+  /// @param use refuses as `CONFLICT` if it cannot read one
+  public void forEach(Consumer<Part> use) {
+    var _ = listAgain();
+    Set<String> taken = new HashSet<>();
+    for (ListName list : later.reversed()) {
       try {
-        use.accept(archive.readEither(list));
-        series.add(list.series());
+        Backup backup = archive.readEither(list);
+        Part part = partOf(backup, taken);
+        use.accept(part);
+        part.chunks().forEach(chunk -> taken.add(chunk.sha256()));
+        if (backup.listsErasures()) {
+          readable.add(list);
+        }
       } catch (Refusal cause) {
         if (cause.reason() != Reason.CONFLICT) {
           throw cause;
         }
-        if (!skipUnreadable) {
-          throw new Refusal(
-              Reason.CONFLICT,
-              "the erasures of the later backup of snapshot %d cannot be read: %s. To restore without them, add --skip-unreadable-erasures, and then send them again."
-                  .formatted(list.snapshot(), cause.detail()));
-        }
+        skipOrRefuse(list, cause);
       }
     }
+  }
+
+  private static Part partOf(Backup backup, Set<String> taken) {
+    List<Backup.Group> groups = new ArrayList<>();
+    for (Backup.Group group : backup.groups()) {
+      List<Chunk> pages =
+          group.erased().stream().filter(page -> !taken.contains(page.sha256())).toList();
+      if (backup.listsErasures() ? !pages.isEmpty() : !taken.contains(group.store().sha256())) {
+        groups.add(
+            new Backup.Group(group.node(), group.store(), group.pairs(), group.bytes(), pages));
+      }
+    }
+    return new Part(backup.snapshot(), groups);
+  }
+
+  private void skipOrRefuse(ListName list, Refusal cause) {
+    String advice;
+    if (readable.contains(list) || !archive.lists().contains(restored)) {
+      advice = "Check that the place is mounted, and run the restore again.";
+    } else if (skipUnreadable) {
+      return;
+    } else {
+      advice = "To restore without them, add --skip-unreadable-erasures, and then send them again.";
+    }
+    throw new Refusal(
+        Reason.CONFLICT,
+        "the erasures of the later backup of snapshot %d cannot be read: %s. %s"
+            .formatted(list.snapshot(), cause.detail(), advice));
   }
 }

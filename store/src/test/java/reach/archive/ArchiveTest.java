@@ -80,6 +80,9 @@ class ArchiveTest {
             .hasMessageContaining(list.getFileName() + " fails its checksum");
       }
     }
+    assertThat(new Succession(archive, "a").previous()).contains(backup("a", 2));
+    Files.delete(place.resolve(ListName.Copy.SPARE.path(archive.locate(null))));
+    assertThat(new Succession(archive, "a").previous()).isEmpty();
     assertThat(archive.find(1L)).isEqualTo(backup("a", 1));
   }
 

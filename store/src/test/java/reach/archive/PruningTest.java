@@ -21,6 +21,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 
@@ -96,8 +98,9 @@ class PruningTest {
     backUp(archive, 3, "third");
   }
 
-  @Test
-  void aPruneThatIsStoppedAnywhereLeavesWholeBackupsAndBlocksNothing() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPruneThatIsStoppedAnywhereLeavesWholeBackupsAndBlocksNothing(boolean pruneAgainFirst) {
     for (int steps = 0; ; steps++) {
       Path folder = dir.resolve("after-" + steps);
       Archive archive = open(folder);
@@ -110,6 +113,10 @@ class PruningTest {
         return;
       } catch (AssertionError _) {
         archive.lists().forEach(list -> restore(archive, list.snapshot()));
+      }
+      if (pruneAgainFirst) {
+        assertThat(new Pruning(archive).run(1).kept()).containsExactly(2L);
+        assertThat(restore(archive, 2)).containsExactly("shared");
       }
       backUp(archive, 3, "first");
       assertThat(new Pruning(archive).run(1).kept()).containsExactly(3L);

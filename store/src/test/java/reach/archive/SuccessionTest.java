@@ -103,7 +103,7 @@ class SuccessionTest {
         .hasMessageContaining("cluster is empty");
     backUp("a", 3, 10);
     backUp("a", 4, 10);
-    assertThat(erasuresAfter(first, false)).containsExactly(4L, 21L);
+    assertThat(erasuresAfter(first, false)).containsExactly(4L, 3L, 21L);
     assertThat(new Pruning(archive).run(2).kept()).containsExactly(3L, 4L);
   }
 
@@ -115,14 +115,14 @@ class SuccessionTest {
   }
 
   @Test
-  void laterErasuresComeFromEachClustersNewestBackupAndAreNeverSkippedUnasked() throws IOException {
+  void laterErasuresComeFromEveryLaterBackupAndAreNeverSkippedUnasked() throws IOException {
     ListName first = backUp("old", 5, 1_000);
     backUp("old", 6, 1_000);
     ListName last = backUp("old", 7, 1_000);
     ListName newest = backUp("new", 2, 1_000);
     assertThat(erasuresAfter(newest, false)).isEmpty();
     damage(last, ListName.Copy.FINAL);
-    assertThat(erasuresAfter(first, false)).containsExactly(2L, 7L);
+    assertThat(erasuresAfter(first, false)).containsExactly(2L, 7L, 6L);
     damage(last, ListName.Copy.SPARE);
     assertThatThrownBy(() -> erasuresAfter(first, false))
         .hasMessageContaining("erasures of the later backup of snapshot 7");

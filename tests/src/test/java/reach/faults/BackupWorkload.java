@@ -58,7 +58,8 @@ final class BackupWorkload implements AutoCloseable {
       try (backups) {
         script.play(workload);
       }
-      backups.restoreSome(load.restores, load.questions());
+      backups.restoreSome(
+          load.restores, load.questions(), load.changes.contains(Change.Operation.ERASE));
       backups.awaitNoLinks();
     };
   }
@@ -149,7 +150,7 @@ final class BackupWorkload implements AutoCloseable {
     return home.resolve("place").toString();
   }
 
-  private void restoreSome(int count, List<Questions> questions) throws Exception {
+  private void restoreSome(int count, List<Questions> questions, boolean erases) throws Exception {
     List<Long> listed = listedSnapshots();
     long oldest = listed.stream().min(Long::compare).orElse(0L);
     long newest = listed.stream().max(Long::compare).orElse(0L);
@@ -163,7 +164,9 @@ final class BackupWorkload implements AutoCloseable {
       // Later ones have met more faults, and share chunks with those that were killed.
       long snapshot = left.remove(random.nextInt(left.size() / 2, left.size()));
       var trial = new RestoreTrial(cluster, home.resolve("restore-" + i), random.split());
-      history.add(trial.run(placeUpTo(snapshot, "place-" + i), snapshot, questions));
+      // Later erasures would make its answers differ from the old cluster's.
+      String from = erases ? placeUpTo(snapshot, "place-" + i) : place();
+      history.add(trial.run(from, snapshot, questions));
     }
     if (questions.size() > 1 && !listed.isEmpty()) {
       var trial = new RestoreTrial(cluster, home.resolve("restore-older"), random.split());

@@ -19,38 +19,16 @@ record RestoreTrial(LocalCluster source, Path home, SplittableRandom random) {
   private static final Duration LIMIT = Duration.ofMinutes(5);
   private static final Duration POLL = Duration.ofMillis(20);
 
-  /// @param place where that backup is the newest
+  /// @param place where no later backup has further erasures
   /// @param questions about the growing data first
   Event.Restored run(String place, long snapshot, List<Questions> questions) throws Exception {
     List<String> faults = new ArrayList<>();
     int groups = 1 + random.nextInt(5);
     try (var target =
         new LocalCluster(home, NODES, 97, groups, source.nextPort(), LocalCluster.LAUNCHER)) {
-      Path log = home.resolve("restore.log");
-      String[] restore = {"restore", "--from", place, "--snapshot", String.valueOf(snapshot)};
-      List<Reply> glimpses = new ArrayList<>();
-      Process first = target.launch(log, restore);
-      try {
-        crashMidway(target, first, glimpses);
-        target.up();
-        for (String url : target.urls()) {
-          glimpses.add(target.http().snapshot(url));
-        }
-        // A command that has outlived the crash races its repeat.
-        Process repeat = target.launch(home.resolve("repeat.log"), restore);
-        boolean succeeded = repeat.waitFor(LIMIT) && repeat.exitValue() == 0;
-        repeat.destroyForcibly().waitFor();
-        if (!succeeded) {
-          faults.add("the restore failed: " + Files.readString(home.resolve("repeat.log")));
-          return new Event.Restored(snapshot, faults, null);
-        }
-      } finally {
-        first.destroyForcibly().waitFor();
+      if (!restoreThroughCrash(target, place, snapshot, faults)) {
+        return new Event.Restored(snapshot, faults, null);
       }
-      long whole = insist(() -> target.http().snapshot(anyUrl(target))).body().snapshot();
-      glimpses.stream()
-          .filter(reply -> reply.ok() && !List.of(0L, whole).contains(reply.body().snapshot()))
-          .forEach(reply -> faults.add("it answered before it was whole: " + reply));
       for (Questions each : questions) {
         compare(target, snapshot, each, faults);
       }
@@ -64,21 +42,52 @@ record RestoreTrial(LocalCluster source, Path home, SplittableRandom random) {
   /// from any of the old cluster's. So they are recorded for the model to judge.
   Event runOlder(String place, long snapshot, long newest, Dataset changing) throws Exception {
     try (var target = new LocalCluster(home, 1, 97, 2, source.nextPort(), LocalCluster.LAUNCHER)) {
-      Path log = home.resolve("restore.log");
-      Process command =
-          target.launch(log, "restore", "--from", place, "--snapshot", String.valueOf(snapshot));
-      boolean succeeded = command.waitFor(LIMIT) && command.exitValue() == 0;
-      command.destroyForcibly().waitFor();
-      if (!succeeded) {
-        return new Event.Stuck("the restore of an older backup failed: " + Files.readString(log));
+      List<String> faults = new ArrayList<>();
+      if (!restoreThroughCrash(target, place, snapshot, faults)) {
+        return new Event.Stuck("with an older backup, " + faults);
       }
       List<Long> audit = new ArrayList<>();
       for (Question question : new Questions(changing, false).audit()) {
         Reply reply = insist(() -> target.http().ask(anyUrl(target), question));
         audit.add(reply.unknownSegments() ? -1 : reply.body().reach());
       }
-      return new Event.RestoredOlder(snapshot, newest, audit, sendEveryone(target, changing));
+      long unerased = sendEveryone(target, changing);
+      target.takeCrashes().forEach(node -> faults.add(node + " stopped by itself"));
+      return faults.isEmpty()
+          ? new Event.RestoredOlder(snapshot, newest, audit, unerased)
+          : new Event.Stuck("with an older backup, " + faults);
     }
+  }
+
+  /// Whether the restore succeeded when it was repeated after a crash.
+  private boolean restoreThroughCrash(
+      LocalCluster target, String place, long snapshot, List<String> faults) throws Exception {
+    Path log = home.resolve("restore.log");
+    String[] restore = {"restore", "--from", place, "--snapshot", String.valueOf(snapshot)};
+    List<Reply> glimpses = new ArrayList<>();
+    Process first = target.launch(log, restore);
+    try {
+      crashMidway(target, first, glimpses);
+      target.up();
+      for (String url : target.urls()) {
+        glimpses.add(target.http().snapshot(url));
+      }
+      // A command that has outlived the crash races its repeat.
+      Process repeat = target.launch(home.resolve("repeat.log"), restore);
+      boolean succeeded = repeat.waitFor(LIMIT) && repeat.exitValue() == 0;
+      repeat.destroyForcibly().waitFor();
+      if (!succeeded) {
+        faults.add("the restore failed: " + Files.readString(home.resolve("repeat.log")));
+        return false;
+      }
+    } finally {
+      first.destroyForcibly().waitFor();
+    }
+    long whole = insist(() -> target.http().snapshot(anyUrl(target))).body().snapshot();
+    glimpses.stream()
+        .filter(reply -> reply.ok() && !List.of(0L, whole).contains(reply.body().snapshot()))
+        .forEach(reply -> faults.add("it answered before it was whole: " + reply));
+    return true;
   }
 
   /// Puts every household of a dataset in one new segment, and returns how many that then holds.

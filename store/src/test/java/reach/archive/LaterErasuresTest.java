@@ -1,0 +1,93 @@
+package reach.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LaterErasuresTest {
+  @TempDir Path temp;
+  private Path place;
+  private Archive archive;
+  private ListName first;
+
+  @BeforeEach
+  void open() {
+    place = temp.resolve("place");
+    archive = new Location(place.toString(), null).open();
+    first = backUp(1);
+  }
+
+  private ListName backUp(long snapshot, String... pages) {
+    Generation generation = Generation.join(archive);
+    var writer = new ChunkWriter(archive, generation, List.of());
+    Chunk store = new SavedStore("a/0", List.of()).save(writer);
+    List<Chunk> erased = Stream.of(pages).map(page -> writer.save(page.getBytes(UTF_8))).toList();
+    var group = new Backup.Group("n0", store, 0, 0, erased);
+    return archive.finish(
+        TestBackups.list("a", snapshot, List.of(), List.of(group)), generation, 0);
+  }
+
+  private List<String> pagesOf(LaterErasures later) {
+    List<String> pages = new ArrayList<>();
+    later.forEach(
+        part ->
+            part.groups().stream()
+                .flatMap(group -> group.erased().stream())
+                .forEach(page -> pages.add(new String(archive.load(page), UTF_8))));
+    return pages;
+  }
+
+  @Test
+  void whatARolledBackClusterForgotIsTakenTooAndEachPageOnce() {
+    backUp(7, "shared", "forgotten");
+    backUp(21, "shared", "newest");
+    assertThat(pagesOf(new LaterErasures(archive, first, false)))
+        .containsExactly("shared", "newest", "forgotten");
+  }
+
+  @Test
+  void aBackupThatFinishesDuringTheRestoreCountsToo() {
+    var later = new LaterErasures(archive, first, false);
+    later.check(() -> {});
+    backUp(2, "erased");
+    assertThat(pagesOf(later)).containsExactly("erased");
+    assertThat(later.mayExist()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPlaceThatGoesAwayIsNotTakenForOneWithoutErasures(boolean skipUnreadable)
+      throws IOException {
+    backUp(2, "erased");
+    var later = new LaterErasures(archive, first, skipUnreadable);
+    Path away = Files.move(place, temp.resolve("away"));
+    assertThatThrownBy(() -> pagesOf(later)).hasMessageContainingAll("snapshot 2", "is mounted");
+    assertThatThrownBy(() -> new LaterErasures(archive, first, skipUnreadable))
+        .hasMessageContaining(first.path() + " is missing");
+    assertThat(later.mayExist()).isTrue();
+    Files.move(away, place);
+    assertThat(pagesOf(later)).containsExactly("erased");
+  }
+
+  @Test
+  void erasuresThatCouldBeReadAtTheStartAreNeverSkipped() throws IOException {
+    backUp(2, "erased");
+    var later = new LaterErasures(archive, first, true);
+    later.check(() -> {});
+    Files.move(place.resolve(Archive.CHUNKS), temp.resolve("away"));
+    assertThatThrownBy(() -> pagesOf(later)).hasMessageContaining("run the restore again");
+    assertThat(pagesOf(new LaterErasures(archive, first, true))).isEmpty();
+  }
+}
