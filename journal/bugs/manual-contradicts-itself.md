@@ -20,7 +20,7 @@
 | Revocation | api.md: "a revoked one stops within a second". operations.md: "Such a node goes by the tokens that it last heard of." | The promise stands. The second sentence calls [its effect](secrets-and-expired-credentials.md) a known issue. |
 | Which plans need every group | guarantees.md and the changelog: "Every plan and count needs" every group. operations.md: "Each query calls every group". | All three say it of queries that read pairs. |
 
-Two more sentences claimed too much. guarantees.md said that "with a fence it does not undo a later change", and now points to the known issue of busy senders. benchmark.md said that the
+performance.md and testing.md called 0.5.0 "this release", and testing.md said that "the harness never prunes". Two more sentences claimed too much. guarantees.md said that "with a fence it does not undo a later change", and now points to the known issue of busy senders. benchmark.md said that the
 benchmark "can drive any version", which it cannot since it reads a fence.
 
 **Cost.** None.
