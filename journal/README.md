@@ -120,6 +120,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A mount that hung on one node hung the backup](bugs/hung-mount-hangs-a-backup.md)
 - [A lone restore said that another had taken over](bugs/restore-says-another-has-taken-over.md)
 - [S3 keys went over plain HTTP, and a profile could choose the server](bugs/s3-keys-and-endpoints.md)
+- [A restore left out later erasures when the mount went away](bugs/restore-forgets-erasures-when-mount-goes.md)
+- [A roll-back hid a later backup's erasures from a restore](bugs/roll-back-hides-a-later-backups-erasures.md)
 
 ### Memory
 
