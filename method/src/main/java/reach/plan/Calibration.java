@@ -95,6 +95,9 @@ final class Calibration {
   static final class Race {
     final IntArrayList places = new IntArrayList();
     final IntArrayList unlike = new IntArrayList();
+
+    /// Those that [Detours] should try.
+    final IntArrayList elsewhere = new IntArrayList();
   }
 
   /// A segment is in the race at a step if its gain there is over this.
@@ -114,6 +117,7 @@ final class Calibration {
       return List.of();
     }
     List<Race> races = Stream.generate(Race::new).limit(steps).toList();
+    double value = plan.value();
     double[] least = new double[steps];
     int[] stepOf = new int[plan.sample().index.size()];
     Arrays.fill(stepOf, steps);
@@ -135,6 +139,9 @@ final class Calibration {
             races.get(step).places.add(place);
             if (isUnlike(taken[step], open)) {
               races.get(step).unlike.add(place);
+            }
+            if (Detours.leadsElsewhere(taken[step], open, value)) {
+              races.get(step).elsewhere.add(place);
             }
           }
         }

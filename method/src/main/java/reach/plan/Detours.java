@@ -1,6 +1,7 @@
 package reach.plan;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -72,23 +73,41 @@ final class Detours {
                 new int[] {plan.list().wanted[turn.place]}));
   }
 
-  /// If they are too many, every step has an equal share of the tries.
+  /// Whether a segment may lead elsewhere than a pick that took some of its `open` households. Even
+  /// a look-alike may, if the rest of it would be a large step.
+  static boolean leadsElsewhere(int taken, int open, double planValue) {
+    return Calibration.isUnlike(taken, open) || open - taken >= LARGE_STEP * planValue;
+  }
+
+  /// If they are too many, every step has an equal share of the tries, for its most promising.
   private static List<Turn> turns(Context context, Plan plan) {
     List<Calibration.Race> races = Calibration.races(plan, largeSteps(plan));
+    long affordable = (long) PASSES * context.budgets.heldPairs() / (plan.list().pairs() + 1);
+    int tries = Math.clamp(affordable, MIN_TRIES, MAX_TRIES);
+    boolean crowded = races.stream().mapToInt(race -> race.elsewhere.size()).sum() > tries;
+    int[] wanted = plan.list().wanted;
     List<Turn> turns = new ArrayList<>();
     for (int step = 0; step < races.size(); step++) {
-      int[] places = races.get(step).unlike.toIntArray();
+      IntList places = races.get(step).elsewhere;
+      int[] scores =
+          crowded && places.size() > tries / races.size()
+              ? Lookahead.scores(context, plan, step, places, races.size())
+              : new int[places.size()];
       // A list's order may follow the segments' numbers, which must decide nothing.
-      int[] wanted = plan.list().wanted;
-      IntArrays.quickSort(places, (a, b) -> context.problem.byName().compare(wanted[a], wanted[b]));
-      for (int rank = 0; rank < places.length; rank++) {
-        turns.add(new Turn(step, places[rank], rank));
+      int[] order = IntStream.range(0, places.size()).toArray();
+      IntArrays.quickSort(
+          order,
+          (a, b) ->
+              scores[a] != scores[b]
+                  ? Integer.compare(scores[b], scores[a])
+                  : context
+                      .problem
+                      .byName()
+                      .compare(wanted[places.getInt(a)], wanted[places.getInt(b)]));
+      for (int rank = 0; rank < order.length; rank++) {
+        turns.add(new Turn(step, places.getInt(order[rank]), rank));
       }
     }
-    long affordable = (long) PASSES * context.budgets.heldPairs() / (plan.list().pairs() + 1);
-    return turns.stream()
-        .sorted(Comparator.comparingInt(Turn::rank))
-        .limit(Math.clamp(affordable, MIN_TRIES, MAX_TRIES))
-        .toList();
+    return turns.stream().sorted(Comparator.comparingInt(Turn::rank)).limit(tries).toList();
   }
 }

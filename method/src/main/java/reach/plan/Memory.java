@@ -14,7 +14,9 @@ final class Memory {
     /// The shortlist before it, while the new one is read.
     LAST_SAMPLE,
     /// The segments that a screen is counting or ranking, or a small target's rows.
-    SCREEN
+    SCREEN,
+    /// The bitmaps of one race.
+    RACE
   }
 
   static final long MAX_REPLY_BYTES = 140L << 20;

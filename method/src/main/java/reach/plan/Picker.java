@@ -36,7 +36,10 @@ final class Picker {
   /// The sample of the last plan.
   private @Nullable Sample current;
 
-  private final double maxRate;
+  private double maxRate;
+
+  /// The first picks whose columns do not bound the sample, as larger ones only count them.
+  private int[] setAside = new int[0];
 
   /// The sampled households that the picks may cover.
   private double maxCovered;
@@ -187,7 +190,7 @@ final class Picker {
   Plan deepen(Plan plan, double factor) {
     int[] contenders = contenders(plan, 1.5, width);
     return pick(
-        deeper(plan, factor, problem.include()),
+        deeper(plan, factor, SegmentLists.join(problem.include(), setAside)),
         plan.picks(),
         contenders,
         Detours.racers(context, plan));
@@ -214,6 +217,26 @@ final class Picker {
   /// Lets samples grow until the plan needs several stages, which take far longer.
   void allowStagedSamples() {
     maxCovered = (double) STAGED_COVERED * context.budgets.maxCovered();
+  }
+
+  /// Fixes the included picks, and all up to the last that is too long for the largest sample, so
+  /// that the sample can grow for the others. It need not hold the columns of fixed picks.
+  void setAsideLongPicks(Plan plan) {
+    double factor = Math.min(1 / plan.sample().rate(), maxCovered / (double) (plan.covered() + 1));
+    long[] covers = plan.covers();
+    int count = covers.length;
+    while (count > problem.include().length
+        && (double) covers[count - 1] * factor <= longestAllowed()) {
+      count--;
+    }
+    if (count > setAside.length) {
+      setAside = SegmentLists.first(plan.picks(), count);
+      maxRate = Double.POSITIVE_INFINITY;
+    }
+  }
+
+  private double longestAllowed() {
+    return 0.7 * context.budgets.maxColumn();
   }
 
   /// Keeps the picks, and fills spare slots from a larger sample.
@@ -246,9 +269,9 @@ final class Picker {
   /// How many times larger a plan's sample may get. Thresholds are rounded up by as much as a
   /// fifth.
   private double room(Plan plan) {
-    long longest = Arrays.stream(plan.covers()).max().orElse(0);
+    long longest = Arrays.stream(plan.covers()).skip(setAside.length).max().orElse(0);
     double byCovered = maxCovered / (double) (plan.covered() + 1);
-    double byLongest = 0.7 * context.budgets.maxColumn() / (double) (longest + 1);
+    double byLongest = longestAllowed() / (double) (longest + 1);
     return Math.min(maxRate / plan.sample().rate(), Math.min(byCovered, byLongest));
   }
 

@@ -211,6 +211,9 @@ final class Planner {
       double overfit = counted.overfit();
       if (overfit > LAST_OVERFIT && !picker.canDeepen(plan)) {
         picker.allowStagedSamples();
+        if (passed == null && !picker.canDeepen(plan)) {
+          picker.setAsideLongPicks(plan);
+        }
       }
       if (overfit > MAX_OVERFIT && picker.canDeepen(plan)) {
         grown = true;

@@ -15,7 +15,7 @@ final class Steps {
   ///
   /// @param excess by how many sampled households it passes the bar; negative if it passes none
   /// @param deviations the same in standard deviations of the bar
-  /// @param races whether it nearly ties with the pick at a large step, and is no copy of it
+  /// @param races whether it nearly ties with the pick at a large step, and may lead elsewhere
   record Lead(float excess, float deviations, boolean races) {}
 
   /// See [Plan#bars].
@@ -25,6 +25,7 @@ final class Steps {
   private final char[] labels;
   private final float[] perDeviation;
   private final int[] counts;
+  private final double value;
 
   /// For each large step, the gain over which a segment is in its race.
   private final double[] leastInRace;
@@ -35,6 +36,7 @@ final class Steps {
   Steps(Plan plan) {
     sample = plan.sample();
     bars = plan.bars();
+    value = plan.value();
     firstStep = plan.hasSpareSlots() ? bars.length - 1 : 0;
     labels = new char[sample.index.size()];
     Arrays.fill(labels, 0, sample.fixedNumbered(), FIXED);
@@ -105,7 +107,7 @@ final class Steps {
       races |=
           step < leastInRace.length
               && open * weight > leastInRace[step]
-              && Calibration.isUnlike(counts[step + 2], open);
+              && Detours.leadsElsewhere(counts[step + 2], open, value);
     }
     Arrays.fill(counts, 0);
     return new Lead(excess, deviations, races);

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.PlanRequest;
 import reach.sketch.SketchSpec;
 import reach.study.Lab;
@@ -58,9 +57,6 @@ class CutListTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a long column bounds the sample, so the plan is refused",
-      withExceptions = AssertionError.class)
   void longColumnDoesNotKeepTheSampleTooSmall() {
     checkBesideALongColumn(Ask.plan(500));
   }
@@ -70,10 +66,16 @@ class CutListTest {
     checkBesideALongColumn(Ask.plan(500).including("s/large"));
   }
 
+  @Test
+  void norDoIncludedSegmentsThatAreLongTogether() {
+    checkBesideALongColumn(Ask.plan(500).including("part/0", "part/1", "part/2"));
+  }
+
   /// The blocks need a sample on which the large segment's column is too long to hold.
   private void checkBesideALongColumn(Ask ask) {
     int[] metro = metro(115_000);
     data.add("s/large", Arrays.copyOf(metro, 52_500));
+    addBlocks("part/", metro, 0, 3, 17_500, 0);
     addBlocks("s/", metro, 52_500, 2_500, 25, 20);
     Lab.Score score = assertDoesNotThrow(() -> score(ask, SketchSpec.DEFAULT));
     assertThat(score.quality()).isEqualTo(1);

@@ -56,7 +56,6 @@ class NearTieTest {
 
   /// The race has far more segments than can be tried, and only the halves complete each other.
   @Test
-  @ExpectedToFail(value = "a crowded race is cut by name", withExceptions = AssertionError.class)
   void namesDoNotDecideWhoInACrowdedRaceIsTried() throws IOException {
     // Otherwise the halves would win as the largest candidates.
     int[] bought = data.fresh(41_000);
@@ -67,9 +66,6 @@ class NearTieTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a racer that shares four fifths with the pick counts as its copy",
-      withExceptions = AssertionError.class)
   void betterSideMayLookLikeThePick() throws IOException {
     data.add("bought", data.fresh(100));
     int[] women = data.fresh(200_000);
