@@ -283,7 +283,7 @@ class ReachClientTest {
     assertThat(refusal.badRows()).containsExactly(new Refusal.BadRow(2, "why"));
     assertThat(gateway.requests())
         .extracting(Request::uri)
-        .containsExactly("/v1/batches?verbatim_ids=true&many_segments=true");
+        .containsExactly("/v1/batches?verbatim_ids=true&many_segments=true&padded_ids=true");
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.cluster.NodeConfig;
 import reach.log.LogNode;
 import reach.manifest.Block;
@@ -67,6 +68,17 @@ class ServabilityTest {
     answer("n1", 21, 0);
     assertThat(obstacle(false).orElseThrow()).contains("on n1 is ahead of the catalog");
     assertThat(obstacle(true)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replica is compared with the catalog only until batches have once been servable",
+      withExceptions = AssertionError.class)
+  void aReplicaThatOpensLateAndFarAheadOfTheCatalogStopsBatches() {
+    answer("n0", 20, 0);
+    assertThat(obstacle(false)).isEmpty();
+    answer("n1", 2_000, 0);
+    assertThat(obstacle(true)).isPresent();
   }
 
   private void answer(String node, long applied, int missingBlocks) {

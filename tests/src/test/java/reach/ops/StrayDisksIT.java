@@ -3,6 +3,7 @@ package reach.ops;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import reach.faults.TestPorts;
 import reach.io.SafeFiles;
@@ -107,6 +108,25 @@ class StrayDisksIT extends WithRollback {
     restore("latest", 0);
     start(0);
     awaitCount(2, "early");
+  }
+
+  @Test
+  void aNodeThatWasDrainedWhileDeadDoesNotHaltARebuiltCluster() throws Exception {
+    up("--nodes", 3, "--port", TestPorts.reserve()).succeeded();
+    up("--nodes", 4).succeeded();
+    ingest("early");
+    awaitStored();
+    kill(3);
+    run("drain", "n3").succeeded();
+    down();
+    empty(0, 1, 2);
+    start(0, 1);
+    startAndAwait(2);
+    ingest("late");
+
+    start(3);
+    awaitCause(3, "belongs to history");
+    await().during(Duration.ofSeconds(8)).atMost(WAIT).until(() -> count("late") == 2);
   }
 
   private void startAndAwait(int node) throws Exception {

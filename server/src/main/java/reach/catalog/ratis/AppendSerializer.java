@@ -1,6 +1,8 @@
 package reach.catalog.ratis;
 
 import static org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult.SUCCESS;
+import static org.apache.ratis.proto.RaftProtos.InstallSnapshotResult.IN_PROGRESS;
+import static org.apache.ratis.proto.RaftProtos.InstallSnapshotResult.NOT_LEADER;
 import static org.apache.ratis.proto.RaftProtos.InstallSnapshotResult.SNAPSHOT_INSTALLED;
 
 import java.io.IOException;
@@ -13,6 +15,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.server.RaftServer;
+import org.jspecify.annotations.Nullable;
 
 /// Gives a follower's Ratis its leaders' requests one at a time, and lets it acknowledge only
 /// entries that are synced.
@@ -25,8 +28,21 @@ final class AppendSerializer {
 
   private final Queue<CompletableFuture<?>> writing = new ArrayDeque<>();
 
+  /// The notice of a checkpoint that is being fetched.
+  private @Nullable InstallSnapshotRequestProto pending;
+
   synchronized CompletableFuture<AppendEntriesReplyProto> append(
       RaftServer.Division follower, AppendEntriesRequestProto request) throws IOException {
+    if (pending != null && request.getLeaderTerm() > pending.getLeaderTerm()) {
+      // Ratis takes no entry until a further notice ends the fetch. A new leader that has the whole
+      // log sends none, so the last is repeated in its name. Any leader's checkpoint is committed.
+      install(
+          follower.getRaftServer(),
+          pending.toBuilder()
+              .setServerRequest(request.getServerRequest())
+              .setLeaderTerm(request.getLeaderTerm())
+              .build());
+    }
     var appended = follower.getRaftServer().appendEntriesAsync(request);
     if (request.getEntriesCount() == 0) {
       return appended;
@@ -42,7 +58,17 @@ final class AppendSerializer {
   /// reply would wait for them for good. They fail here, and the leader sends again what is needed.
   synchronized InstallSnapshotReplyProto install(
       RaftServer server, InstallSnapshotRequestProto notice) throws IOException {
-    InstallSnapshotReplyProto reply = server.installSnapshot(notice);
+    // Ratis refuses the notice of a new leader whose log begins earlier.
+    InstallSnapshotRequestProto asked =
+        pending == null
+            ? notice
+            : notice.toBuilder().setNotification(pending.getNotification()).build();
+    InstallSnapshotReplyProto reply = server.installSnapshot(asked);
+    if (reply.getResult() == IN_PROGRESS && pending == null) {
+      pending = notice;
+    } else if (reply.getResult() != IN_PROGRESS && reply.getResult() != NOT_LEADER) {
+      pending = null;
+    }
     if (reply.getResult() == SNAPSHOT_INSTALLED) {
       var dropped = new IOException("the write was dropped for a checkpoint");
       writing.forEach(request -> request.completeExceptionally(dropped));

@@ -410,8 +410,10 @@ public final class RatisInstance implements Closeable {
             fail(e);
             done.completeExceptionally(e);
           } catch (RuntimeException e) {
-            // The leader repeats its notice, and the names copied so far are kept.
-            done.completeExceptionally(e);
+            // The leader repeats its notice, and the names copied so far are kept. A failure would
+            // end
+            // the fetch inside Ratis, unseen by the AppendSerializer.
+            done.complete(Optional.empty());
           }
         });
     return done;

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
@@ -134,13 +135,15 @@ public final class VoterDisk implements Closeable {
     }
     // Releases before 0.6.0 left the file empty.
     String written = Files.readString(dir.resolve(JOINED), ISO_8859_1);
-    return written.isEmpty() || written.equals(stamp()) ? DiskState.WHOLE : DiskState.SUSPECT;
+    return written.isEmpty() || written.equals(stamp(dir.resolve(JOINED)))
+        ? DiskState.WHOLE
+        : DiskState.SUSPECT;
   }
 
   /// What `joined` holds: its own inode and the time of its making, which a copy of the file does
   /// not keep. An image of a whole volume keeps both, so a match proves nothing.
-  private String stamp() throws IOException {
-    var file = Files.readAttributes(dir.resolve(JOINED), "unix:ino,creationTime");
+  private static String stamp(Path joined) throws IOException {
+    var file = Files.readAttributes(joined, "unix:ino,creationTime");
     return file.get("ino") + " " + file.get("creationTime");
   }
 
@@ -161,11 +164,16 @@ public final class VoterDisk implements Closeable {
   }
 
   void markCaughtUp() throws IOException {
-    Path joined = Files.write(dir.resolve(JOINED), new byte[0]);
+    // A new file each time, so that an older one's content does not fit if it is written back.
+    Path joined = dir.resolve(JOINED + ".new");
+    Files.deleteIfExists(joined);
+    Files.createFile(joined);
     FileTime emptied = Files.getLastModifiedTime(joined);
-    Files.writeString(joined, stamp(), ISO_8859_1);
+    Files.writeString(joined, stamp(joined), ISO_8859_1);
     // A file system that keeps no time of making gives this one in its place.
     Files.setLastModifiedTime(joined, emptied);
+    SafeFiles.sync(joined);
+    Files.move(joined, dir.resolve(JOINED), StandardCopyOption.ATOMIC_MOVE);
     for (String aside : List.of(DAMAGED, TORN)) {
       if (acceptsLoss() && Files.exists(dir.resolve(aside))) {
         // These files may hold the only copy of what was lost.

@@ -2,6 +2,7 @@ package reach.catalog.ratis;
 
 import static org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult.SUCCESS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -95,6 +96,30 @@ final class AppendOrderTest {
     assertThat(append(term, new LogPosition(term, last.index() + 5))).succeedsWithin(TIMEOUT);
   }
 
+  @Test
+  void aFetchThatAnOldLeaderBeganHoldsUpNoNewOne() throws IOException {
+    long term = follower.getInfo().getCurrentTerm() + 10;
+    LogPosition last = RaftMessageFilter.lastEntry(follower);
+    var notice =
+        InstallSnapshotRequestProto.newBuilder()
+            .setServerRequest(callFrom(term))
+            .setLeaderTerm(term)
+            .setNotification(
+                InstallSnapshotRequestProto.NotificationProto.newBuilder()
+                    .setFirstAvailableTermIndex(
+                        TermIndexProto.newBuilder().setTerm(term).setIndex(last.index() + 100)));
+    filter.installSnapshot(follower.getRaftServer(), notice.build());
+
+    await().atMost(TIMEOUT).until(() -> append(term + 1, last).join().getResult() == SUCCESS);
+  }
+
+  private RaftRpcRequestProto.Builder callFrom(long term) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(ByteString.copyFromUtf8("leader-" + term))
+        .setReplyId(follower.getId().toByteString())
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(follower.getGroup().getGroupId()));
+  }
+
   /// Holds the log's writing thread, as a slow disk would, and returns the end of the log.
   private LogPosition stallWriter(long term, CompletableFuture<Void> until) throws IOException {
     append(term, RaftMessageFilter.lastEntry(follower)).join();
@@ -149,12 +174,7 @@ final class AppendOrderTest {
     return filter.appendEntries(
         follower.getRaftServer(),
         AppendEntriesRequestProto.newBuilder()
-            .setServerRequest(
-                RaftRpcRequestProto.newBuilder()
-                    .setRequestorId(ByteString.copyFromUtf8("leader-" + term))
-                    .setReplyId(follower.getId().toByteString())
-                    .setRaftGroupId(
-                        ProtoUtils.toRaftGroupIdProtoBuilder(follower.getGroup().getGroupId())))
+            .setServerRequest(callFrom(term))
             .setLeaderTerm(term)
             .setPreviousLog(
                 TermIndexProto.newBuilder().setTerm(previous.term()).setIndex(previous.index()))

@@ -23,7 +23,12 @@ final class AddedNodes {
   private final NodeConfig config;
   private final Broadcast broadcast;
   private final RecoveryFiles copy;
+  private final RecoveryFiles formerCopy;
   private volatile Membership copied;
+
+  /// The members from before the cluster was last rebuilt without some of them.
+  private volatile Membership former;
+
   private volatile Membership introduced = Membership.FOUNDERS;
 
   /// @param host with the transport that reaches every node, whatever its incarnation
@@ -33,11 +38,18 @@ final class AddedNodes {
     copy =
         new RecoveryFiles(config.secrets().resolveSibling("members").resolve(config.clusterId()));
     copied = copy.readMembership();
+    formerCopy = new RecoveryFiles(copy.folder().resolve("former"));
+    former = formerCopy.readMembership();
     host.serve(INTRODUCE, Member.class, this::meet);
   }
 
   Membership known() {
     return copied.union(introduced);
+  }
+
+  /// Whether a node had been drained when the cluster was rebuilt without it.
+  boolean wasRetired(String node) {
+    return former.draining().contains(node);
   }
 
   void introduceSelf() {
@@ -51,8 +63,13 @@ final class AddedNodes {
     if (same || !config.self().has(Role.CATALOG)) {
       return;
     }
+    boolean rebuilt = !current.joined().containsAll(copied.joined());
+    former = rebuilt ? copied : former;
     copied = current;
     try {
+      if (rebuilt) {
+        formerCopy.write(former);
+      }
       copy.write(current);
     } catch (IOException e) {
       LOG.warn("cannot keep a list of the members in {}: {}", copy.folder(), e.toString());

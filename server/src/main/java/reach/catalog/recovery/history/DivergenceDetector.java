@@ -3,6 +3,7 @@ package reach.catalog.recovery.history;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.base.Reason;
@@ -58,6 +59,7 @@ final class DivergenceDetector {
   private final LossRecorder losses;
   private final BooleanSupplier commitRead;
   private final BooleanSupplier servable;
+  private final Predicate<String> wasRetired;
   private volatile @Nullable Divergence divergence;
 
   /// @param commitRead says whether this voter could commit an entry
@@ -66,7 +68,9 @@ final class DivergenceDetector {
       Voter voter,
       LossRecorder losses,
       BooleanSupplier commitRead,
-      BooleanSupplier servable) {
+      BooleanSupplier servable,
+      Predicate<String> wasRetired) {
+    this.wasRetired = wasRetired;
     this.servable = servable;
     this.scheduler = scheduler;
     this.voter = voter;
@@ -82,7 +86,8 @@ final class DivergenceDetector {
     Claim claim = request.claim();
     if (claim != null
         && !history.includes(request.history())
-        && layout.member(claim.node()).isEmpty()) {
+        && layout.member(claim.node()).isEmpty()
+        && !wasRetired.test(claim.node())) {
       divergence =
           new Divergence(
               "the catalog has lost its data: it started afresh while %s, which holds some of the cluster's, was away. Restore the voters' disks. Only if that data is not wanted, stop the node and move its data folder away."

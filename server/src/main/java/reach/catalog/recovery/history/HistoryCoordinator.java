@@ -77,7 +77,12 @@ public final class HistoryCoordinator implements AutoCloseable {
                 && manifest.unservable().isEmpty();
     detector =
         new DivergenceDetector(
-            host.scheduler(), voter, losses, () -> commit(new Command.Read()), servable);
+            host.scheduler(),
+            voter,
+            losses,
+            () -> commit(new Command.Read()),
+            servable,
+            tracker::wasRetired);
   }
 
   public void start() {

@@ -259,6 +259,11 @@ public final class IncarnationTracker implements AutoCloseable {
         : spread(Timing.URGENT_PERIOD, 1);
   }
 
+  /// See [AddedNodes#wasRetired].
+  boolean wasRetired(String node) {
+    return added.wasRetired(node);
+  }
+
   /// The voters may be on disks that know nothing of this node.
   private void introduceIfAdded() {
     if (followed.isDone() && isAdded()) {
