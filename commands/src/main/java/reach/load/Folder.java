@@ -40,20 +40,13 @@ final class Folder {
   /// As Beam and Hugging Face name their parts: `pairs-00001-of-00004.csv`.
   private static final Pattern COUNTED_PART = Pattern.compile("(.*?)(\\d+)-of-(\\d{1,9})(\\D.*)?");
 
-  private static final Pattern NUMBER = Pattern.compile("\\d+");
-  private static final int SORTED_DIGITS = 20;
-
   private Folder() {}
 
   static List<Input> inputs(Path folder, ReadOptions options, Consumer<String> notes)
       throws IOException {
     List<Path> entries;
     try (Stream<Path> tree = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
-      entries =
-          tree.map(entry -> Map.entry(sortKey(entry), entry))
-              .sorted(Map.Entry.<String, Path>comparingByKey().thenComparing(Map.Entry::getValue))
-              .map(Map.Entry::getValue)
-              .toList();
+      entries = tree.sorted().toList();
     }
     refuseTable(folder, entries);
     List<Path> files = entries.stream().filter(entry -> !Files.isDirectory(entry)).toList();
@@ -79,7 +72,7 @@ final class Folder {
     }
     checkCounts(parts);
     List<Input> inputs = new ArrayList<>();
-    for (Path part : parts) {
+    for (Path part : options.isOrdered() ? FileOrder.of(parts) : parts) {
       if (Files.size(part) == 0) {
         notes.accept(part + ": skipped, as it is empty");
       } else {
@@ -95,15 +88,6 @@ final class Folder {
                     .formatted(visible.getFirst())
                 : ""));
     return inputs;
-  }
-
-  /// Puts `hour=9` before `hour=10`, since the last row for a pair wins.
-  private static String sortKey(Path path) {
-    return NUMBER
-        .matcher(path.toString())
-        .replaceAll(
-            number ->
-                "0".repeat(Math.max(0, SORTED_DIGITS - number.group().length())) + number.group());
   }
 
   private static void refuseTable(Path folder, List<Path> entries) throws IOException {

@@ -136,7 +136,7 @@ public final class Loader {
     }
   }
 
-  /// A pipe may never end, so each has a thread of its own.
+  /// A pipe may never end, so each has a thread of its own, and a bad one ends the others.
   private void readTogether(List<Reading> readings) {
     int readers = Math.min(MOST_READERS, Runtime.getRuntime().availableProcessors());
     try (ExecutorService pool = Executors.newFixedThreadPool(readers)) {
@@ -144,9 +144,15 @@ public final class Loader {
           .map(
               reading ->
                   CompletableFuture.runAsync(
-                      () -> reading.run(options), reading.isOfPipe() ? Pipe.THREADS : pool))
+                      () -> readBeside(reading, readings), reading.isOfPipe() ? Pipe.THREADS : pool))
           .toList()
           .forEach(CompletableFuture::join);
+    }
+  }
+
+  private void readBeside(Reading reading, List<Reading> all) {
+    if (!reading.run(options) && reading.isOfPipe()) {
+      all.stream().filter(Reading::isOfPipe).forEach(Reading::abandon);
     }
   }
 }

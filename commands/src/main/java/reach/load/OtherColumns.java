@@ -49,8 +49,17 @@ final class OtherColumns {
   private static final int LONGEST_REMOVAL = "unsubscribed".length();
   private static final String MAY_CHANGE = "may say that some pairs are removed or expire";
 
-  /// A quoted word in JSON or in Python's notation. A colon after it makes it a name.
-  private static final Pattern QUOTED = Pattern.compile("[\"']([^\"',:{}]{1,64})[\"'](\\s*:)?");
+  /// Text in quotes, as in JSON and Python, or a bare word between marks, as DuckDB and Athena write
+  /// it. A `:` or `=` after it makes it a name.
+  private static final Pattern ITEM =
+      Pattern.compile(
+          "(?:\"(?<double>[^\"\\\\]*+(?:\\\\.[^\"\\\\]*+)*+)\""
+              + "|(?<![\\p{L}&&[^ub]])'(?<single>[^'\\\\]*+(?:\\\\.[^'\\\\]*+)*+)'"
+              + "|(?<=[{\\[,:=])\\s*+(?<bare>\\p{L}[\\w-]*+)(?=\\s*+[,:=}\\]]))"
+              + "(?<names>\\s*+[:=])?");
+
+  /// Text in quotes may be nested itself. This bounds how deep that is followed.
+  private static final int MOST_LEVELS = 4;
 
   /// The keys of a map can be without number.
   private static final int MOST_REMEMBERED_NAMES = 1024;
@@ -112,9 +121,13 @@ final class OtherColumns {
 
   /// Checks a value of a watched column or field.
   void checkValue(String path, String value) {
+    checkValue(path, value, MOST_LEVELS);
+  }
+
+  private void checkValue(String path, String value, int levels) {
     String word = value.strip();
-    if (isStructured(word)) {
-      checkQuoted(path, word);
+    if (levels > 0 && isStructured(word)) {
+      checkItems(path, word, levels - 1);
     } else if (!word.isEmpty()
         && word.length() <= LONGEST_REMOVAL
         && Character.isLetter(word.charAt(0))
@@ -128,13 +141,15 @@ final class OtherColumns {
     return text.startsWith("{") || text.startsWith("[");
   }
 
-  private void checkQuoted(String path, String text) {
+  private void checkItems(String path, String text, int levels) {
     Optional<String> field = Optional.of(path);
-    for (Matcher quoted = QUOTED.matcher(text); quoted.find(); ) {
-      if (quoted.group(2) != null) {
-        field = checkField(path, quoted.group(1));
+    for (Matcher item = ITEM.matcher(text); item.find(); ) {
+      String quoted = item.group("double") != null ? item.group("double") : item.group("single");
+      String word = quoted != null ? quoted : item.group("bare");
+      if (item.group("names") != null) {
+        field = checkField(path, word);
       } else if (field.isPresent()) {
-        checkValue(field.get(), quoted.group(1));
+        checkValue(field.get(), word, levels);
       }
     }
   }

@@ -24,6 +24,7 @@ final class ParquetColumn {
   private final ParquetField leaf;
   private final ParquetType.Spelling spelling;
   private final boolean checksBounds;
+  private final long largestPage;
   private final Iterator<RowGroup> groups;
   private @Nullable Chunk chunk;
 
@@ -32,7 +33,9 @@ final class ParquetColumn {
       String name,
       ParquetField leaf,
       ParquetType.Spelling spelling,
-      boolean checksBounds) {
+      boolean checksBounds,
+ long largestPage) {
+ this.largestPage = largestPage;
     this.file = file;
     this.name = name;
     this.leaf = leaf;
@@ -46,13 +49,15 @@ final class ParquetColumn {
     String name = field.name();
     ParquetField leaf = field.values().orElseThrow(() -> BadInput.notIds(name, "nested values"));
     var spelling = ParquetType.spelling(name, leaf.element(), options.verbatimIds);
-    return new ParquetColumn(file, name, leaf, spelling, !options.ignoreStatistics);
+    return new ParquetColumn(file, name, leaf, spelling, !options.ignoreStatistics, Long.MAX_VALUE);
   }
 
   /// For a leaf of byte arrays at any depth, whose values are looked at and not saved.
-  static ParquetColumn ofText(ParquetFile file, ParquetField leaf) {
+  ///
+  /// @param largestPage in bytes; a larger one throws [ParquetPages.TooLarge]
+  static ParquetColumn ofText(ParquetFile file, ParquetField leaf, long largestPage) {
     ParquetType.Spelling text = reader -> ParquetType.text(reader.getBinary().getBytesUnsafe());
-    return new ParquetColumn(file, leaf.name(), leaf, text, false);
+    return new ParquetColumn(file, leaf.name(), leaf, text, false, largestPage);
   }
 
   boolean isList() {
@@ -103,7 +108,7 @@ final class ParquetColumn {
           checksBounds
               ? ParquetBounds.of(leaf.element(), stored.meta_data.statistics)
               : ParquetBounds.NONE;
-      var pages = new ParquetPages(file, stored.meta_data);
+      var pages = new ParquetPages(file, stored.meta_data, largestPage);
       reader = new ColumnReaderImpl(descriptor(), pages, new PrimitiveConverter() {}, null);
     }
 

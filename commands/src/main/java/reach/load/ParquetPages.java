@@ -31,11 +31,19 @@ final class ParquetPages implements PageReader {
   private final InputStream in;
   private final CompressionCodec codec;
   private final long values;
+  private final long largestPage;
   private final @Nullable DictionaryPage dictionary;
   private @Nullable PageHeader peeked;
   private long valuesLeft;
 
-  ParquetPages(ParquetFile file, ColumnMetaData chunk) throws IOException {
+  /// A page is larger than its reader allows.
+  static final class TooLarge extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /// @param largestPage in bytes, unpacked
+  ParquetPages(ParquetFile file, ColumnMetaData chunk, long largestPage) throws IOException {
+    this.largestPage = largestPage;
     this.in = file.pagesOf(chunk);
     codec = requireNonNull(chunk.codec);
     values = chunk.num_values;
@@ -136,6 +144,9 @@ final class ParquetPages implements PageReader {
   }
 
   private byte[] stored(PageHeader header) throws IOException {
+    if (header.uncompressed_page_size > largestPage) {
+      throw new TooLarge();
+    }
     byte[] bytes = in.readNBytes(header.compressed_page_size);
     if (bytes.length < header.compressed_page_size) {
       throw new EOFException();

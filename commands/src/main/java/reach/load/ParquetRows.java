@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class ParquetRows {
   private static final int ROWS_BETWEEN_PROGRESS = 1024;
 
+  /// Four files may be read at once, each with a page packed and unpacked.
+  private static final long LARGEST_OTHER_PAGE = Runtime.getRuntime().maxMemory() / 10;
+
   private final ParquetFile file;
   private final List<ParquetField> fields;
   private final IdColumns columns;
@@ -47,7 +50,7 @@ final class ParquetRows {
     if (ops != null && ops.isList()) {
       throw BadInput.opNotText();
     }
-    new ParquetOthers(file, columns.others(), row -> sink.atRow(rowsBefore + row)).check(fields);
+    new ParquetOthers(file, columns.others(), LARGEST_OTHER_PAGE, row -> sink.atRow(rowsBefore + row), sink::note).check(fields);
     var lists = new SegmentLists(options);
     long rows = file.rows();
     double bytesPerRow = (double) (file.footerStart() - file.start()) / Math.max(1, rows);

@@ -88,6 +88,12 @@ final class Pipe {
         return chunk.length == 0 ? -1 : count;
       }
 
+      /// So that a writer is not left waiting for a reader that has given up.
+      @Override
+      public void close() throws IOException {
+        source.close();
+      }
+
       private void refill() throws IOException {
         if (nextFlush.passed()) {
           flush.run();

@@ -11,6 +11,8 @@ import reach.client.FileErrors;
 
 /// One pass over one input, and the account of what came of it.
 final class Reading {
+  private static final String ABANDONED = "it was not read to its end, since another pipe was bad";
+
   private final Input input;
   private final boolean verifiesFirst;
   private final Ids ids;
@@ -22,6 +24,7 @@ final class Reading {
   private boolean whole;
   private String savedThrough = "";
   private @Nullable String problem;
+  private volatile boolean abandoned;
 
   /// @param verifiesFirst whether to look for damage before any row is sent
   Reading(Input input, boolean verifiesFirst, Ids ids, Uploader uploader, Progress progress) {
@@ -36,6 +39,14 @@ final class Reading {
     return input.size() == Input.UNKNOWN_SIZE;
   }
 
+  /// Makes the reading of a pipe end soon, with its whole rows so far saved. Any thread may call it.
+  void abandon() {
+    abandoned = true;
+    if (input instanceof Input.Awaited pipe) {
+      pipe.start().completeExceptionally(new UncheckedIOException(new IOException(ABANDONED)));
+    }
+  }
+
   /// Returns whether the whole input was read.
   boolean run(ReadOptions options) {
     if (uploader.failure() != null) {
@@ -47,7 +58,7 @@ final class Reading {
       if (rows.stopped) {
         throw new Uploader.Stopped();
       }
-      problem = cause;
+      problem = rows.cutOff ? input.name() + ": " + ABANDONED : cause;
       whole = problem == null;
       // Once part of a bad input is saved, saving every good row gives a boundary that is easy to
       // state. Until then, saving nothing is better, except from a pipe that cannot be read again.
@@ -112,6 +123,8 @@ final class Reading {
     /// A parser may report what [#flush] throws as a fault of its input.
     private boolean stopped;
 
+    private boolean cutOff;
+
     Rows(ReadOptions options) {
       batcher = new Batcher(ids, options, uploader.lanes(), Reading.this::send);
     }
@@ -142,6 +155,10 @@ final class Reading {
       }
       if (stopped) {
         throw new Uploader.Stopped();
+      }
+      if (abandoned) {
+        cutOff = true;
+        throw new BadInput(ABANDONED);
       }
     }
 

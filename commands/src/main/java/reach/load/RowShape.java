@@ -17,6 +17,10 @@ final class RowShape {
 
   private final boolean endsInList;
 
+  /// A spreadsheet pads the header above lists that run on, and also above notes that have no name.
+  /// Only an option, or a row that goes on past the padding, tells which these are.
+  private final boolean paddingIsAmbiguous;
+
   /// How many cells the first row has. They exceed [#named] if every row ends in a delimiter.
   private int width;
 
@@ -26,10 +30,14 @@ final class RowShape {
     this.options = options;
     named = filled(header.names());
     endsInList = header.columns().listed() && header.columns().segment() == named - 1;
+    paddingIsAmbiguous =
+        named < header.names().size()
+            && options.listSeparator() == null
+            && header.sample().stream()
+                .allMatch(row -> filled(row.getFields()) <= header.names().size());
   }
 
-  /// Whether the row's list goes on over the delimiter, as in `007,a,b,c`. A spreadsheet pads the
-  /// header above such rows with empty cells.
+  /// Whether the row's list goes on over the delimiter, as in `007,a,b,c`.
   boolean runsOn(CsvRecord row) {
     return endsInList
         && row.getFieldCount() > named
@@ -38,6 +46,12 @@ final class RowShape {
   }
 
   void check(CsvRecord row) {
+    if (paddingIsAmbiguous && runsOn(row)) {
+      throw new BadInput(
+          ("%s has cells under a column with no name, which could be more segments or something else;"
+                  + " pass the delimiter as --list-separator if the lists run on, or name the column")
+              .formatted(BadInput.quote(row.getFields())));
+    }
     int cells = row.getFieldCount();
     if (cells == width && cells <= header.names().size()) {
       return;

@@ -15,7 +15,8 @@ final class StrayFile {
   /// Documents, scripts, pictures, checksums, markers, and copies that are plainly marked as old.
   private static final Pattern NOT_DATA =
       Pattern.compile(
-          "(?is)(readme|licen[cs]e|(md5|sha\\d*)sums)(\\.txt)?|notice|changelog|makefile|success|done"
+          "(?is)(readme|(?-i:LICEN[CS]E)|(md5|sha\\d*)sums)(\\.txt)?|licen[cs]e|notice|changelog"
+              + "|makefile|success|done|(.*[._-])?schema\\.json|.*\\.(csv|txt)\\.metadata"
               + "|.*\\.(md|rst|html?|pdf|docx?|pptx?|rtf|sql|sh|py|r|ipynb|ya?ml|toml|ini|xml|avsc"
               + "|png|jpe?g|gif|svg|db|crc|md5|sha\\d*(sum)?|sig|asc|bak|old|orig)|.*~");
 
@@ -25,6 +26,11 @@ final class StrayFile {
       Pattern.compile(
           "(?is)(?!.*\\.(json|log)$)(.*(%s|%s)[._-].*|part-.*|.*\\.(orc|arrow|feather|gpg|pgp|7z))"
               .formatted(Folder.FORMAT, Folder.PACKING));
+
+  /// Says that a file is complete, and may hold its count of rows.
+  private static final Pattern MARKER = Pattern.compile("(?is).*\\.(done|ok|ready|success|ctl)");
+
+  private static final int LONGEST_MARKER = 256;
 
   private static final Pattern CELL_BREAK = Pattern.compile("[,\t;|\r\n]");
   private static final Pattern JSON_NAME = Pattern.compile("\"([^\"]*)\"\\s*:");
@@ -40,6 +46,9 @@ final class StrayFile {
     if (isNotData(file) || !Files.isRegularFile(file) || Files.size(file) == 0) {
       return false;
     }
+    if (MARKER.matcher(name).matches() && isMarker(file)) {
+      return false;
+    }
     if (LIKE_DATA.matcher(name).matches()) {
       return true;
     }
@@ -47,6 +56,12 @@ final class StrayFile {
     try (InputStream in = input.open()) {
       return mayHoldPairs(in.readNBytes(TextHeader.SAMPLE_BYTES), new Schema(input, options));
     }
+  }
+
+  /// Some tools give such a name to the data itself, which has more than one line.
+  private static boolean isMarker(Path file) throws IOException {
+    return Files.size(file) <= LONGEST_MARKER
+        && new String(Files.readAllBytes(file), UTF_8).strip().lines().count() <= 1;
   }
 
   private static boolean mayHoldPairs(byte[] start, Schema schema) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// What the start of delimited text says about the rest.
 ///
@@ -36,6 +37,9 @@ record TextHeader(
 
   /// A comment, or one cell that has a space or ends in a colon.
   private static final Pattern TITLE = Pattern.compile("#.*|[^{,\t;| ]*( [^,\t;|]*|:)");
+
+  private static final Pattern DATE_OR_PHRASE =
+      Pattern.compile("\\d{4}-\\d\\d-\\d\\d.*|\\d\\d?[/.]\\d\\d?[/.]\\d+|.*\\s.*");
 
   /// How many bytes the whole lines at the start of a slow pipe take, or 0 if they are too few to
   /// find the header. Only the next line can tell whether a lone word is a header or a household,
@@ -126,6 +130,7 @@ record TextHeader(
           delimiters.stream()
               .flatMap(delimiter -> written(delimiter).stream())
               .min(Comparator.comparingInt(TextHeader::line));
+      found.ifPresent(this::refuseRow);
       found.ifPresent(this::refuseRowsAbove);
       return found.orElseGet(this::withoutHeader);
     }
@@ -139,50 +144,69 @@ record TextHeader(
         Optional<IdColumns> columns = schema.find(names);
         if (columns.isPresent()) {
           List<CsvRecord> sample = rows.subList(i + 1, rows.size());
-          var header = new TextHeader(delimiter, line, names, columns.get(), sample);
-          return isRow(header, rows.subList(0, i)) ? Optional.empty() : Optional.of(header);
+          return Optional.of(new TextHeader(delimiter, line, names, columns.get(), sample));
         }
       }
       return Optional.empty();
     }
 
-    /// Where one name makes a header, a row such as `h1,household` has it too. Its other cells then
-    /// look like those below, or the word comes again beside other cells, or a line of names is
-    /// above.
-    private boolean isRow(TextHeader header, List<CsvRecord> above) {
+    private void refuseRow(TextHeader header) {
+      if (mayBeRow(header)) {
+        sink.atLine(header.line);
+        throw new BadInput(
+            ("%s could be the header or a row; say which column holds the households with"
+                    + " --household-column, or if there is no header, name them all with --columns")
+                .formatted(BadInput.quote(header.names)));
+      }
+    }
+
+    /// Where one name makes a header, a row such as `h1,household` has it too. What is below that
+    /// word is then no IDs. Also the word comes again beside other cells, or those look like data,
+    /// or a line as wide is above.
+    private boolean mayBeRow(TextHeader header) {
       IdColumns columns = header.columns;
       List<String> names = header.names;
+      int id = columns.household();
       if (columns.isStored(columns.segment())
           || options.householdColumn != null
-          || names.size() < 2) {
+          || names.size() < 2
+          || RowLikeness.holdsIds(id, header.sample)) {
         return false;
       }
-      int id = columns.household();
-      return IntStream.range(0, names.size())
+      List<String> below = RowLikeness.cells(id, header.sample);
+      boolean aboveWords = !below.isEmpty() && below.stream().allMatch(RowLikeness::isWords);
+      return (aboveWords
+              && names.stream().anyMatch(name -> name.matches(".*\\d.*") && !RowLikeness.isWords(name)))
+          || IntStream.range(0, names.size())
               .anyMatch(column -> RowLikeness.isLike(names.get(column), column, header.sample))
           || header.sample.stream()
-              .limit(1)
               .map(CsvRecord::getFields)
-              .anyMatch(next -> next.indexOf(names.get(id)) == id && !next.equals(names))
-          || above.stream()
-              .map(CsvRecord::getFields)
-              .anyMatch(
-                  cells ->
-                      cells.size() == names.size()
-                          && cells.stream().allMatch(RowLikeness::isWords));
+              .anyMatch(next -> next.indexOf(names.get(id)) == id && !isRepeat(next, names))
+          || above(header).stream()
+              .filter(row -> aboveWords || row.getStartingLineNumber() == header.line - 1)
+              .anyMatch(row -> row.getFieldCount() == names.size());
+    }
+
+    private static boolean isRepeat(List<String> cells, List<String> names) {
+      return Schema.plain(cells.toString()).equals(Schema.plain(names.toString()));
+    }
+
+    private List<CsvRecord> above(TextHeader header) {
+      return rows(header.delimiter).stream()
+          .takeWhile(row -> row.getStartingLineNumber() < header.line)
+          .toList();
     }
 
     /// Sorting or joining files can put rows above the header, and those are not a title.
     private void refuseRowsAbove(TextHeader header) {
-      List<CsvRecord> above =
-          rows(header.delimiter).stream()
-              .takeWhile(row -> row.getStartingLineNumber() < header.line)
-              .toList();
+      List<CsvRecord> above = above(header);
       boolean allLookLikeRows =
           above.size() == header.line - 1
               && above.stream().allMatch(row -> hasIds(header, row, "[^#\\s]\\S*(?<!:)"));
-      for (CsvRecord row : above) {
-        if (allLookLikeRows || isLikeRowsBelow(header, row)) {
+      List<CsvRecord> shaped =
+          above.stream().filter(row -> hasIds(header, row, "[^#\\s].*(?<!:)")).toList();
+      for (CsvRecord row : shaped) {
+        if (allLookLikeRows || isLikeOtherRows(header, row, shaped)) {
           sink.atLine(row.getStartingLineNumber());
           throw new BadInput(
               ("%s looks like a row, but the header is below it, on line %d; remove a title, or name"
@@ -192,16 +216,34 @@ record TextHeader(
       }
     }
 
-    /// With no row below to compare it with, any household that is not in words counts.
-    private static boolean isLikeRowsBelow(TextHeader header, CsvRecord row) {
+    /// A line above the header is a row if its household is like those below. So it is if two more
+    /// lines have the like, or one with the same segment. With no row below, any ID counts.
+    private static boolean isLikeOtherRows(TextHeader header, CsvRecord row, List<CsvRecord> above) {
       int column = header.columns.household();
-      if (!header.columns.isStored(column) || !hasIds(header, row, "[^#\\s].*(?<!:)")) {
+      if (!header.columns.isStored(column)) {
         return false;
       }
       String household = row.getField(column);
+      long line = row.getStartingLineNumber();
+      List<CsvRecord> alike =
+          Stream.concat(above.stream(), header.sample.stream())
+              .filter(_ -> !DATE_OR_PHRASE.matcher(household).matches())
+              .filter(other -> RowLikeness.mayBeAmong(household, column, List.of(other), line))
+              .toList();
+      int segment = header.columns.segment();
+      boolean hasSegment = header.columns.isStored(segment);
+      boolean setApart = above.getLast().getStartingLineNumber() < header.line - 1;
+      if ((!setApart && alike.stream().filter(above::contains).count() >= 2)
+          || (hasSegment
+              ? RowLikeness.cells(segment, alike).contains(row.getField(segment))
+              : header.names.size() == 1 && alike.stream().anyMatch(above::contains))) {
+        return true;
+      }
       return header.sample.isEmpty()
-          ? household.matches("\\S*\\p{L}\\S*") && !RowLikeness.isWords(household)
-          : RowLikeness.isLike(household, column, header.sample);
+          ? household.matches("\\S*\\p{L}\\S*|0*[1-9]\\d*") && !RowLikeness.isWords(household)
+          : RowLikeness.isLike(household, column, header.sample)
+              && !(setApart
+                  && RowLikeness.hasOtherPrefix(household, column, header.sample));
     }
 
     private static boolean hasIds(TextHeader header, CsvRecord row, String form) {

@@ -41,6 +41,11 @@ final class TextRows {
   /// Whether the header has spaces around its names, and the user has not said what to do.
   private final boolean padded;
 
+  /// The last row, if it said `household` in another column and was taken for a row.
+  private @Nullable Doubt doubt;
+
+  private record Doubt(CsvRecord row, int column) {}
+
   private boolean ranOn;
   private @Nullable String quotedList;
   private boolean paddingNeedsNote = true;
@@ -110,7 +115,11 @@ final class TextRows {
   }
 
   private void readRow(CsvRecord row) {
-    if ((row.getField(0).isBlank() && TextHeader.isBlank(row.getFields())) || isHeader(row)) {
+    if (row.getField(0).isBlank() && TextHeader.isBlank(row.getFields())) {
+      return;
+    }
+    settleDoubt(row);
+    if (isHeader(row)) {
       return;
     }
     shape.check(row);
@@ -187,16 +196,18 @@ final class TextRows {
       namesHousehold = schema.mayNameHousehold(row.getField(column));
     }
     IdColumns again = namesHousehold ? schema.find(row.getFields()).orElse(null) : null;
-    if (again == null || saysHouseholdBesideAnId(row, again)) {
+    if (again == null) {
+      return false;
+    }
+    if (saysHouseholdBesideAnId(row, again)) {
+      doubt = new Doubt(row, again.household());
       return false;
     }
     if (again.segment() != columns.segment()
         || again.household() != columns.household()
         || again.op() != columns.op()
         || again.listed() != columns.listed()) {
-      throw new BadInput(
-          "%s is a header with other columns than %s; load the files that were joined one by one"
-              .formatted(BadInput.quote(row.getFields()), BadInput.quote(header.names())));
+      throw secondHeader(row);
     }
     if (repeatNeedsNote) {
       repeatNeedsNote = false;
@@ -210,9 +221,31 @@ final class TextRows {
     String id = Ids.unpadded(cell(row, columns.household()).replace("\uFEFF", ""));
     return !again.isStored(again.segment())
         && again.household() != columns.household()
-        && !id.isEmpty()
-        && !RowLikeness.isWords(id)
-        && !header.names().contains(id);
+        && !header.names().contains(id)
+        && mayBeHousehold(id, row);
+  }
+
+  /// Below a second header, the column that said `household` goes on with households.
+  private void settleDoubt(CsvRecord next) {
+    Doubt last = doubt;
+    doubt = null;
+    if (last != null
+        && last.column < next.getFieldCount()
+        && mayBeHousehold(Ids.unpadded(next.getField(last.column)), last.row)) {
+      sink.atLine(last.row.getStartingLineNumber());
+      throw secondHeader(last.row);
+    }
+  }
+
+  private boolean mayBeHousehold(String cell, CsvRecord except) {
+    return RowLikeness.mayBeAmong(
+        cell, columns.household(), header.sample(), except.getStartingLineNumber());
+  }
+
+  private BadInput secondHeader(CsvRecord row) {
+    return new BadInput(
+        "%s is a header with other columns than %s; load the files that were joined one by one"
+            .formatted(BadInput.quote(row.getFields()), BadInput.quote(header.names())));
   }
 
   private String unpad(String id) {

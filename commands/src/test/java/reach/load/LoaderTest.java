@@ -136,6 +136,56 @@ class LoaderTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "00000009.csv 0000000A.csv 00000010.csv",
+        "0194-70ab.csv 0194-7123.csv 0194-7a00.csv",
+        "202701061200.csv 20270107.csv 20270107T01.csv",
+        "part-9.csv part-10.csv part-100.csv",
+        "hour=9/19ff.csv hour=9/1a00.csv hour=10/0abc.csv"
+      })
+  void changesAreReadInTheOrderThatTheirNamesMean(String names) throws IOException {
+    int next = 0;
+    for (String name : names.split(" ", -1)) {
+      Files.createDirectories(folder.resolve(name).getParent());
+      Files.writeString(folder.resolve(name), "segment,household,op\na," + next++ + ",add\n");
+    }
+    assertThat(Loaded.file(folder, "--op-column=op").saved()).containsExactly("a>0", "a>1", "a>2");
+  }
+
+  @Test
+  void changesWhoseNamesHaveTwoOrdersAreRefused() throws IOException {
+    for (String name : List.of("1799000000.csv", "1798000000000.csv")) {
+      Files.writeString(folder.resolve(name), "segment,household,op\na,1,add\n");
+    }
+    assertThatThrownBy(() -> Loaded.file(folder, "--op-column=op"))
+        .hasMessageContainingAll("1799000000", "--op-column", "name the files");
+    assertThat(Loaded.file(folder, "--ignore-column=op").saved()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          q.csv.metadata | hive segment household
+          q.csv.done     | 9
+          schema.json    | {"segment": "string", "household": "string"}
+          """)
+  void whatAnExportWritesBesideItsDataIsSkipped(String name, String text) throws IOException {
+    Files.writeString(folder.resolve("q.csv"), HEADER + "a,1\n");
+    Files.writeString(folder.resolve(name), text);
+    assertThat(Loaded.files(folder).saved()).containsExactly("a>1");
+  }
+
+  @Test
+  void listOfHouseholdsMayBeCalledLicense() throws IOException {
+    Files.writeString(folder.resolve("license.txt"), "1\n2\n");
+    assertThat(Loaded.file(folder, "--segment-from-name").saved())
+        .containsExactly("license>1", "license>2");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"metadata/v1.metadata.json", "data/_spark_metadata/0"})
   void onePartitionOfATableIsRefusedLikeTheTable(String log) throws IOException {
     Path partition = Files.createDirectories(folder.resolve("data/day=1"));

@@ -2,6 +2,7 @@ package reach.load;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -278,6 +279,23 @@ class ParquetTest {
             "SELECT 'a' AS segment, i AS household, %s FROM range(5000) t(i)".formatted(status),
             "");
     assertThat(Loaded.files(file).refusal()).contains("row 4001", "--ignore-column \"status\"");
+  }
+
+  @Test
+  void longTextInPagesTooLargeForTheHeapIsPassedOverWithANote() throws Exception {
+    String query =
+        "SELECT repeat('text ', 40) || i AS payload, if(i = 400, 'removed', 'ok' || i) AS status"
+            + " FROM range(500) t(i)";
+    Path path = write(query, "");
+    try (Ranges bytes = Ranges.of(path)) {
+      ParquetFile file = ParquetFile.allIn(bytes, Files.size(path)).getFirst();
+      var columns = new OtherColumns(List.of("payload", "status"), List.of(), Loaded.options());
+      List<String> notes = new ArrayList<>();
+      var others = new ParquetOthers(file, columns, 1000, _ -> {}, notes::add);
+      assertThatThrownBy(() -> others.check(ParquetField.allIn(file.footer().schema)))
+          .hasMessageContaining("\"status\" says \"removed\"");
+      assertThat(notes).singleElement().asString().contains("\"payload\"", "heap");
+    }
   }
 
   @Test

@@ -145,6 +145,35 @@ class SlowPipeTest {
     assertThat(load.join().errors()).isEmpty();
   }
 
+  /// One of the others is a stream, and one has been silent.
+  @Test
+  void aBadRowEndsTheLoadThoughOtherPipesStayOpen(@TempDir Path folder) throws Exception {
+    List<Path> pipes = IntStream.range(0, 3).mapToObj(i -> folder.resolve("p" + i)).toList();
+    for (Path pipe : pipes) {
+      assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    }
+    try (var bad = new RandomAccessFile(pipes.get(0).toFile(), "rw");
+        var good = new RandomAccessFile(pipes.get(1).toFile(), "rw");
+        var _ = new RandomAccessFile(pipes.get(2).toFile(), "rw")) {
+      var load =
+          CompletableFuture.supplyAsync(
+              () ->
+                  new Loader(pipes, InputStream.nullInputStream(), Loaded.options())
+                      .load(csv -> Loaded.save(csv, saved), 1, Progress.NONE),
+              task -> Thread.ofPlatform().daemon().start(task));
+      bad.writeBytes("segment,household\na,1\n");
+      good.writeBytes("segment,household\nb,1\nb,2");
+      await().atMost(PATIENCE).until(() -> saved.size() == 2);
+      bad.writeBytes("a,\n");
+      await().atMost(PATIENCE).until(load::isDone);
+      assertThat(load.join().errors())
+          .anyMatch(error -> error.contains("p0, line 3: the household is empty"))
+          .anyMatch(error -> error.matches(".*p1: .*another pipe.*through line 2.*"))
+          .anyMatch(error -> error.matches(".*p2: .*another pipe.*"));
+      assertThat(saved).containsExactlyInAnyOrder("a>1", "b>1");
+    }
+  }
+
   @Test
   void aRefusedBatchEndsTheLoadThoughThePipeIsSilent() throws IOException {
     var load =

@@ -195,9 +195,56 @@ class TextTest {
   }
 
   @Test
-  void listsRunOnUnderAHeaderThatASpreadsheetPadded() {
-    assertThat(Loaded.text("household,segments,,\n007,a,exit,c\n008,b,,\n").saved())
+  void unnamedCellsAfterAListAreRefusedUntilAnOptionSaysWhatTheyAre() {
+    String padded = "household,segments,,\n007,a,exit,c\n008,b,,\n";
+    assertThat(Loaded.text(padded).refusal()).contains("line 2", "no name", "--list-separator");
+    assertThat(Loaded.text(padded, "--list-separator=,").saved())
         .containsExactly("a>007", "exit>007", "c>007", "b>008");
+    String dated = "household,segments,\n" + "1,a,\n".repeat(20_000) + "2,a,2027-01-06\n";
+    assertThat(Loaded.text(dated).refusal()).contains("line 20002", "no name");
+    assertThat(Loaded.text(dated, "--list-separator=|").saved()).containsOnly("a>1", "a>2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Unnamed: 0", "#", "col1", "0", "2026", "h7"})
+  void secondHeaderIsRefusedWhateverItsOtherColumnIsCalled(String name) {
+    for (String prefix : List.of("", "h")) {
+      String text = "household,source\n%s100,web\n%s,household\n0,%1$s101\n".formatted(prefix, name);
+      assertThat(Loaded.text(text, "--segment=a").refusal()).contains("joined");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "household,address2\nh1,Apt4\nh2,Apt5\n",
+        "household,2026\nh1,1500\nh2,1500\n",
+        "user.domain,household\ngmail.com,h1\ngmail.com,h2\n",
+        "Client name,Acme Motors\n\nhousehold,score\nh1,4\nh2,4\n",
+        "From,2027-01-01\nTo,2027-01-05\nMade on,2027-01-06\nscore,household\n4,h1\n4,h2\n",
+        "Rows,2\nPages,1\nVersion,3\n\nscore,household\n4,h1\n4,h2\n",
+        "Quarter,Q1\n\nscore,household\n4,h1\n4,h2\n"
+      })
+  void headerAboveIdsIsAHeaderWhateverIsBesideOrAboveIt(String text) {
+    assertThat(Loaded.text(text, "--segment=a").saved()).containsExactly("a>h1", "a>h2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'status': unsubscribed}        | meta.status
+          {'n': 1, 'is': removed, 'm': 2} | meta.is
+          {who=O'Neil, op=D, by=O'Hara}   | meta.op
+          {kind=remove}                   | meta.kind
+          [new, removed]                  | meta
+          """)
+  void removalWithoutQuotesInANestedCellIsRefused(String cell, String path) {
+    String text = "segment;household;meta\na;1;{'note': 'stop, drop, roll'}\na;2;" + cell + "\n";
+    assertThat(Loaded.text(text).refusal()).contains("line 3", "--ignore-column \"" + path + '"');
+    assertThat(Loaded.text(text, "--ignore-column", path).saved()).containsExactly("a>1", "a>2");
   }
 
   @ParameterizedTest
@@ -216,6 +263,9 @@ class TextTest {
         "ID,ID Type\nann,device\nbob,household\ncy,device\n",
         "ID,ID Type\nh1,device\nh2,household\n",
         "h1,household\nh2,device\n",
+        "ID #,ID Type\n7,household\nx100,device\nx101,household\n",
+        "ID (hashed),ID Type\n7,household\nx100,device\n",
+        "7,household\nx100,device\n",
         "ann,household\nbob,household\ncy,device\n"
       })
   void rowThatSaysHouseholdIsNotTakenForTheHeader(String text) {
@@ -237,7 +287,11 @@ class TextTest {
         "new cars,h1\nnew cars,h2\nsegment,household\nvans,h10\n",
         "cars,h1\n\nsegment,household\nvans,h2\n",
         "Export\ncars,0a1b\nsegment,household\nvans,9f3c\n",
-        "new cars,h1\nsegment,household\n"
+        "new cars,h1\nsegment,household\n",
+        "new cars,106000\nsegment,household\n",
+        "new cars,98\nnew cars,99\nsegment,household\nvans,100\n",
+        "new cars,7\nold cars,8\nred cars,99\nsegment,household\nvans,100\n",
+        "used vans,99\nsegment,household\nused vans,100\n"
       })
   void rowsAboveTheHeaderAreNoTitle(String text) {
     assertThat(Loaded.text(text).refusal()).contains("looks like a row");
