@@ -28,3 +28,7 @@ need `verbatim_ids`. The manifest's checkpoint and a backup's list each have one
 
 **Tests.** `DigestCaseTest`, `DigestCaseIT`, `ErasuresTest.aDigestIsErasedInBothCasesUnlessItIsMeantAsWritten` and `WaivedRulesTest`. Expected to fail:
 `DigestCaseTest.digestsThatWereStoredUncheckedSettleTheCaseToo`.
+
+**Failed try.** An independent test of the fix found that a batch refused for a reused key settled the case for good. The case is settled after the gateway's own checks, and only if the catalog
+judges the request acceptable (`DigestCaseTest.aBatchThatTheCatalogRefusesSettlesNothing`). Settling after the commit was dropped, as two first batches in different cases could both be saved.
+So a batch that passes every check and then fails to commit still settles it, and so does one for a load that is later abandoned.

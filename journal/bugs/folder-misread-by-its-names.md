@@ -13,3 +13,7 @@
 `--segment-from-name` still merges files of one name in two subfolders. That is right for `monday/cars.csv` and `tuesday/cars.csv`, and nothing tells those from two providers.
 
 **Cost.** The new refusals.
+
+**Failed try.** An independent test of the fix found that ordering every run of digits by value undid removals in files named by UUID, hexadecimal counter or stamp. `FileOrder` compares
+word by word, orders only short counters by value, and refuses other names that have two orders. A list of households in `license.txt` was skipped too, so only `LICENSE.txt` is.
+Tests: `LoaderTest.changesAreReadInTheOrderThatTheirNamesMean`, `changesWhoseNamesHaveTwoOrdersAreRefused` and `listOfHouseholdsMayBeCalledLicense`.

@@ -14,3 +14,6 @@ matters with an op column, and a `schema.json` can look like one row.
 **Cost.** A folder with a workbook, an archive or a rotated export beside its data is refused until that is moved, or the files are named.
 
 **Tests.** `LoaderTest.partsOfAHiveTableAreLoaded`, `fileThatMayHoldPairsIsNeverSkippedForItsName` and `descriptionsAndOldCopiesAreSkipped`.
+
+**Failed try.** An independent test of the fix found good folders refused for Athena's `.csv.metadata`, a `.done` that holds a count, or a `schema.json` with the columns as keys. They are
+skipped with a note. A `.done` of several lines is still refused, as some tools rename the data so. Test: `LoaderTest.whatAnExportWritesBesideItsDataIsSkipped`.

@@ -12,4 +12,7 @@ segments. In such a list, the quoted `"news, local"` also became two segments.
 
 **Cost.** That refusal.
 
-**Tests.** `TextTest.listsRunOnUnderAHeaderThatASpreadsheetPadded` and `quotedDelimiterAmongListsThatRunOnIsNotGuessedAt`.
+**Tests.** `TextTest.quotedDelimiterAmongListsThatRunOnIsNotGuessedAt`.
+
+**Failed try.** An independent test of the fix showed that an unnamed column of notes looks the same: `u1,a,remove` made a segment `remove`. Such a file is refused unless
+`--list-separator` is given or one of its first rows runs past the padding. `TextTest.unnamedCellsAfterAListAreRefusedUntilAnOptionSaysWhatTheyAre` shows both readings.

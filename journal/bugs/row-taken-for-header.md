@@ -16,3 +16,12 @@ Refusing every title with two cells was dropped, since `Report date,2027-01-06` 
 **Cost.** A title such as `Rows,100000` above households of six digits is refused. These are still guesses: a lone row above the header whose household is a plain word passes for a title, with a note.
 
 **Tests.** `TextTest.rowThatSaysHouseholdIsNotTakenForTheHeader`, `anotherColumnMaySayHousehold`, `rowsAboveTheHeaderAreNoTitle` and `titleInTwoCellsIsStillSkipped`.
+
+**Failed try.** An independent test of the fix found four faults in these guesses.
+
+| how it showed | mended by | test in `TextTest` |
+|---|---|---|
+| The second header `Unnamed: 0,household` passed for a row, and `erase` took the row numbers below it. | Its ID must be like other households, and the next row must have no household in that column. | `secondHeaderIsRefusedWhateverItsOtherColumnIsCalled` |
+| `household,address2` above `Apt4`, and titles in words, were refused with a message that contradicted itself. | A line with IDs below the word is the header. The refusal has its own message. | `headerAboveIdsIsAHeaderWhateverIsBesideOrAboveIt` |
+| `7,household` below `ID #,ID Type` was still the header. | With no IDs below the word, any line as wide above it, or the word in any first row, refuses it. | `rowThatSaysHouseholdIsNotTakenForTheHeader` |
+| Rows with numeric IDs above the header were still a title. | They are compared with each other too, and numbers of any length are alike. | `rowsAboveTheHeaderAreNoTitle` |

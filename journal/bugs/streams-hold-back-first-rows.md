@@ -15,3 +15,6 @@ for the others. With `--op-column` they are still read in turn, since their orde
 **Cost.** Two threads for each pipe.
 
 **Tests.** `SlowPipeTest.rowsBeforeABadOneAreSavedThoughTheyCameWithIt`, `aLoneRowOfJsonDoesNotWaitForTheNext` and `noNamedPipeWaitsForAnother`.
+
+**Failed try.** An independent test of the fix found that a bad row in one of two pipes hung the load with no message. The pipe was never closed, so its writer blocked, and the load waited for
+the other. A pipe is closed when its reading ends, and a bad one ends the others, each with its whole rows saved. Test: `SlowPipeTest.aBadRowEndsTheLoadThoughOtherPipesStayOpen`.

@@ -2,6 +2,7 @@ package reach.gateway;
 
 import reach.base.Deadline;
 import reach.base.DigestCases;
+import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
 import reach.manifest.ManifestClient;
 
@@ -22,18 +23,31 @@ final class CaseGuard {
     this.cluster = cluster;
   }
 
-  /// Asks the catalog unless the batch agrees with its last answer.
-  ///
-  /// @param adds whether the batch adds pairs
-  void check(DigestCases batch, boolean adds, Deadline deadline) {
-    if (batch.equals(DigestCases.NONE)) {
-      return;
+  /// Refuses a batch in another case than the cluster's, and settles nothing.
+  void check(DigestCases batch, Deadline deadline) {
+    if (!isKnown(batch)) {
+      match(batch, false, deadline);
     }
-    String name = cluster.get();
+  }
+
+  /// Gives the cluster any case that it lacks, unless the catalog would refuse the request. It comes
+  /// before the commit, so that of two first batches in different cases only one is saved.
+  void settle(DigestCases batch, ChangeRequest request, Deadline deadline) {
+    if (request.bringsHouseholds() && !isKnown(batch)) {
+      var _ = manifest.judge(request, deadline);
+      match(batch, true, deadline);
+    }
+  }
+
+  private boolean isKnown(DigestCases batch) {
     Known last = known;
-    if (!last.cluster.equals(name) || !last.cases.includes(batch)) {
-      long bits = manifest.submit(new Command.MatchCases(batch.bits(), adds), deadline).number();
-      known = new Known(name, new DigestCases(bits));
-    }
+    return batch.equals(DigestCases.NONE)
+        || (last.cluster.equals(cluster.get()) && last.cases.includes(batch));
+  }
+
+  private void match(DigestCases batch, boolean adds, Deadline deadline) {
+    String name = cluster.get();
+    long bits = manifest.submit(new Command.MatchCases(batch.bits(), adds), deadline).number();
+    known = new Known(name, new DigestCases(bits));
   }
 }

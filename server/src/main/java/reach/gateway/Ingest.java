@@ -18,6 +18,7 @@ import org.roaringbitmap.RoaringBitmap;
 import reach.admission.AdmissionQueue;
 import reach.api.BatchOption;
 import reach.base.Deadline;
+import reach.base.DigestCases;
 import reach.base.IdRules;
 import reach.base.Refusal;
 import reach.change.Change;
@@ -142,15 +143,16 @@ final class Ingest {
       if (!manySegments) {
         guard.check(() -> backend.dictionary().sync(deadline));
       }
-      if (rules != null) {
-        boolean adds = List.of(batch.kinds()).contains(ChangeRequest.Kind.ADDS);
-        cases.check(rules.digestCases(), adds, deadline);
-      }
+      DigestCases digests = rules == null ? DigestCases.NONE : rules.digestCases();
+      cases.check(digests, deadline);
       PairBatch pairs = batch.finish(deadline);
-      return load == LIVE
-          ? new Sliced(
-              BlockParts.of(pairs.slices(sharding)), idempotency.request(null, batch.kinds()))
-          : staged(pairs, load, idempotency);
+      Sliced sliced =
+          load == LIVE
+              ? new Sliced(
+                  BlockParts.of(pairs.slices(sharding)), idempotency.request(null, batch.kinds()))
+              : staged(pairs, load, idempotency);
+      cases.settle(digests, sliced.request, deadline);
+      return sliced;
     }
   }
 

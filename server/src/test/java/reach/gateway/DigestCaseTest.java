@@ -50,6 +50,21 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
+  void aBatchThatTheCatalogRefusesSettlesNothing() {
+    json(addWithKey("h1"), 200);
+    problem(addWithKey(upper(DIGEST)), 422);
+    json(add(server, "", DIGEST), 200);
+    problem(add(server, "", upper(DIGEST)), 400);
+  }
+
+  private HttpResponse<String> addWithKey(String household) {
+    return server.send(
+        server
+            .batch(BodyPublishers.ofString("segment,household\ns," + household + "\n"))
+            .header("Idempotency-Key", "once"));
+  }
+
+  @Test
   void aDigestWithLettersOfBothCasesSettlesNothing() {
     json(add(server, "", "A" + DIGEST.substring(1)), 200);
     json(add(server, "", upper(DIGEST)), 200);
