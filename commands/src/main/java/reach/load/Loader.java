@@ -144,7 +144,8 @@ public final class Loader {
           .map(
               reading ->
                   CompletableFuture.runAsync(
-                      () -> readBeside(reading, readings), reading.isOfPipe() ? Pipe.THREADS : pool))
+                      () -> readBeside(reading, readings),
+                      reading.isOfPipe() ? Pipe.THREADS : pool))
           .toList()
           .forEach(CompletableFuture::join);
     }

@@ -49,8 +49,8 @@ final class OtherColumns {
   private static final int LONGEST_REMOVAL = "unsubscribed".length();
   private static final String MAY_CHANGE = "may say that some pairs are removed or expire";
 
-  /// Text in quotes, as in JSON and Python, or a bare word between marks, as DuckDB and Athena write
-  /// it. A `:` or `=` after it makes it a name.
+  /// Text in quotes, as in JSON and Python, or a bare word between marks, as DuckDB and Athena
+  /// write it. A `:` or `=` after it makes it a name.
   private static final Pattern ITEM =
       Pattern.compile(
           "(?:\"(?<double>[^\"\\\\]*+(?:\\\\.[^\"\\\\]*+)*+)\""

@@ -34,8 +34,8 @@ final class ParquetColumn {
       ParquetField leaf,
       ParquetType.Spelling spelling,
       boolean checksBounds,
- long largestPage) {
- this.largestPage = largestPage;
+      long largestPage) {
+    this.largestPage = largestPage;
     this.file = file;
     this.name = name;
     this.leaf = leaf;

@@ -18,9 +18,15 @@ import org.apache.parquet.format.Type;
 ///
 /// @param largestPage the most bytes of long text to unpack at once
 /// @param atRow is told each row's number before its values are checked
-record ParquetOthers(ParquetFile file, OtherColumns others, long largestPage, LongConsumer atRow, Consumer<String> notes) {
+record ParquetOthers(
+    ParquetFile file,
+    OtherColumns others,
+    long largestPage,
+    LongConsumer atRow,
+    Consumer<String> notes) {
   private static final int LONG_TEXT_BYTES = 64;
-  private static final Set<CompressionCodec> UNREAD = Set.of(CompressionCodec.BROTLI, CompressionCodec.LZO);
+  private static final Set<CompressionCodec> UNREAD =
+      Set.of(CompressionCodec.BROTLI, CompressionCodec.LZO);
 
   private static final Set<ParquetType> TEXTS =
       Set.of(ParquetType.BARE, ParquetType.TEXT, ParquetType.JSON);
@@ -72,7 +78,10 @@ record ParquetOthers(ParquetFile file, OtherColumns others, long largestPage, Lo
       return;
     }
     try {
-      scan(ParquetColumn.ofText(file, leaf, isLong ? largestPage : Long.MAX_VALUE), path, holdsNames);
+      scan(
+          ParquetColumn.ofText(file, leaf, isLong ? largestPage : Long.MAX_VALUE),
+          path,
+          holdsNames);
     } catch (ParquetPages.TooLarge | OutOfMemoryError _) {
       passOver(path, isLong, "a page of it needs more heap, as from REACH_JAVA_OPTIONS=-Xmx16g");
     }
@@ -80,7 +89,8 @@ record ParquetOthers(ParquetFile file, OtherColumns others, long largestPage, Lo
 
   private void passOver(String path, boolean isLong, String cause) {
     String name = BadInput.quote(path);
-    String finding = "the column %s cannot be searched for removals, since %s".formatted(name, cause);
+    String finding =
+        "the column %s cannot be searched for removals, since %s".formatted(name, cause);
     if (!isLong) {
       throw new BadInput(finding + "; if it marks none, pass --ignore-column " + name);
     }

@@ -50,7 +50,13 @@ final class ParquetRows {
     if (ops != null && ops.isList()) {
       throw BadInput.opNotText();
     }
-    new ParquetOthers(file, columns.others(), LARGEST_OTHER_PAGE, row -> sink.atRow(rowsBefore + row), sink::note).check(fields);
+    new ParquetOthers(
+            file,
+            columns.others(),
+            LARGEST_OTHER_PAGE,
+            row -> sink.atRow(rowsBefore + row),
+            sink::note)
+        .check(fields);
     var lists = new SegmentLists(options);
     long rows = file.rows();
     double bytesPerRow = (double) (file.footerStart() - file.start()) / Math.max(1, rows);

@@ -39,7 +39,8 @@ final class Reading {
     return input.size() == Input.UNKNOWN_SIZE;
   }
 
-  /// Makes the reading of a pipe end soon, with its whole rows so far saved. Any thread may call it.
+  /// Makes the reading of a pipe end soon, with its whole rows so far saved. Any thread may call
+  /// it.
   void abandon() {
     abandoned = true;
     if (input instanceof Input.Awaited pipe) {

@@ -176,7 +176,8 @@ record TextHeader(
       List<String> below = RowLikeness.cells(id, header.sample);
       boolean aboveWords = !below.isEmpty() && below.stream().allMatch(RowLikeness::isWords);
       return (aboveWords
-              && names.stream().anyMatch(name -> name.matches(".*\\d.*") && !RowLikeness.isWords(name)))
+              && names.stream()
+                  .anyMatch(name -> name.matches(".*\\d.*") && !RowLikeness.isWords(name)))
           || IntStream.range(0, names.size())
               .anyMatch(column -> RowLikeness.isLike(names.get(column), column, header.sample))
           || header.sample.stream()
@@ -218,7 +219,8 @@ record TextHeader(
 
     /// A line above the header is a row if its household is like those below. So it is if two more
     /// lines have the like, or one with the same segment. With no row below, any ID counts.
-    private static boolean isLikeOtherRows(TextHeader header, CsvRecord row, List<CsvRecord> above) {
+    private static boolean isLikeOtherRows(
+        TextHeader header, CsvRecord row, List<CsvRecord> above) {
       int column = header.columns.household();
       if (!header.columns.isStored(column)) {
         return false;
@@ -242,8 +244,7 @@ record TextHeader(
       return header.sample.isEmpty()
           ? household.matches("\\S*\\p{L}\\S*|0*[1-9]\\d*") && !RowLikeness.isWords(household)
           : RowLikeness.isLike(household, column, header.sample)
-              && !(setApart
-                  && RowLikeness.hasOtherPrefix(household, column, header.sample));
+              && !(setApart && RowLikeness.hasOtherPrefix(household, column, header.sample));
     }
 
     private static boolean hasIds(TextHeader header, CsvRecord row, String form) {

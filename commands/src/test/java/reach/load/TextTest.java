@@ -209,7 +209,8 @@ class TextTest {
   @ValueSource(strings = {"Unnamed: 0", "#", "col1", "0", "2026", "h7"})
   void secondHeaderIsRefusedWhateverItsOtherColumnIsCalled(String name) {
     for (String prefix : List.of("", "h")) {
-      String text = "household,source\n%s100,web\n%s,household\n0,%1$s101\n".formatted(prefix, name);
+      String text =
+          "household,source\n%s100,web\n%s,household\n0,%1$s101\n".formatted(prefix, name);
       assertThat(Loaded.text(text, "--segment=a").refusal()).contains("joined");
     }
   }

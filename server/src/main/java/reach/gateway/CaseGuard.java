@@ -30,8 +30,8 @@ final class CaseGuard {
     }
   }
 
-  /// Gives the cluster any case that it lacks, unless the catalog would refuse the request. It comes
-  /// before the commit, so that of two first batches in different cases only one is saved.
+  /// Gives the cluster any case that it lacks, unless the catalog would refuse the request. It
+  /// comes before the commit, so that of two first batches in different cases only one is saved.
   void settle(DigestCases batch, ChangeRequest request, Deadline deadline) {
     if (request.bringsHouseholds() && !isKnown(batch)) {
       var _ = manifest.judge(request, deadline);
