@@ -88,7 +88,7 @@ final class Pipe {
         return chunk.length == 0 ? -1 : count;
       }
 
-      /// So that a writer is not left waiting for a reader that has given up.
+      // So that a writer is not left waiting for a reader that has given up.
       @Override
       public void close() throws IOException {
         source.close();
