@@ -222,7 +222,7 @@ class TextTest {
         "household,2026\nh1,1500\nh2,1500\n",
         "user.domain,household\ngmail.com,h1\ngmail.com,h2\n",
         "Client name,Acme Motors\n\nhousehold,score\nh1,4\nh2,4\n",
-        "From,2027-01-01\nTo,2027-01-05\nMade on,2027-01-06\nscore,household\n4,h1\n4,h2\n",
+        "From,2027-01-01\nTo,2027-01-05\nMade,2027-01-06\n\nscore,household\n4,h1\n4,h2\n",
         "Rows,2\nPages,1\nVersion,3\n\nscore,household\n4,h1\n4,h2\n",
         "Quarter,Q1\n\nscore,household\n4,h1\n4,h2\n"
       })
