@@ -14,4 +14,4 @@
 
 **Failed try.** An independent test of the fix found that reading every column exhausted the heap, as fastparquet writes a gigabyte of text as one page, and that a Brotli column refused the file.
 A column that averages over 64 bytes a value is passed over with a note in those cases, so a removal in it goes unseen. A shorter one is read, or refused by name. A Snappy page cannot be
-unpacked in parts with our library. Test: `ParquetTest.longTextInPagesTooLargeForTheHeapIsPassedOverWithANote`.
+unpacked in parts with our library. Test: `ParquetTest.longTextInPagesTooLargeForTheHeapIsPassedOverWithANote`. Expected to fail: `removalInLongTextIsRefusedWhateverThePageSize`.

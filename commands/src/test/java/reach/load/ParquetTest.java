@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ParquetTest {
   private static final String MANY =
@@ -295,6 +296,22 @@ class ParquetTest {
       assertThatThrownBy(() -> others.check(ParquetField.allIn(file.footer().schema)))
           .hasMessageContaining("\"status\" says \"removed\"");
       assertThat(notes).singleElement().asString().contains("\"payload\"", "heap");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "long text in a page too large for the heap is not searched for removals",
+      withExceptions = AssertionError.class)
+  void removalInLongTextIsRefusedWhateverThePageSize() throws Exception {
+    String meta = "'{op=remove, note=' || repeat('text ', 40) || i || '}' AS meta";
+    Path path = write("SELECT " + meta + " FROM range(500) t(i)", "");
+    try (Ranges bytes = Ranges.of(path)) {
+      ParquetFile file = ParquetFile.allIn(bytes, Files.size(path)).getFirst();
+      var columns = new OtherColumns(List.of("meta"), List.of(), Loaded.options());
+      var others = new ParquetOthers(file, columns, 1000, _ -> {}, _ -> {});
+      assertThatThrownBy(() -> others.check(ParquetField.allIn(file.footer().schema)))
+          .hasMessageContaining("meta.op");
     }
   }
 
