@@ -10,6 +10,8 @@ was given another 5 s later, and kept the log for good. That node also took ten 
 **Fix.** `DiskProbe` makes, syncs and deletes an empty file in the log's and the shards' folders every 5 s. A disk is failing while that has failed, or has taken 10 s. The leader's existing rules then move its groups, and
 now also copy its blocks. `status` names it, and `/readyz` is 503. A spare replica that cannot be deleted is tried again after 5 s.
 
+**Failed try.** The file first kept its name while it was synced, and `RollbackIT` found it among a log's blocks. It is now unlinked as it is opened.
+
 **Options that lost,** none built. Timing the replicas' own flushes: a huge one is slow on a sound disk, and an idle node has none. Syncing the folder alone: with nothing to write, that returns at once on a frozen file system.
 The file is empty so that a disk which is only full, and can still serve and delete, is not taken for broken.
 

@@ -18,6 +18,3 @@ The founding waits 3 s for those. If neither source works, the first added node 
 **Cost.** A new cluster takes up to 3 s longer to form. A rebuild waits for the added nodes. A voter writes `members/` in its folder, if it can.
 
 **Test.** `StrayDisksIT.aClusterThatHasGrownNeverStartsAfreshOnAnEmptyVoter`.
-
-**An independent test of the fix** found that a node which had been drained while dead halted a rebuilt cluster when it booted, as it had never heard of its drain. Voters keep the members from before a rebuild, and pass over a node that was drained then.
-`StrayDisksIT.aNodeThatWasDrainedWhileDeadDoesNotHaltARebuiltCluster` shows it.

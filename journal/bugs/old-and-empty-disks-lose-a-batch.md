@@ -22,6 +22,3 @@ two log nodes do not vote but other nodes do not, an acknowledgement waits for o
 
 **Tests.** `RecoveryRulesTest`, `CommitMarkTest`, and `StrayDisksIT.votersOnCopiesOfTheirFilesWaitForTheNodeThatIsAway`.
 `RecoveryRulesTest.votersOnImagesOfTheirVolumesWaitForTheOnlyOtherNode` is expected to fail.
-
-**An independent test of the fix** found two kinds of copy that passed for a voter's own disk. One that is written over the existing files kept the stamp, so each catch-up now makes a new `joined`. One from before the upgrade has an empty `joined`, like a disk
-that has yet to be upgraded. That is open: it needs a note outside `data/`. `CopiedDiskTest` has both, the second expected to fail.

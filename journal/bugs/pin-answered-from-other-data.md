@@ -6,12 +6,14 @@
 
 **Cause.** All three used snapshot numbers again, and only the optional `cluster` told them apart.
 
-**Fix.** A restore takes one of about a thousand later origins at random. A loss, whether accepted or recorded, skips 100,000 numbers and ends earlier pins.
+**Fix.** A restore takes one of about a thousand later origins at random. A loss that is accepted on the voters skips 100,000 numbers and ends earlier pins.
 Commands of earlier releases replay to the numbers that they gave. Refusing pins without `cluster` would break released programs.
 
 **Also checked.** A loss must be recorded only after a pending fork, or the fork would count the skipped numbers as shared with a replica that holds lost ones.
 
-**Still open.** A rebuilt cluster starts at 1 again. And since a replica with data cannot leap, each skipped number is an empty snapshot, so after a loss of over
+**Undone.** A loss that is only recorded, after the node that proved it was emptied, skipped numbers too. That made [a replica that was ahead](replica-ahead-is-used.md) seem behind, and so gave wrong answers for good, which is worse.
+
+**Still open.** Such a loss uses its numbers again. A rebuilt cluster starts at 1 again. And since a replica with data cannot leap, each skipped number is an empty snapshot, so after a loss of over
 100,000 the later numbers recur.
 
 **Failed try.** For the rebuild, the first change moved the log from 0 to an origin that came from the cluster's name. That closed the case, and met three troubles:

@@ -244,8 +244,15 @@ public final class ManifestMachine implements StateMachine {
       }
       case Command.RecordLoss(long era) ->
           renaming(strict, () -> change(ViewChanges.recordLoss(layout.view(), era)));
-      case Command.Fork(String id) ->
-          renaming(strict, () -> history = found(id, null).fork(id, log.snapshot()));
+      case Command.Fork(String id) -> {
+        boolean news = renaming(strict, () -> history = found(id, null).fork(id, log.snapshot()));
+        // This ends every pin, also those that name no cluster. Only a fork may skip, since nodes
+        // check their replicas against it; otherwise one that is ahead would seem to be behind.
+        if (news && strict && log.snapshot() > 0) {
+          log.skipLost();
+          timeline = timeline.from(log.snapshot(), newestSpec());
+        }
+      }
     }
     return Result.NONE;
   }
@@ -336,19 +343,15 @@ public final class ManifestMachine implements StateMachine {
     change(layout.view().withRestore(restore));
   }
 
-  /// Records a loss. If that is news, it ends every pin, also those that name no cluster. An empty
-  /// cluster stays at snapshot 0.
-  private void renaming(boolean strict, Runnable record) {
+  /// Records a loss, and says whether that is news.
+  private boolean renaming(boolean strict, Runnable record) {
     Optional<String> before = clusterName();
     record.run();
     if (clusterName().equals(before)) {
-      return;
+      return false;
     }
     barEarlierFences(strict);
-    if (strict && log.snapshot() > 0) {
-      log.skipLost();
-      timeline = timeline.from(log.snapshot(), newestSpec());
-    }
+    return true;
   }
 
   private void barEarlierFences(boolean strict) {

@@ -24,6 +24,13 @@ public interface Disk {
 
   void sync(Path fileOrFolder) throws IOException;
 
+  /// Makes an empty file, syncs it and deletes it.
+  default void probe(Path file) throws IOException {
+    append(file, new byte[0]);
+    sync(file);
+    delete(file);
+  }
+
   /// Atomically renames a file, replacing any other, or a folder.
   void rename(Path from, Path to) throws IOException;
 

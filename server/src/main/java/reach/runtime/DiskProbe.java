@@ -45,10 +45,7 @@ public final class DiskProbe implements AutoCloseable {
     due = host.scheduler().after(HUNG_AFTER);
     try {
       Path parent = disk.list(data).contains(folder) ? data.resolve(folder) : data;
-      Path file = parent.resolve(folder + ".probe");
-      disk.append(file, new byte[0]);
-      disk.sync(file);
-      disk.delete(file);
+      disk.probe(parent.resolve(folder + ".probe"));
       failed = false;
       return Timing.IDLE_PERIOD;
     } catch (IOException e) {

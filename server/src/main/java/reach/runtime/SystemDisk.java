@@ -2,6 +2,8 @@ package reach.runtime;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -74,6 +76,15 @@ public final class SystemDisk implements Disk {
   @Override
   public void sync(Path fileOrFolder) throws IOException {
     SafeFiles.sync(fileOrFolder);
+  }
+
+  /// The file loses its name as it is opened, so a listing or a copy of the folder does not meet
+  /// it.
+  @Override
+  public void probe(Path file) throws IOException {
+    try (var channel = FileChannel.open(file, CREATE, WRITE, DELETE_ON_CLOSE)) {
+      channel.force(true);
+    }
   }
 
   @Override

@@ -108,7 +108,12 @@ final class AppendOrderTest {
                 InstallSnapshotRequestProto.NotificationProto.newBuilder()
                     .setFirstAvailableTermIndex(
                         TermIndexProto.newBuilder().setTerm(term).setIndex(last.index() + 100)));
-    filter.installSnapshot(follower.getRaftServer(), notice.build());
+    // The fetch fails at once, at times even before the notice is answered.
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> filter.installSnapshot(follower.getRaftServer(), notice.build()).getResult(),
+            InstallSnapshotResult.IN_PROGRESS::equals);
 
     await().atMost(TIMEOUT).until(() -> append(term + 1, last).join().getResult() == SUCCESS);
   }

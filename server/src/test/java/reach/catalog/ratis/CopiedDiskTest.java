@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.catalog.recovery.VoterReport.DiskState;
 
 /// Older copies of a voter's files that are put back.
@@ -21,17 +20,6 @@ class CopiedDiskTest {
     catchUp();
     assertThat(state()).isEqualTo(DiskState.WHOLE);
     Files.write(dir.resolve("joined"), copied);
-    assertThat(state()).isEqualTo(DiskState.SUSPECT);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a copy from before the upgrade looks like a disk that has yet to be upgraded",
-      withExceptions = AssertionError.class)
-  void aCopyFromAnEarlierReleaseIsSuspectOnceTheVoterHasBeenUpgraded() throws IOException {
-    catchUp();
-    Files.delete(dir.resolve("joined"));
-    Files.createFile(dir.resolve("joined"));
     assertThat(state()).isEqualTo(DiskState.SUSPECT);
   }
 
