@@ -38,6 +38,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A plan in a local target stopped far short of `k`](bugs/plan-stops-short-in-target.md)
 - [A plan among 16,000 disjoint segments was never answered](bugs/plan-among-disjoint-segments-never-ends.md)
 - [With a high `sketch_pairs`, "exact greedy" dropped a third of the pool](bugs/small-pool-cut-short.md)
+- [A small pool of many tiny segments is dear](bugs/small-pool-of-many-segments-is-dear.md)
 - [Counting a plan exactly changed its picks](bugs/exact-count-changes-picks.md)
 - [Estimates were shown as exact, or above a known size](bugs/estimates-shown-as-exact.md)
 - [A near tie at a large step gave 81% of greedy](bugs/near-tie-leads-plan-astray.md)
@@ -47,6 +48,10 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [After a restart, an older snapshot lacked the sizes of segments that were deleted since](bugs/old-sizes-missing-after-restart.md)
 - [With a group missing, most planners were told of an overload](bugs/missing-group-not-named.md)
 - [A long `all_of` ran on past its deadline, and stopped every query](bugs/long-all-of-outlives-deadline.md)
+- [Names decided who in a crowded tie was tried, which gave 75% of greedy](bugs/crowded-tie-is-cut-by-name.md)
+- [A look-alike hid a near tie, which gave 91% of greedy](bugs/look-alike-hides-near-tie.md)
+- [One long column got a plan refused that could be answered](bugs/plan-refused-after-long-column.md)
+- [Many small ties add up to 88% of greedy (open)](bugs/small-ties-add-up.md)
 
 ### Segment names
 
@@ -72,6 +77,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A replica that is ahead of the catalog is used](bugs/replica-ahead-is-used.md)
 - [Some copies of a voter's files pass for whole](bugs/old-copies-pass-for-whole.md)
 - [A node that was drained while dead halts a rebuilt cluster](bugs/drained-node-halts-rebuilt-cluster.md)
+- [A voter stayed out for good if the leader changed while it fetched a checkpoint](bugs/voter-stuck-after-leader-changes-mid-fetch.md)
 
 ### Late and repeated requests
 

@@ -14,6 +14,8 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import reach.base.Reason;
+import reach.base.Refusal;
 
 class DigestCaseTest extends WithGateway {
   private static final String DIGEST = "b36a83".repeat(10) + "9551";
@@ -55,6 +57,20 @@ class DigestCaseTest extends WithGateway {
     problem(addWithKey(upper(DIGEST)), 422);
     json(add(server, "", DIGEST), 200);
     problem(add(server, "", upper(DIGEST)), 400);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the case is committed before the batch that settles it",
+      withExceptions = AssertionError.class)
+  void aBatchThatIsNotSavedSettlesNoCase() {
+    server.beforeAppend =
+        () -> {
+          throw new Refusal(Reason.UNAVAILABLE, "the log is away");
+        };
+    problem(add(server, "", upper(DIGEST)), 503);
+    server.beforeAppend = () -> {};
+    json(add(server, "", DIGEST), 200);
   }
 
   private HttpResponse<String> addWithKey(String household) {
