@@ -4,7 +4,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -27,6 +29,9 @@ final class Cluster {
   static final int DEAD_SECONDS = 12;
 
   private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  /// By process.
+  private final Map<Long, Long> newestBootRequests = new HashMap<>();
 
   static {
     // Every run has thousands of faults to complain of. A failure prints its own history.
@@ -186,8 +191,17 @@ final class Cluster {
     }
   }
 
+  /// Judged apart from the product, which could otherwise keep a harmed node exempt from the
+  /// checks.
+  private boolean isNew(Command.BootRequest request) {
+    long newest = newestBootRequests.getOrDefault(request.process(), -1L);
+    newestBootRequests.merge(request.process(), request.count(), Math::max);
+    return request.count() > newest;
+  }
+
   void applied(Command command, Progress before, Progress after) {
-    if (command instanceof Command.Boot(Member member, _) && after.epoch() > before.epoch()) {
+    if (command instanceof Command.Boot(Member member, var request)
+        && (isNew(request) || after.epoch() > before.epoch())) {
       SimNode node = node(member.name());
       node.harmUnannounced &= node.harmedSinceStart;
     }
