@@ -17,6 +17,15 @@ and filters were shares of the whole heap, whatever the table took.
 
 A gateway checks only once the leader has found batches servable, or one would slip in after each restart. The refusal is 503, since an operator can end it, and connectors must keep their rows.
 
+**Failed tries.** An independent test of the first limit found three faults in it.
+
+- It counted a node's groups as they would be after a move. Adding a node, as the refusal advises, ended the refusal at once, and the full node, which still applied
+  the group, died. A group counts on both nodes until the move ends (`CapacityTest.aFullNodeStaysFullUntilItsGroupHasLeft`), so the refusal lasts for the copy.
+- Rebalancing used the same test of room as a repair, so it filled a new node with a smaller heap and stopped all ingest. It must leave its target under 75%, or else not full
+  and no fuller than the giver (`CapacityTest.rebalancingDoesNotFillASmallerNode`). A plain 75% would keep a full cluster from using a new node.
+- The gateway refused before the catalog saw the key, so a saved batch's retry got 503. While a node is full, a keyed batch is judged first, which costs a
+  catalog command (`ConfirmationTest.aSavedBatchGetsItsFirstAnswerWhileANodeIsFull`).
+
 **Not taken.** A table in a mapped file would lift the limit, but every change of a degree would dirty a page, and a full disk would kill the process. Reusing
 the numbers of households that have left needs proof that no run, log, open load, cache or reader still has them.
 

@@ -1,6 +1,7 @@
 package reach.control;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,7 @@ final class Capacity {
     long[] bytesAfter = bytesAfterEach(observation.manifest().log());
     for (int group : observation.groups().toArray()) {
       long unapplied = mostUnapplied(observation, group, bytesAfter);
-      for (String node : observation.layout().placement(group).future()) {
+      for (String node : observation.layout().placement(group).keepers()) {
         held.merge(node, householdsOf(group), Long::sum);
         coming.merge(node, unapplied, Long::sum);
       }
@@ -86,16 +87,29 @@ final class Capacity {
     return new Verdict(full, mustWait, warnings);
   }
 
-  /// Whether a node's heap can take a group beside those that it is to keep. One that keeps none
-  /// can do as well as any other.
-  boolean hasRoom(String node, int group, List<Integer> kept) {
+  /// Whether a node's heap can take a group beside those that it keeps. One that keeps none can do
+  /// as well as any other.
+  boolean hasRoom(String node, int group, Collection<Integer> kept) {
     long limit = limitOf(node);
-    long wanted = householdsOf(group) + kept.stream().mapToLong(this::householdsOf).sum();
+    long wanted = householdsOf(group) + householdsOf(kept);
     return kept.isEmpty() || wanted - limit <= limit / SLACK_DIVISOR;
+  }
+
+  /// Whether a node can take a group that need not move. It must not fill, and may come near that
+  /// only if it ends no fuller than the giver is.
+  boolean hasRoomToSpare(
+      String node, int group, Collection<Integer> kept, String giver, Collection<Integer> givers) {
+    double share = (double) (householdsOf(group) + householdsOf(kept)) / (double) limitOf(node);
+    double giversShare = (double) householdsOf(givers) / (double) limitOf(giver);
+    return share < WARNING_PERCENT / 100.0 || (share < 1 && share <= giversShare);
   }
 
   private long limitOf(String node) {
     return limits.getOrDefault(node, Long.MAX_VALUE);
+  }
+
+  private long householdsOf(Collection<Integer> groups) {
+    return groups.stream().mapToLong(group -> householdsOf(group)).sum();
   }
 
   private long householdsOf(int group) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import reach.cluster.Member;
 import reach.cluster.Role;
@@ -39,6 +40,9 @@ final class GroupMoves {
 
   /// By node, the groups that it is to keep.
   private final Map<String, List<Integer>> kept = new HashMap<>();
+
+  /// By node, the groups that take its heap. One that is leaving does so until it has left.
+  private final Map<String, Set<Integer>> inHeap = new HashMap<>();
 
   /// By node, the bytes of the copies that it has yet to make.
   private final Map<String, Long> promisedBytes = new HashMap<>();
@@ -89,7 +93,7 @@ final class GroupMoves {
             .orElse(null);
     boolean hasSource = !observation.copies(group).isEmpty() || observation.progress().logIsWhole();
     if (hasSource && (outgoing != null || holders.size() < layout.copies(Role.SHARD))) {
-      bestTarget(group, outgoing)
+      bestTarget(group, outgoing, node -> capacity.hasRoom(node, group, inHeapOf(node)))
           .ifPresent(target -> move(group, new Placement(holders, target.name(), outgoing)));
     }
   }
@@ -114,7 +118,8 @@ final class GroupMoves {
 
   /// Among the nodes with room, prefers another failure domain, then a light load, then a triple
   /// that is already in use.
-  private Optional<Member> bestTarget(int group, @Nullable String outgoing) {
+  private Optional<Member> bestTarget(
+      int group, @Nullable String outgoing, Predicate<String> hasHeap) {
     List<String> holders = layout.placement(group).holders();
     long bytes = observation.bytesOf(group);
     long needed = bytes + bytes / GROWTH_DIVISOR;
@@ -127,7 +132,7 @@ final class GroupMoves {
     }
     return targets.stream()
         .filter(node -> !holders.contains(node.name()) && roomOn(node.name()) >= needed)
-        .filter(node -> capacity.hasRoom(node.name(), group, keptBy(node.name())))
+        .filter(node -> hasHeap.test(node.name()))
         .min(
             Comparator.comparing((Member node) -> layout.sharesDomain(node, staying))
                 .thenComparingInt(node -> loadOf(node.name()))
@@ -162,8 +167,10 @@ final class GroupMoves {
 
   private boolean tryMove(int group, String from) {
     List<String> holders = layout.placement(group).holders();
+    Predicate<String> hasHeap =
+        node -> capacity.hasRoomToSpare(node, group, inHeapOf(node), from, keptBy(from));
     Optional<Placement> better =
-        bestTarget(group, from)
+        bestTarget(group, from, hasHeap)
             .filter(to -> fitsWave(group, to.name()))
             .map(to -> new Placement(holders, to.name(), from))
             .filter(next -> improves(next, loadOf(from) - loadOf(next.incoming())));
@@ -210,10 +217,15 @@ final class GroupMoves {
       }
     }
     for (String node : placement.keepers()) {
+      inHeapOf(node).add(group);
       if (observation.shard(node).flatMap(shard -> shard.claim(group)).isEmpty()) {
         promisedBytes.merge(node, sign * observation.bytesOf(group), Long::sum);
       }
     }
+  }
+
+  private Set<Integer> inHeapOf(String node) {
+    return inHeap.computeIfAbsent(node, _ -> new HashSet<>());
   }
 
   private long roomOn(String node) {

@@ -100,8 +100,9 @@ public final class BlockWriter {
     return manifest.whileServable(
         deadline,
         () -> {
-          if (request.bringsHouseholds()) {
-            manifest.requireRoom();
+          long first = request.bringsHouseholds() ? manifest.requireRoom(request, deadline) : 0;
+          if (first > 0) {
+            return new Saved(first, true);
           }
           var answer = appendTime.record(() -> blocks.get(waiting, weight(waiting), deadline));
           return host.scheduler().get(requireNonNull(answer), deadline, "the log");

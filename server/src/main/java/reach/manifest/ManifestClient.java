@@ -399,12 +399,19 @@ public final class ManifestClient implements ManifestReader {
     return Optional.ofNullable(bulletin.full());
   }
 
-  /// Refuses unless pairs may be added.
-  public void requireRoom() {
+  /// Returns 0 if pairs may be added. Otherwise it refuses, unless the request is saved already:
+  /// that needs no room, and gets its [Verdict#firstSnapshot].
+  public long requireRoom(ChangeRequest request, Deadline deadline) {
     String cause = bulletin.full();
-    if (cause != null) {
+    if (cause == null) {
+      return 0;
+    }
+    long first =
+        request.key() == null ? 0 : judge(request, deadline).verdicts().getFirst().firstSnapshot();
+    if (first == 0) {
       throw new Refusal(Reason.UNAVAILABLE, "no pairs can be added, because " + cause);
     }
+    return first;
   }
 
   /// Whether the leader has lately asked writers to wait for the shards.

@@ -21,18 +21,17 @@ import reach.manifest.View;
 import reach.shard.HeldHouseholds;
 import reach.shard.ShardReport;
 
-/// Group 0 is on n0, n1 and n2, and group 1 on n1, n2 and n3.
+/// At first, group 0 is on n0, n1 and n2, and group 1 on n1, n2 and n3.
 class CapacityTest {
   static final HeldHouseholds ROOMY = new HeldHouseholds(1 << 30, Map.of());
 
   private static final long BOOT = 5;
   private static final long APPLIED = 9;
   private static final long LIMIT = 1_600;
-  private static final List<Placement> PLACEMENTS =
-      List.of(
-          Placement.settled(List.of("n0", "n1", "n2")),
-          Placement.settled(List.of("n1", "n2", "n3")));
+  private static final List<String> FIRST = List.of("n0", "n1", "n2");
 
+  private List<Placement> placements =
+      List.of(Placement.settled(FIRST), Placement.settled(List.of("n1", "n2", "n3")));
   private final Capacity capacity = new Capacity();
   private final Map<String, Heartbeat.Report> answers = new HashMap<>();
   private final List<Block> unapplied = new ArrayList<>();
@@ -93,6 +92,35 @@ class CapacityTest {
   }
 
   @Test
+  void aFullNodeStaysFullUntilItsGroupHasLeft() {
+    var moving = new Placement(FIRST, "n3", "n1");
+    placements = List.of(moving, Placement.settled(FIRST));
+    allAnswer(10 * LIMIT, 800);
+    answer("n1", LIMIT, 800);
+    assertThat(verdict().full()).contains("of n1 have seen 1600 households");
+
+    placements = List.of(Placement.settled(moving.future()), Placement.settled(FIRST));
+    assertThat(verdict().full()).isNull();
+  }
+
+  @Test
+  void rebalancingDoesNotFillASmallerNode() {
+    placements = List.of(Placement.settled(FIRST), Placement.settled(FIRST));
+    allAnswer(10 * LIMIT, 1_000);
+    assertThat(movesToANewNode(900)).isZero();
+    assertThat(movesToANewNode(1_100)).isZero();
+    assertThat(movesToANewNode(LIMIT)).isOne();
+  }
+
+  @Test
+  void aFullNodeGivesAGroupToAnyNodeThatItDoesNotFill() {
+    placements = List.of(Placement.settled(FIRST), Placement.settled(FIRST));
+    allAnswer(LIMIT, 850);
+    assertThat(movesToANewNode(850)).isZero();
+    assertThat(movesToANewNode(900)).isOne();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "batches are taken without bound while no replica of a group is up",
       withExceptions = AssertionError.class)
@@ -103,6 +131,12 @@ class CapacityTest {
     answers.clear();
     commit(100 * (int) LIMIT);
     assertThat(verdict()).matches(verdict -> verdict.mustWait() || verdict.full() != null);
+  }
+
+  private int movesToANewNode(long limit) {
+    answer("n3", limit, 0);
+    capacity.update(observation());
+    return GroupMoves.plan(observation(), Set.of(), capacity).size();
   }
 
   private void commit(int households) {
@@ -116,8 +150,8 @@ class CapacityTest {
   private void answer(String node, long limit, long eachGroup) {
     Map<Integer, Long> held = new HashMap<>();
     List<ShardReport.Claim> claims = new ArrayList<>();
-    for (int group = 0; group < PLACEMENTS.size(); group++) {
-      if (PLACEMENTS.get(group).holders().contains(node)) {
+    for (int group = 0; group < placements.size(); group++) {
+      if (placements.get(group).holders().contains(node)) {
         held.put(group, eachGroup);
         claims.add(new ShardReport.Claim(group, APPLIED, APPLIED, true, 0));
       }
@@ -134,8 +168,8 @@ class CapacityTest {
 
   private Observation observation() {
     Layout layout =
-        Layout.first(Configs.of(4, 4, PLACEMENTS.size()))
-            .with(new View(1, List.of(), List.of(), PLACEMENTS, List.of(), null, List.of()));
+        Layout.first(Configs.of(4, 4, placements.size()))
+            .with(new View(1, List.of(), List.of(), placements, List.of(), null, List.of()));
     long newest = APPLIED + unapplied.size();
     var state =
         new ManifestMachine.State(

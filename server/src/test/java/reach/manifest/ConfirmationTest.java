@@ -83,6 +83,27 @@ class ConfirmationTest {
     assertThat(manifest.whileServable(soon(), () -> 1)).isEqualTo(1);
   }
 
+  @Test
+  void aSavedBatchGetsItsFirstAnswerWhileANodeIsFull() {
+    var block = new Block(new BlockId(machine.progress().timeMillis(), 1), 1, 100, List.of("n0"));
+    long first = manifest.submit(new Command.Commit(block, List.of(adds(1, 1))), soon()).number();
+    manifest.hear(new Bulletin("n0", Progress.START, 0, List.of(), false, null, "n1 is full"));
+
+    assertThat(manifest.requireRoom(adds(1, 1), soon())).isPositive().isEqualTo(first);
+    assertThatThrownBy(() -> manifest.requireRoom(adds(1, 2), soon()))
+        .hasMessageContaining("Idempotency-Key was used");
+    assertThatThrownBy(() -> manifest.requireRoom(adds(2, 2), soon()))
+        .hasMessageContaining("n1 is full");
+
+    manifest.hear(new Bulletin("n0", Progress.START, 0, List.of(), false, null, null));
+    assertThat(manifest.requireRoom(adds(2, 2), soon())).isZero();
+  }
+
+  private static ChangeRequest adds(long name, long digest) {
+    var key = new IdempotencyKey(name, 0, digest);
+    return new ChangeRequest(key, null, List.of(ChangeRequest.Kind.ADDS), null, null);
+  }
+
   private static Deadline soon() {
     return Deadline.after(Duration.ofSeconds(60));
   }
