@@ -10,10 +10,14 @@
 
 Relaying the list of blocks through a follower was considered. It would have left the leader without heartbeats from those nodes, and so without repairs. Folding the calls back into the latencies fails when the leader is the only gateway, since all totals are then equal.
 
+**Failed tries.** An independent test of this fix found two faults. At first any voter that answered was a standard. When a site with two of five voters could not call the other site, all three sound voters counted as cut off, and handed the lead round every 19 s. Only a voter that could be elected is a standard for links.
+
+The fix also missed three neighbours among seven log nodes that could not call the leader. They were too few for a handover, and they answered pings, so a band's replicas kept asking only them, and no count was answered. Each failed poll moves the two stand-ins for the band's home further along the ring. That costs about 6 s for each pair of such nodes.
+
 **The same mistake elsewhere.** [A gateway that could call nobody](gateway-that-can-call-nobody-stays-ready.md) went by heartbeats too.
 
 **What is left.** A leader that is cut off from under half of a role's nodes, or only from those that are not asked, stays. They count as dead.
 
 **Cost.** Each voter makes up to about 30 small calls a second. Such a cut costs about 5 s and an election.
 
-**Tests.** `HandoverPolicyTest.aLeaderThatCannotBeCalledHandsOver`, `aLeaderThatIsCutOffFromTheLogNodesHandsOverAndSaysWhy` and `LinkProbeTest`.
+**Tests.** `HandoverPolicyTest.aLeaderThatCannotBeCalledHandsOver`, `aLeaderThatIsCutOffFromTheLogNodesHandsOverAndSaysWhy`, `aVoterThatCannotBeElectedIsNoStandardForTheLeadersLinks`, `LinkProbeTest` and `DeputiesGoneTest.aReplicaLeavesThreeLogNodesThatCannotFollowTheLeader`.

@@ -3,6 +3,7 @@ package reach.log;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,8 @@ import reach.runtime.LongPoll;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
-/// A shard node's way into the log. It asks each group's home log node, or one of the next two.
+/// A shard node's way into the log. It asks each group's home log node, or one of two others. Those
+/// are the next two of the ring, and move on along it with each poll that fails.
 ///
 /// A poll is given up after a fixed time, however much of its reply has come. So each one that
 /// fails makes the group's next replies smaller, down to parts of one slice, and each quick one
@@ -45,6 +47,9 @@ public final class LogReader {
   private final ManifestClient manifest;
   private final Bands bands;
   private final Map<Integer, Cursor> cursors = new ConcurrentHashMap<>();
+
+  /// By group, how far along the ring its stand-ins for the home have moved.
+  private final Map<Integer, Integer> moved = new ConcurrentHashMap<>();
 
   public LogReader(Host host, ManifestClient manifest) {
     this.host = host;
@@ -92,13 +97,19 @@ public final class LogReader {
       return SliceReply.fromBytes(host.hedger().awaitPoll(servers, poll));
     } catch (Refusal refusal) {
       servers.forEach(server -> host.hedger().pingRarely(server.rpc()));
+      moved.merge(group, CANDIDATES - 1, Integer::sum);
       throw refusal;
     }
   }
 
-  /// The leader's word on silent nodes is not enough: it may reach them, or come through them.
+  /// The leader's word on silent nodes is not enough: it may reach them, or come through them. Nor
+  /// are pings: a node that answers them may be unable to learn of new blocks.
   private List<Member> serversOf(int group) {
-    var ring = manifest.layout().ringFrom(Role.LOG, bands.bandOf(group), bands.count());
+    var ring =
+        new ArrayList<>(manifest.layout().ringFrom(Role.LOG, bands.bandOf(group), bands.count()));
+    if (ring.size() > CANDIDATES) {
+      Collections.rotate(ring.subList(1, ring.size()), -moved.getOrDefault(group, 0));
+    }
     List<Member> unreachable = ring.stream().filter(host.hedger()::isUnreachable).toList();
     unreachable.forEach(server -> host.hedger().pingRarely(server.rpc()));
     return manifest.silentLast(ring).stream()

@@ -8,6 +8,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.BlockPage;
@@ -83,6 +85,37 @@ class DeputiesGoneTest {
           var report = cluster.on(replica, node -> node.roles.shards().orElseThrow().report());
           assertThat(report.claim(0).orElseThrow().applied()).isEqualTo(last);
           cluster.network.heal();
+          cluster.clients.busy = true;
+        });
+  }
+
+  /// Those three answer the replica's pings and the leader's, but never learn of the new block.
+  @Test
+  void aReplicaLeavesThreeLogNodesThatCannotFollowTheLeader() {
+    play(
+        new Shape(13, 3, 10, 3, 1, 1, 3),
+        cluster -> {
+          cluster.clients.busy = false;
+          SimNode replica = cluster.holders(0).getFirst();
+          List<Member> ring = replica.manifest.layout().ring(Role.LOG);
+          for (Member log : ring.subList(0, 3)) {
+            cluster
+                .node(log.name())
+                .host
+                .transport()
+                .serve(
+                    "log.follow",
+                    (_, _) -> {
+                      throw new Refusal(Reason.UNAVAILABLE, "it has nothing newer");
+                    });
+          }
+          cluster.passSeconds(3);
+          for (int i = 0; i < 3; i++) {
+            long last = cluster.onGateway(cluster.clients::ingest);
+            cluster.passSeconds(10);
+            var report = cluster.on(replica, node -> node.roles.shards().orElseThrow().report());
+            assertThat(report.claim(0).orElseThrow().applied()).isEqualTo(last);
+          }
           cluster.clients.busy = true;
         });
   }

@@ -173,8 +173,10 @@ final class HandoverPolicy {
     return latency(Math::min).flatMap(best -> besideOthers(Report::worst, best::slowBeside));
   }
 
+  /// A voter that could not take over is no standard: the lead would only go round the rest.
   private Optional<String> findCutOff() {
-    return links(Math::max).flatMap(most -> besideOthers(Report::fewest, most::cutOffBeside));
+    Function<Report, @Nullable Links> standard = other -> canBeElected(other) ? other.fewest : null;
+    return links(Math::max).flatMap(most -> besideOthers(standard, most::cutOffBeside));
   }
 
   /// The first finding from comparing with a figure of each other voter that has it.

@@ -146,6 +146,15 @@ class HandoverPolicyTest {
     assertThat(run(60, voter -> voter == 4 ? QUICK : SLOW)).isEmpty();
   }
 
+  /// Two voters and the log nodes cannot call the other three voters, which alone can be elected.
+  @Test
+  void aVoterThatCannotBeElectedIsNoStandardForTheLeadersLinks() {
+    assertThat(run(10, _ -> QUICK)).isEmpty();
+    blocked = (from, to) -> from >= 3 && to < 3;
+    assertThat(run(600, _ -> QUICK)).isEmpty();
+    assertThat(voters.get(leader).warnings()).isEmpty();
+  }
+
   private List<HandoverPolicy> policies(int count) {
     return NAMES.stream()
         .limit(count)
