@@ -16,7 +16,7 @@ The fix also missed three neighbours among seven log nodes that could not call t
 
 **The same mistake elsewhere.** [A gateway that could call nobody](gateway-that-can-call-nobody-stays-ready.md) went by heartbeats too.
 
-**What is left.** A leader that is cut off from under half of a role's nodes, or only from those that are not asked, stays. They count as dead.
+**What is left.** A leader that is cut off from under half of a role's nodes, or only from those that are not asked, stays. Those nodes count as dead. A leader also stays if its port for calls is blocked both ways while Raft's port works: it hears no reports, so it has no standard, and nothing is answered until the cut ends or it is stopped. `HandoverPolicyTest.aLeaderThatCanNeitherCallNorBeCalledHandsOver` shows that, and is expected to fail.
 
 **Cost.** Each voter makes up to about 30 small calls a second. Such a cut costs about 5 s and an election.
 

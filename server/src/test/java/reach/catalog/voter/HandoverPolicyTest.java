@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.catalog.voter.HandoverPolicy.Report;
 import reach.cluster.Member;
 import reach.cluster.Role;
@@ -153,6 +154,16 @@ class HandoverPolicyTest {
     blocked = (from, to) -> from >= 3 && to < 3;
     assertThat(run(600, _ -> QUICK)).isEmpty();
     assertThat(voters.get(leader).warnings()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a leader that only Raft still connects hears no reports, and keeps office",
+      withExceptions = AssertionError.class)
+  void aLeaderThatCanNeitherCallNorBeCalledHandsOver() {
+    assertThat(run(10, _ -> QUICK)).isEmpty();
+    blocked = (from, to) -> from == 0 || to == 0;
+    assertThat(run(60, _ -> QUICK)).hasSize(1);
   }
 
   private List<HandoverPolicy> policies(int count) {
