@@ -26,3 +26,5 @@ benchmark "can drive any version", which it cannot since it reads a fence.
 **Cost.** None.
 
 **Test.** None, as only documents changed.
+
+**Undone.** Giving the store's longer time to purge in `api.md` weakened a promise in place of a fix. `api.md` promises the pin period and one rewrite, and the longer time is a known issue.

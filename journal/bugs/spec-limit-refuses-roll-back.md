@@ -6,3 +6,5 @@ Every query reads the kept specs, so they must stay few. Past 1,000, `Timeline` 
 so at 2,000 a roll-back expires the pins of the oldest spec. That is the cost: such a pin gets 410 early. Commands of older releases replay under their own rule.
 
 `TimelineTest.aRollBackIsTakenHoweverManySpecsAreKept` shows it.
+
+**Still open.** An independent test of the fix found that a spec which 2,000 later ones have pushed out is no longer known for a roll-back. `TimelineTest.aRollBackIsTakenEvenToASpecThatWasPushedOut` is expected to fail.

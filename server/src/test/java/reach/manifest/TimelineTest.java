@@ -1,16 +1,31 @@
 package reach.manifest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.manifest.ManifestReader.ActiveSpec;
 import reach.sketch.SketchSpec;
 
 class TimelineTest {
   private static ActiveSpec spec(int number, long seed) {
     return new ActiveSpec(number, number, new SketchSpec(seed, 1_000, 12, 5_000, 1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a roll-back is known only by a spec that is still kept",
+      withExceptions = AssertionError.class)
+  void aRollBackIsTakenEvenToASpecThatWasPushedOut() {
+    Timeline timeline = new Timeline(0, 1, List.of(), List.of(spec(1, 1))).tick(1, 1, 60);
+    for (int number = 2; number <= 2 * Timeline.MAX_SPECS + 1; number++) {
+      timeline = timeline.with(spec(number, 2 + number % 2), true);
+    }
+    Timeline full = timeline;
+    assertThatCode(() -> full.with(spec(2_002, 1), true)).doesNotThrowAnyException();
   }
 
   @Test
