@@ -119,6 +119,15 @@ final class ClusterFolder {
     }
   }
 
+  /// Replaces every secret, so that none of the earlier ones is accepted. Safe to repeat.
+  void replaceAuthority(Blueprint blueprint) throws IOException {
+    Authority authority = Authority.create(blueprint.clusterId());
+    authority.save(dir);
+    for (Member member : blueprint.members()) {
+      authority.issue(member.name(), member.host(), node(member).resolve(SECRETS));
+    }
+  }
+
   /// Writes `cluster.json`.
   void list(Blueprint blueprint, Map<Member, Long> pids) throws IOException {
     List<Entry> entries = new ArrayList<>();

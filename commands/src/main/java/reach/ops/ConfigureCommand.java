@@ -67,6 +67,13 @@ public final class ConfigureCommand implements Callable<Integer> {
       description = "Give every node a new certificate that lasts this long.")
   private @Nullable Integer reissueDays;
 
+  @Option(
+      names = "--new-authority",
+      description =
+          "Replace the authority, the founding token and every node's key, after one has leaked."
+              + " The whole cluster must then be restarted.")
+  private boolean newAuthority;
+
   @Mixin private ClusterOptions options;
 
   @Override
@@ -86,6 +93,9 @@ public final class ConfigureCommand implements Callable<Integer> {
               : options.found(
                   SuggestedRoles.fill(listed, List.of(), dense), /* local= */ false, https);
       folder.build(blueprint);
+      if (newAuthority) {
+        folder.replaceAuthority(blueprint);
+      }
       if (reissueDays != null) {
         folder.reissue(blueprint, Duration.ofDays(reissueDays));
       }
@@ -141,7 +151,10 @@ public final class ConfigureCommand implements Callable<Integer> {
     out.printf(
         "Copy %s in %s to its machine, and run `reach node FOLDER` there.%n",
         existed ? "only each new node's folder" : "each folder", nodes);
-    if (existed && reissueDays != null) {
+    if (existed && newAuthority) {
+      out.println(
+          "Stop every other node, give each the new files of its secrets/, and start them. Users need the new ca.pem.");
+    } else if (existed && reissueDays != null) {
       out.println(
           "Give every other node just its new secrets/node.pem and node.key, and restart them one at a time.");
     }
