@@ -8,20 +8,27 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.io.SafeFiles;
 
-/// The mounts that a gateway's backups have gone to. If one is away on every node, as it is when
-/// they share a machine, all see the same bare folder, and only this memory tells it from the
-/// place.
+/// The mounts that a gateway's backups have gone to, or that its machine should have. If one is
+/// away on every node, as it is when they share a machine, all see the same bare folder, and only
+/// these tell it from the place.
 ///
 /// @param memory has an empty file for each mount point
 /// @param table the system's list of mounts. Only Linux has it, and without it nothing is known.
-record KnownMounts(Path memory, Path table) {
+/// @param planned the system's list of the mounts that it should have
+record KnownMounts(Path memory, Path table, Path planned) {
+  private static final Pattern OCTAL = Pattern.compile("\\\\[0-3][0-7]{2}");
+
   static KnownMounts in(Path data) {
-    return new KnownMounts(data.resolve("backup-mounts"), Path.of("/proc/self/mounts"));
+    return new KnownMounts(
+        data.resolve("backup-mounts"), Path.of("/proc/self/mounts"), Path.of("/etc/fstab"));
   }
 
   /// Refuses if a known mount above this place is away, and remembers those that it is on.
@@ -33,11 +40,8 @@ record KnownMounts(Path memory, Path table) {
     }
     Path existing = upFrom(place).filter(Files::exists).findFirst().orElseThrow();
     Path real = existing.toRealPath().resolve(existing.relativize(place));
-    List<String> mounted =
-        new String(Files.readAllBytes(table), UTF_8)
-            .lines()
-            .map(line -> line.split(" ", -1)[1].translateEscapes())
-            .toList();
+    List<String> mounted = mountPoints(table);
+    List<String> expected = Files.isReadable(planned) ? mountPoints(planned) : List.of();
     for (Path folder : upFrom(real).toList()) {
       byte[] key = folder.toString().getBytes(UTF_8);
       Path note = memory.resolve(UUID.nameUUIDFromBytes(key).toString());
@@ -48,6 +52,11 @@ record KnownMounts(Path memory, Path table) {
         }
       } else if (forget) {
         Files.deleteIfExists(note);
+      } else if (expected.contains(folder.toString()) && folder.getParent() != null) {
+        throw new Refusal(
+            Reason.CONFLICT,
+            "%s is not mounted, though %s lists it. Mount it, or take it out of that list."
+                .formatted(folder, planned));
       } else if (Files.exists(note)) {
         throw new Refusal(
             Reason.CONFLICT,
@@ -55,6 +64,20 @@ record KnownMounts(Path memory, Path table) {
                 .formatted(folder, place));
       }
     }
+  }
+
+  private static List<String> mountPoints(Path list) throws IOException {
+    return new String(Files.readAllBytes(list), UTF_8)
+        .lines()
+        .map(line -> line.strip().split("\\s+", -1))
+        .filter(fields -> fields.length > 1 && !fields[0].startsWith("#"))
+        .map(fields -> OCTAL.matcher(fields[1]).replaceAll(KnownMounts::unescaped))
+        .map(point -> point.replaceFirst("(?<=.)/+$", ""))
+        .toList();
+  }
+
+  private static String unescaped(MatchResult escape) {
+    return Matcher.quoteReplacement(escape.group().translateEscapes());
   }
 
   private static Stream<Path> upFrom(Path path) {

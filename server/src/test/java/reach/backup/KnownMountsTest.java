@@ -18,7 +18,7 @@ class KnownMountsTest {
     Path place = Files.createSymbolicLink(temp.resolve("link"), mount).resolve("reach");
     String both = ROOT + "nas:/x %s nfs rw 0 0\n".formatted(mount.toString().replace(" ", "\\040"));
     Path table = Files.writeString(temp.resolve("mounts"), both);
-    var mounts = new KnownMounts(temp.resolve("memory"), table);
+    var mounts = new KnownMounts(temp.resolve("memory"), table, temp.resolve("fstab"));
     mounts.check(place, false);
 
     Files.writeString(table, ROOT);
@@ -33,10 +33,30 @@ class KnownMountsTest {
   }
 
   @Test
+  void aMountThatWasNeverSeenIsExpectedIfTheMachineListsIt(@TempDir Path temp) throws IOException {
+    Path mount = Files.createDirectory(temp.toRealPath().resolve("a share"));
+    String escaped = mount.toString().replace(" ", "\\040");
+    Path table = Files.writeString(temp.resolve("mounts"), "");
+    Path planned =
+        Files.writeString(
+            temp.resolve("fstab"),
+            ROOT
+                + "\n# %s\n#nas:/y %1$s nfs\n//nas/z /odd\\x cifs\n".formatted(temp)
+                + "  nas:/x\t%s/  nfs nofail 0 0\n".formatted(escaped));
+    var mounts = new KnownMounts(temp.resolve("memory"), table, planned);
+    assertThatThrownBy(() -> mounts.check(mount.resolve("reach"), false))
+        .hasMessageContaining(mount + " is not mounted");
+    mounts.check(temp.resolve("local"), false);
+
+    Files.writeString(table, "nas:/x " + escaped + " nfs rw 0 0\n");
+    mounts.check(mount.resolve("reach"), false);
+  }
+
+  @Test
   void aMountIsKnownForEveryFolderUnderItAndNoOther(@TempDir Path temp) throws IOException {
     Path mount = Files.createDirectory(temp.toRealPath().resolve("share"));
     Path table = Files.writeString(temp.resolve("mounts"), ROOT + "nas:/x " + mount + " nfs rw\n");
-    var mounts = new KnownMounts(temp.resolve("memory"), table);
+    var mounts = new KnownMounts(temp.resolve("memory"), table, temp.resolve("fstab"));
     mounts.check(mount.resolve("january"), false);
 
     Files.writeString(table, ROOT);
