@@ -8,7 +8,7 @@
 
 **Fix.** It writes the list as pending, looks whether its [generation](late-deletion-breaks-a-later-backup.md) is still open, and only then writes the real one. A prune keeps the chunks of a pending list for as long as it would keep that backup. Having each prune record the lists that it kept would also work, but not [in a full place](full-place-and-stopped-prune.md).
 
-**The same mistake elsewhere.** A slow backup that newer ones overtake can be pruned before its list lands. The prune deletes its spare first, so the backup sees that, takes its list away and fails. If the nodes' keys cannot delete, that list stays, behind the newer backups, until the next prune with the same `--keep` drops it. That is open, and `anOvertakenBackupThatCannotDeleteLeavesNoBrokenList` shows it.
+**The same mistake elsewhere.** A slow backup that newer ones overtake can be pruned before its list lands. The prune deletes its spare first, so the backup sees that, takes its list away and fails. If the nodes' keys cannot delete, it writes an empty `.withdrawn-` object beside the list. Readers pass over such a list, and a prune deletes both. Taking a list with no spare for absent would need no write, but a lost spare would then hide a sound backup, and 0.5.0's lists have none. `anOvertakenBackupThatCannotDeleteLeavesNoBrokenList` failed before this.
 
 **Cost.** Two more small writes for each backup.
 

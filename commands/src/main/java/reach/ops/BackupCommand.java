@@ -28,7 +28,8 @@ public final class BackupCommand implements Runnable {
 
   @Option(
       names = "--take-over",
-      description = "Become the place's newest backup even if that hides another cluster's.")
+      description =
+          "Become the place's newest backup even if that hides another cluster's, and let prunes delete those.")
   private boolean takeOver;
 
   @Option(names = BackupOrder.PLAIN_OPTION, description = BackupOrder.PLAIN)

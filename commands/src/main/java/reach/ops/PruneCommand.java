@@ -46,6 +46,14 @@ public final class PruneCommand implements Runnable {
           .printf(
               "Deleted %s backups and %s chunks. The place now has the snapshots %s.%n",
               grouped(result.deletedBackups()), grouped(result.deletedChunks()), result.kept());
+      for (long snapshot : result.unreplaced()) {
+        spec.commandLine()
+            .getOut()
+            .printf(
+                "Snapshot %d is kept too, as it is another cluster's last backup and has more pairs than the newest."
+                    + " Restore it with --snapshot, or give it up with `reach backup --take-over`.%n",
+                snapshot);
+      }
     }
   }
 }

@@ -133,6 +133,8 @@ final class ClusterBackup {
     ManifestReader.ActiveSpec active = head.specAt(snapshot);
     var question = new Command.MatchCases(DigestCases.NONE.bits(), false);
     long cases = job.insist(deadline -> node.manifest().submit(question, deadline)).number();
+    long pairs = saved.stream().mapToLong(Backup.Group::pairs).sum();
+    String restoredFrom = restore == null ? "" : restore.backup();
     var backup =
         new Backup(
             Backup.FORMAT,
@@ -143,10 +145,11 @@ final class ClusterBackup {
             names,
             saved,
             end.formerClusters(),
+            takeOver ? List.of() : end.unreplaced(pairs, restoredFrom),
             new DigestCases(cases));
     if (!takeOver) {
       end.requireNotSuperseded();
-      end.requireFilled(backup.pairs(), restore == null ? "" : restore.backup(), abandoned);
+      end.requireFilled(pairs, restoredFrom, abandoned);
     }
     readBackOwn(List.of(), archive.finish(backup, generation, abandoned));
     LOG.info("Backed up {} to {}", backup.id(), location.place());

@@ -15,6 +15,7 @@ import reach.base.Refusal;
 ///     chunks/ab/ab12….GENERATION   a [Chunk]
 ///     backups/NAME                 a [Backup], under its [ListName]
 ///     backups/.pending-NAME        the same, while it is being finished
+///     backups/.withdrawn-NAME      says that NAME is of a failed backup
 ///     spares/NAME                  the same again
 ///     generations/ID               the open [Generation]
 public final class Archive implements AutoCloseable {
@@ -69,14 +70,22 @@ public final class Archive implements AutoCloseable {
     }
     put(list.path(), content);
     tidy(Copy.PENDING.path(list));
-    if (get(Copy.SPARE.path(list), 0).isEmpty()) {
+    if (get(Copy.SPARE.path(list), 0).isEmpty() || get(Copy.WITHDRAWN.path(list), 0).isPresent()) {
       // Newer backups overtook this one, and a prune dropped it while its list was on the way.
       if (!earlier.contains(list)) {
-        tidy(list.path());
+        withdraw(list);
       }
       throw Generation.ended(this);
     }
     return list;
+  }
+
+  private void withdraw(ListName list) {
+    try {
+      place.delete(list.path());
+    } catch (IOException _) {
+      put(Copy.WITHDRAWN.path(list), new byte[0]);
+    }
   }
 
   /// The nodes' keys need not be able to delete, and a prune takes what they leave.
@@ -120,7 +129,9 @@ public final class Archive implements AutoCloseable {
 
   /// The finished backups, oldest first.
   List<ListName> lists() {
-    return Copy.FINAL.allIn(this);
+    List<String> names = list(Copy.FINAL.folder);
+    List<ListName> withdrawn = Copy.WITHDRAWN.among(names);
+    return Copy.FINAL.among(names).stream().filter(list -> !withdrawn.contains(list)).toList();
   }
 
   public Backup read(ListName list) {

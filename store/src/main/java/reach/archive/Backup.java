@@ -18,6 +18,7 @@ import reach.sketch.SketchSpec;
 /// @param cluster the name that the cluster's answers gave
 /// @param segmentNames the pages of [SavedNames], in order
 /// @param formerClusters the other clusters that used the place before this backup
+/// @param unreplaced the paths of other clusters' lists that a prune must keep beside this one
 public record Backup(
     int format,
     String cluster,
@@ -27,15 +28,17 @@ public record Backup(
     List<Chunk> segmentNames,
     List<Group> groups,
     List<String> formerClusters,
+    List<String> unreplaced,
     DigestCases digestCases) {
   /// The version of this record and of all that it names, apart from the stores' own files. Version
-  /// 1 has no generations, no pages of erasures, no former clusters and no cases of digests.
+  /// 1 has no generations, no pages of erasures, nothing of other clusters and no cases of digests.
   public static final int FORMAT = 2;
 
   private static final int CHECKSUM_LINE = 65;
 
   public Backup {
     formerClusters = requireNonNullElse(formerClusters, List.of());
+    unreplaced = requireNonNullElse(unreplaced, List.of());
     digestCases = requireNonNullElse(digestCases, DigestCases.NONE);
   }
 
@@ -77,6 +80,10 @@ public record Backup(
   /// Whether an [#id] is that of a backup of a cluster.
   static boolean isOf(String id, String cluster) {
     return id.endsWith(" of cluster " + cluster);
+  }
+
+  List<ListName> unreplacedAmong(List<ListName> lists) {
+    return lists.stream().filter(list -> unreplaced.contains(list.path())).toList();
   }
 
   public long pairs() {

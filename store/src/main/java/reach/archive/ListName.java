@@ -31,9 +31,12 @@ public record ListName(long series, long snapshot, String cluster, long turn, St
     /// Not yet a backup, but a prune that sees it keeps its chunks.
     PENDING("backups", ".pending-"),
 
-    FINAL("backups", "");
+    FINAL("backups", ""),
 
-    private final String folder;
+    /// Empty. It takes back the final list of a failed backup whose keys cannot delete that.
+    WITHDRAWN("backups", ".withdrawn-");
+
+    final String folder;
     private final String prefix;
 
     Copy(String folder, String prefix) {
@@ -47,7 +50,11 @@ public record ListName(long series, long snapshot, String cluster, long turn, St
 
     /// Oldest first.
     List<ListName> allIn(Archive archive) {
-      return archive.list(folder).stream()
+      return among(archive.list(folder));
+    }
+
+    List<ListName> among(List<String> names) {
+      return names.stream()
           .map(Pattern.compile(Pattern.quote(prefix) + FORM)::matcher)
           .filter(Matcher::matches)
           .map(ListName::of)

@@ -7,7 +7,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import reach.archive.ListName.Copy;
 import reach.base.Refusal;
 
@@ -33,7 +35,9 @@ public record Pruning(Archive archive) {
   private static final Pattern CHUNK_FOLDER = Pattern.compile("[0-9a-f]{2}");
 
   /// @param kept the snapshots of the backups that are left, oldest first
-  public record Result(List<Long> kept, int deletedBackups, int deletedChunks) {}
+  /// @param unreplaced those of them that are left only as [Backup#unreplaced]
+  public record Result(
+      List<Long> kept, List<Long> unreplaced, int deletedBackups, int deletedChunks) {}
 
   /// Keeps the newest backups. It deletes nothing unless those have all their chunks, and deletes
   /// no backup unless the newest can be read from end to end.
@@ -41,26 +45,37 @@ public record Pruning(Archive archive) {
     require(keep > 0, "at least one backup must be kept");
     var _ = archive.locate(null);
     List<ListName> lists = archive.lists();
-    List<ListName> dropped = lists.subList(0, Math.max(0, lists.size() - keep));
-    List<ListName> kept = lists.subList(dropped.size(), lists.size());
+    List<ListName> older = lists.subList(0, Math.max(0, lists.size() - keep));
+    List<ListName> kept = lists.subList(older.size(), lists.size());
+    List<ListName> unreplaced =
+        keeping(kept.getLast(), () -> archive.read(kept.getLast())).unreplacedAmong(older);
+    List<ListName> dropped = older.stream().filter(list -> !unreplaced.contains(list)).toList();
 
     Set<String> chunks = listChunks();
     Set<ListName> spares = new HashSet<>(Copy.SPARE.allIn(archive));
     Set<String> unneeded = new HashSet<>(chunks);
     for (ListName list : kept) {
       boolean inFull = !dropped.isEmpty() && list.equals(kept.getLast());
-      requireWhole(list, chunks, inFull).forEach(chunk -> unneeded.remove(chunk.path()));
+      keeping(list, () -> requireWhole(list, chunks, inFull))
+          .forEach(chunk -> unneeded.remove(chunk.path()));
+    }
+    for (ListName list : unreplaced) {
+      keeping(list, () -> requireWhole(list, chunks, false))
+          .forEach(chunk -> unneeded.remove(chunk.path()));
+      spares.remove(list);
     }
 
     Generation.endAll(archive);
     Set<ListName> pending = new HashSet<>();
     Set<ListName> overtaken = new HashSet<>();
+    List<ListName> withdrawn = Copy.WITHDRAWN.allIn(archive);
     // In this order, since a backup takes its pending list away once it has written the other.
     for (Copy copy : List.of(Copy.PENDING, Copy.FINAL)) {
       for (ListName list : copy.allIn(archive)) {
         if (lists.contains(list)) {
           pending.addAll(copy == Copy.PENDING ? List.of(list) : List.of());
-        } else if (kept.size() < keep || list.compareTo(kept.getFirst()) > 0) {
+        } else if (!withdrawn.contains(list)
+            && (kept.size() < keep || list.compareTo(kept.getFirst()) > 0)) {
           chunksLeftOf(list, copy).forEach(chunk -> unneeded.remove(chunk.path()));
           spares.remove(list);
         } else {
@@ -79,10 +94,14 @@ public record Pruning(Archive archive) {
     pending.addAll(overtaken);
     pending.forEach(list -> archive.delete(Copy.PENDING.path(list)));
     overtaken.forEach(list -> archive.delete(list.path()));
+    withdrawn.forEach(list -> archive.delete(Copy.WITHDRAWN.path(list)));
     dropped.forEach(list -> archive.delete(list.path()));
     unneeded.forEach(archive::delete);
     return new Result(
-        kept.stream().map(ListName::snapshot).toList(), dropped.size(), unneeded.size());
+        Stream.concat(unreplaced.stream(), kept.stream()).map(ListName::snapshot).toList(),
+        unreplaced.stream().map(ListName::snapshot).toList(),
+        dropped.size(),
+        unneeded.size());
   }
 
   private Set<String> listChunks() {
@@ -100,19 +119,23 @@ public record Pruning(Archive archive) {
 
   /// Returns a kept backup's chunks.
   private List<Chunk> requireWhole(ListName list, Set<String> present, boolean inFull) {
+    Backup backup = archive.read(list);
+    List<Chunk> chunks = new ArrayList<>(backup.segmentNames());
+    backup.groups().forEach(group -> chunks.addAll(group.chunks(archive)));
+    for (Chunk chunk : chunks) {
+      if (!present.contains(chunk.path())) {
+        throw archive.missing(chunk.path());
+      }
+    }
+    if (inFull) {
+      chunks.parallelStream().forEach(archive::load);
+    }
+    return chunks;
+  }
+
+  private static <T> T keeping(ListName list, Supplier<T> read) {
     try {
-      Backup backup = archive.read(list);
-      List<Chunk> chunks = new ArrayList<>(backup.segmentNames());
-      backup.groups().forEach(group -> chunks.addAll(group.chunks(archive)));
-      for (Chunk chunk : chunks) {
-        if (!present.contains(chunk.path())) {
-          throw archive.missing(chunk.path());
-        }
-      }
-      if (inFull) {
-        chunks.parallelStream().forEach(archive::load);
-      }
-      return chunks;
+      return read.get();
     } catch (Refusal refusal) {
       throw new Refusal(
           refusal.reason(),

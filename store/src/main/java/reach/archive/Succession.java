@@ -1,5 +1,6 @@
 package reach.archive;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -47,6 +48,29 @@ public final class Succession {
     return Stream.concat(
         lists.stream().map(ListName::cluster),
         previous.stream().flatMap(backup -> backup.formerClusters().stream()));
+  }
+
+  /// The last backups of other clusters that a backup of so many pairs cannot stand in for. A new
+  /// cluster that producers reached before its restore looks like one that is being loaded again,
+  /// so each stays until the cluster has as many pairs, or has been restored from it.
+  ///
+  /// @param restoredFrom the [Backup#id] that the cluster was restored from, or empty
+  public List<String> unreplaced(long pairs, String restoredFrom) {
+    List<ListName> candidates = new ArrayList<>();
+    for (ListName list : lists.reversed()) {
+      Optional<Backup> backup = readIfPossible(list);
+      if (backup.isPresent()) {
+        candidates.addAll(backup.get().unreplacedAmong(lists));
+        candidates.add(list);
+        break;
+      }
+    }
+    return candidates.stream()
+        .filter(list -> !list.cluster().equals(cluster))
+        .filter(list -> !Backup.isOf(restoredFrom, list.cluster()))
+        .filter(list -> readIfPossible(list).map(other -> other.pairs() > pairs).orElse(true))
+        .map(ListName::path)
+        .toList();
   }
 
   /// The newest backup's series if the cluster has been rolled back to before that backup, or 0.

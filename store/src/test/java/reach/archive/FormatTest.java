@@ -60,7 +60,8 @@ class FormatTest {
       assertThat(writer.sentBytes()).isZero();
       archive.finish(TestBackups.list(old.cluster(), 9, List.of(names), List.of()), generation, 0);
 
-      assertThat(new Pruning(archive).run(1)).isEqualTo(new Pruning.Result(List.of(9L), 1, 3));
+      assertThat(new Pruning(archive).run(1))
+          .isEqualTo(new Pruning.Result(List.of(9L), List.of(), 1, 3));
       assertThat(SavedNames.load(archive, names)).containsExactly("", "news", "sport");
     }
   }

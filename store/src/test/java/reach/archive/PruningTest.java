@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 
 class PruningTest {
@@ -72,7 +71,8 @@ class PruningTest {
     saveStray(archive, "of a failed backup");
     Path foreign = Files.createFile(pathOf("shared").resolveSibling("notes.txt"));
 
-    assertThat(new Pruning(archive).run(2)).isEqualTo(new Pruning.Result(List.of(2L, 3L), 1, 3));
+    assertThat(new Pruning(archive).run(2))
+        .isEqualTo(new Pruning.Result(List.of(2L, 3L), List.of(), 1, 3));
 
     assertThat(restore(archive, 2)).containsExactly("shared", "second");
     assertThat(restore(archive, 3)).containsExactly("third");
@@ -179,9 +179,6 @@ class PruningTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a failed backup whose keys cannot delete leaves its late list behind the newer ones",
-      withExceptions = AssertionError.class)
   void anOvertakenBackupThatCannotDeleteLeavesNoBrokenList() {
     overtakeAndPrune(false);
   }
@@ -203,6 +200,8 @@ class PruningTest {
       assertThatCode(() -> archive.lists().forEach(list -> restore(archive, list.snapshot())))
           .doesNotThrowAnyException();
       assertThat(new Pruning(archive).run(7).kept()).endsWith(3L);
+      assertThat(ListName.Copy.FINAL.allIn(archive)).isEqualTo(archive.lists());
+      assertThat(ListName.Copy.WITHDRAWN.allIn(archive)).isEmpty();
     }
   }
 
@@ -306,7 +305,8 @@ class PruningTest {
                 throw new IOException("No space left on device");
               }
             });
-    assertThat(new Pruning(full).run(1)).isEqualTo(new Pruning.Result(List.of(2L), 1, 2));
+    assertThat(new Pruning(full).run(1))
+        .isEqualTo(new Pruning.Result(List.of(2L), List.of(), 1, 2));
   }
 
   @Test

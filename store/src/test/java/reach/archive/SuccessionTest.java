@@ -25,6 +25,10 @@ class SuccessionTest {
   }
 
   private ListName backUp(String cluster, long snapshot, long pairs) {
+    return backUp(cluster, snapshot, pairs, "");
+  }
+
+  private ListName backUp(String cluster, long snapshot, long pairs, String restoredFrom) {
     Generation generation = Generation.join(archive);
     var writer = new ChunkWriter(archive, generation, List.of());
     Chunk store = new SavedStore(cluster, List.of()).save(writer);
@@ -38,6 +42,7 @@ class SuccessionTest {
             List.of(),
             List.of(new Backup.Group("n0", store, pairs, 0, List.of())),
             new Succession(archive, cluster).formerClusters(),
+            new Succession(archive, cluster).unreplaced(pairs, restoredFrom),
             DigestCases.NONE),
         generation,
         new Succession(archive, cluster).abandonedSeries(snapshot));
@@ -60,6 +65,36 @@ class SuccessionTest {
     requireFilled("new", 100);
     requireFilled("old", 0);
     new Succession(archive, "new").requireFilled(1, archive.find(null).id(), 0);
+  }
+
+  @Test
+  void anotherClustersLastBackupOutlivesPrunesUntilTheNewOneHasAsManyPairs() {
+    backUp("old", 50, 1_000);
+    backUp("old", 60, 1_000);
+    for (long snapshot = 1; snapshot <= 3; snapshot++) {
+      backUp("new", snapshot, 333 * snapshot);
+      Pruning.Result result = new Pruning(archive).run(1);
+      assertThat(result.kept()).containsExactly(60L, snapshot);
+      assertThat(result.unreplaced()).containsExactly(60L);
+      archive.find(60L).groups().getFirst().chunks(archive).forEach(archive::load);
+    }
+    backUp("new", 4, 1_000);
+    backUp("new", 5, 10);
+    assertThat(new Pruning(archive).run(1).kept()).containsExactly(5L);
+  }
+
+  @Test
+  void itOutlivesASecondNewClusterAndADamagedListButNotItsOwnRestore() throws IOException {
+    String old = archive.read(backUp("old", 60, 1_000)).id();
+    backUp("second", 1, 200);
+    backUp("third", 2, 300);
+    ListName damaged = backUp("third", 3, 300);
+    damage(damaged, ListName.Copy.FINAL);
+    damage(damaged, ListName.Copy.SPARE);
+    backUp("third", 4, 300);
+    assertThat(new Pruning(archive).run(1).kept()).containsExactly(60L, 4L);
+    backUp("restored", 100, 900, old);
+    assertThat(new Pruning(archive).run(1).kept()).containsExactly(100L);
   }
 
   @Test

@@ -70,6 +70,7 @@ final class TestBackups {
         names,
         groups,
         List.of(),
+        List.of(),
         DigestCases.NONE);
   }
 

@@ -47,6 +47,7 @@ class S3PlaceIT {
         List.of(),
         List.of(),
         List.of(),
+        List.of(),
         DigestCases.NONE);
   }
 
