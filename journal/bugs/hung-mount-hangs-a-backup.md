@@ -8,10 +8,12 @@
 
 **Fix.** A poll gives up a backup's job that has taken no step for 3 minutes, and the coordinator goes on to another replica or reader. Jobs that wait for their turn behind it give up too.
 
-**Failed try.** A node first had one turn for all places, which the hung job never gave back. An independent test of the fix hung a send on a FIFO, and a backup to a sound place then failed with `nothing has moved for 3 minutes`. `SendingTurns` has a turn for each place, so a node may send to two places at once. Taking the turn from a stalled job instead would let each retry hang one more thread for 3 minutes.
+**Failed try.** A node first had one turn for all places, which the hung job never gave back. An independent test of the fix hung a send on a FIFO, and a backup to a sound place then failed with `nothing has moved for 3 minutes`. `PlaceTurns` has a turn for each place, so a node may send to two places at once. Taking the turn from a stalled job instead would let each retry hang one more thread for 3 minutes.
 
-**What is left.** The hung thread keeps its links, and its place's turn, until the mount answers. A restore's shard nodes are not watched, since opening a large saved group is one long step.
+**The same mistake elsewhere.** The hung thread kept its links, so no erasure was reported as purged. Another thread now closes them once the job is abandoned. A restore's shard nodes were not watched, since opening a large saved group is one long step, and one lock held all their jobs. They are watched until they have fetched the group, and take turns by place.
+
+**What is left.** The hung thread keeps its place's turn until the mount answers.
 
 **Cost.** A place that takes over 3 minutes for one chunk cannot be used.
 
-**Tests.** `JobsTest.aJobThatTakesNoStepIsGivenUp` and `JobsTest.aJobThatHangsInOnePlaceHoldsUpNoOther`.
+**Tests.** `JobsTest.aJobThatTakesNoStepIsGivenUp` and `JobsTest.aJobThatHangsInOnePlaceHoldsUpNoOther`. `JobsTest.aRestoreThatHangsInItsPlaceIsGivenUpAndHoldsUpNoOtherPlace` and `BackupPlaceIT.aNodeThatHangsInAPlaceGivesUpItsLinks` hang on a named pipe.

@@ -2,6 +2,7 @@ package reach.backup;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.UUID;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import reach.archive.Archive;
@@ -19,6 +20,7 @@ import reach.log.BlockParts;
 import reach.log.BlockWriter;
 import reach.manifest.ChangeRequest;
 import reach.runtime.Host;
+import reach.runtime.Timing;
 import reach.shard.ReplicaFolders;
 
 /// A shard node's part in a restore: it fetches one saved group, and loads its snapshot through the
@@ -38,22 +40,38 @@ public final class GroupRestore {
 
   private final Host host;
   private final BlockWriter blocks;
-  private final Path folder;
+  private final Path folders;
+  private final PlaceTurns turns = new PlaceTurns();
 
   private GroupRestore(Host host, BlockWriter blocks) {
     this.host = host;
     this.blocks = blocks;
-    folder = new ReplicaFolders(host.disk(), host.config().data()).restoring();
+    folders = new ReplicaFolders(host.disk(), host.config().data()).restoring();
   }
 
   public static void serve(Host host, Jobs jobs, BlockWriter blocks) throws IOException {
     var restore = new GroupRestore(host, blocks);
-    host.disk().delete(restore.folder);
-    jobs.serve(METHOD, Request.class, restore::load);
+    host.disk().delete(restore.folders);
+    jobs.serveWatched(METHOD, Request.class, restore::load);
   }
 
-  /// A job that was given up may still be using the folder, so they take turns.
-  private synchronized boolean load(Request request, Job job) throws IOException {
+  /// A job that was given up may still be using the disk and the heap, so they take turns.
+  private boolean load(Request request, Job job) throws IOException {
+    String place = request.location().place();
+    while (!turns.tryTake(place, job)) {
+      job.check();
+      host.scheduler().pause(Timing.RETRY_PERIOD);
+    }
+    try {
+      return load(request, job, folders.resolve(UUID.randomUUID().toString()));
+    } finally {
+      // It stays if another place's job has a folder in it.
+      var _ = folders.toFile().delete();
+      turns.giveBack(place);
+    }
+  }
+
+  private boolean load(Request request, Job job, Path folder) throws IOException {
     try (Archive archive = request.location().open()) {
       byte[] segments = request.segments();
       if (segments == null && !request.group().erased().isEmpty()) {
@@ -72,6 +90,7 @@ public final class GroupRestore {
                 .formatted(Words.grouped(saved.bytes())));
       }
       saved.fetch(archive, folder, job::check);
+      job.leavePlace();
       new SnapshotExport(
               segments == null ? IntUnaryOperator.identity() : Renumbering.read(segments),
               host.config().sharding(),

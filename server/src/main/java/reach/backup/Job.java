@@ -1,6 +1,7 @@
 package reach.backup;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import reach.base.Deadline;
 import reach.base.Reason;
@@ -23,6 +24,7 @@ final class Job {
   private final Scheduler scheduler;
   private volatile Deadline nextStep;
   private volatile Deadline lease;
+  private volatile boolean leftPlace;
   private volatile boolean stopped;
   private volatile String progress = "starting";
 
@@ -42,7 +44,29 @@ final class Job {
 
   /// Whether one step has taken far too long, as on a mount that hangs.
   boolean hasStalled() {
-    return nextStep.passed();
+    return !leftPlace && nextStep.passed();
+  }
+
+  /// Says that the rest of the work reads no place, and that its steps may be long.
+  void leavePlace() {
+    leftPlace = true;
+  }
+
+  /// Lets go of something as soon as the job is abandoned, which a thread that hangs cannot.
+  ///
+  /// @return ends the watch
+  Scheduler.Timer whenAbandoned(Runnable letGo) {
+    var ended = new CompletableFuture<Void>();
+    Thread.startVirtualThread(
+        () -> {
+          while (!scheduler.await(ended, Timing.CHECK_PERIOD)) {
+            if (isAbandoned()) {
+              letGo.run();
+              return;
+            }
+          }
+        });
+    return () -> ended.complete(null);
   }
 
   /// Repeats a step that may be done twice, while its refusals may pass.

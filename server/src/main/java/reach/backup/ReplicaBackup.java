@@ -20,6 +20,7 @@ import reach.cluster.Role;
 import reach.manifest.LoadContents;
 import reach.question.Tally;
 import reach.runtime.Host;
+import reach.runtime.Scheduler;
 import reach.runtime.Timing;
 import reach.shard.ReplicaFolders;
 import reach.shard.ShardNode;
@@ -45,7 +46,7 @@ public final class ReplicaBackup {
 
   private final Host host;
   private final ShardNode shards;
-  private final SendingTurns turns = new SendingTurns();
+  private final PlaceTurns turns = new PlaceTurns();
 
   private ReplicaBackup(Host host, ShardNode shards) {
     this.host = host;
@@ -62,6 +63,7 @@ public final class ReplicaBackup {
     ShardNode.Pinned pinned =
         shards.pin(
             request.group(), request.snapshot(), host.scheduler().after(Timing.ATTEMPT_TIMEOUT));
+    Scheduler.Timer watch = job.whenAbandoned(pinned.checkpoint()::close);
     try (Store.Checkpoint checkpoint = pinned.checkpoint();
         Archive archive = request.location().open()) {
       String identity = ReplicaFolders.identity(host.config().clusterId(), request.group());
@@ -84,6 +86,8 @@ public final class ReplicaBackup {
           new Backup.Group(host.name(), saved.save(writer), sizes.total(), saved.bytes(), erased);
       return new Result(
           group, writer.sentBytes(), LoadContents.of(group.pairs(), segmentsOf(sizes)));
+    } finally {
+      watch.cancel();
     }
   }
 

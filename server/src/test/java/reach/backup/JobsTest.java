@@ -6,7 +6,11 @@ import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -14,6 +18,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reach.archive.Backup;
+import reach.archive.Chunk;
+import reach.archive.Location;
 import reach.base.Clock;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -29,16 +37,17 @@ class JobsTest {
   private final NodeConfig config = Configs.of(1, 1, 1);
   private final AtomicLong skippedNanos = new AtomicLong();
   private final Scheduler scheduler = new SkippingScheduler(new SystemScheduler(), skippedNanos);
-  private final Jobs jobs =
-      new Jobs(
-          new Host(
-              config,
-              new LocalNetwork().join(config.self().rpc()),
-              new SimpleMeterRegistry(),
-              scheduler,
-              new SystemDisk()));
+  private final Host host =
+      new Host(
+          config,
+          new LocalNetwork().join(config.self().rpc()),
+          new SimpleMeterRegistry(),
+          scheduler,
+          new SystemDisk());
+  private final Jobs jobs = new Jobs(host);
   private final AtomicInteger running = new AtomicInteger();
   private final AtomicBoolean mayEnd = new AtomicBoolean();
+  @TempDir Path temp;
 
   /// Real threads, and a clock that a test can move on.
   private record SkippingScheduler(Scheduler real, AtomicLong skippedNanos) implements Scheduler {
@@ -140,9 +149,40 @@ class JobsTest {
     mount.complete(42);
   }
 
+  /// Reading a named pipe hangs, as a mount can.
+  @Test
+  void aRestoreThatHangsInItsPlaceIsGivenUpAndHoldsUpNoOtherPlace() throws Exception {
+    var chunk = new Chunk("0".repeat(64), 1, "");
+    Path hung = temp.resolve("hung");
+    Path pipe = Files.createDirectories(hung.resolve("chunks/00")).resolve(chunk.sha256());
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    GroupRestore.serve(host, jobs, null);
+    try {
+      assertThatThrownBy(() -> restore(hung, chunk)).hasMessageContaining("may hang");
+      assertThatThrownBy(() -> restore(temp.resolve("other"), chunk))
+          .hasMessageContaining("is missing");
+    } finally {
+      new RandomAccessFile(pipe.toFile(), "rw").close();
+    }
+  }
+
+  private void restore(Path place, Chunk store) {
+    var request =
+        new GroupRestore.Request(
+            new Location(place.toString(), null),
+            new Backup.Group("n0", store, 1, 1, List.of()),
+            1,
+            1,
+            null);
+    long limit = skippedNanos.get() + Job.STALL.multipliedBy(2).toNanos();
+    Runnable betweenPolls =
+        () -> assertThat(skippedNanos.addAndGet(Job.LEASE.toNanos() / 2)).isLessThan(limit);
+    var _ = jobs.call(config.self(), GroupRestore.METHOD, request, Boolean.class, betweenPolls);
+  }
+
   @Test
   void aJobThatHangsInOnePlaceHoldsUpNoOther() {
-    var turns = new SendingTurns();
+    var turns = new PlaceTurns();
     assertThat(turns.tryTake("/hung", new Job(scheduler))).isTrue();
     assertThat(turns.tryTake("/hung", new Job(scheduler))).isFalse();
     skippedNanos.addAndGet(Job.STALL.toNanos());

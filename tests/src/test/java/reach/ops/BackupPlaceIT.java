@@ -2,6 +2,7 @@ package reach.ops;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,6 +76,54 @@ class BackupPlaceIT extends WithCluster {
         .contains("the 1 pairs");
     ingest("a");
     assertThat(count("a")).isOne();
+  }
+
+  @Test
+  void aNewClusterThatProducersReachedFirstDoesNotGetTheRealBackupPruned() throws Exception {
+    Path place = temp.resolve("place");
+    up("--port", TestPorts.reserve(), "--nodes", 1).succeeded();
+    ingest("a");
+    ingest("b");
+    run("backup", "--to", place).succeeded();
+
+    startAfresh();
+    ingest("c");
+    run("backup", "--to", place).succeeded();
+    assertThat(Outcome.of("prune", place, "--keep", 1).succeeded())
+        .contains("Deleted 0 backups", "another cluster's last backup");
+
+    run("backup", "--to", place, "--take-over").succeeded();
+    assertThat(Outcome.of("prune", place, "--keep", 1).succeeded()).contains("Deleted 2 backups");
+  }
+
+  /// Links hold a purge back. A named pipe stands for the mount, since reading one hangs.
+  @Test
+  void aNodeThatHangsInAPlaceGivesUpItsLinks() throws Exception {
+    up("--port", TestPorts.reserve(), "--nodes", 1, "--groups", 1).succeeded();
+    ingest("a");
+    Path place = temp.resolve("place");
+    Path generations = Files.createDirectories(place.resolve("generations"));
+    Outcome.ofProcess(generations, "mkfifo", "0123456789abcdef", "0123456789abcdef.begun")
+        .succeeded();
+    Process backup =
+        new ProcessBuilder(
+                Stream.of(Outcome.LAUNCHER, "backup", "--dir", dir(), "--to", place)
+                    .map(String::valueOf)
+                    .toList())
+            .start();
+    try {
+      await().atMost(WAIT).ignoreExceptions().until(this::hasLinks);
+    } finally {
+      backup.destroyForcibly();
+    }
+    await().atMost(WAIT.multipliedBy(2)).ignoreExceptions().until(() -> !hasLinks());
+    assertThat(run("backup", "--to", temp.resolve("sound")).succeeded()).contains("2 pairs");
+  }
+
+  private boolean hasLinks() throws Exception {
+    try (Stream<Path> paths = Files.walk(data(0))) {
+      return paths.anyMatch(path -> path.getFileName().toString().startsWith("pin-"));
+    }
   }
 
   @Test
