@@ -22,12 +22,16 @@ import reach.base.Clock;
 /// leader waits for long, unless it has first been quick in office.
 ///
 /// A voter that is cut off, by its [Links], counts as slow too. The cluster may be down for as long
-/// as it leads, so its wait is short.
+/// as it leads, so its wait is short. One that only misses a few nodes, or a leader that reaches
+/// too few voters to compare itself, is slow in the ordinary way.
 final class HandoverPolicy {
   static final int SAMPLES = 4;
   static final Duration PROVEN_AFTER = Duration.ofSeconds(30);
   static final Duration HOLD_DOWN = Duration.ofMinutes(5);
   static final Duration CUT_OFF_HOLD_DOWN = Duration.ofSeconds(10);
+
+  /// After a cut, each voter's connections come back in their own time, up to 9 s apart.
+  private static final Duration FEW_MISSED_FOR = Duration.ofSeconds(10);
 
   /// A voter that has taken no sample for this long was paused, or out of touch. The others then
   /// measured a time that it did not, and may have been slow only because it was missing.
@@ -62,6 +66,8 @@ final class HandoverPolicy {
   private Optional<String> cutOff = Optional.empty();
   private List<String> votersReached = List.of();
   private long linkedNanos;
+  private long missedNoneNanos;
+  private int roundsWithoutMajority;
   private boolean proven;
   private long quickSinceNanos;
   private long sampleNanos;
@@ -80,6 +86,7 @@ final class HandoverPolicy {
     quickSinceNanos = clock.nanos();
     sampleNanos = quickSinceNanos;
     linkedNanos = quickSinceNanos;
+    missedNoneNanos = quickSinceNanos;
     heldUntilNanos = quickSinceNanos;
   }
 
@@ -97,8 +104,19 @@ final class HandoverPolicy {
     if (samples.size() > SAMPLES) {
       samples.removeFirst();
     }
-    cutOff = findCutOff();
-    slowness = cutOff.or(this::findSlowness);
+    roundsWithoutMajority =
+        reached.size() < voters / 2 ? Math.min(SAMPLES, roundsWithoutMajority + 1) : 0;
+    Optional<String> alone = findAlone().filter(_ -> leads);
+    Optional<String> missed = findMissed();
+    if (missed.isEmpty()) {
+      missedNoneNanos = clock.nanos();
+    }
+    cutOff = findCutOff().or(() -> alone.filter(_ -> sample.links.total() <= 1));
+    slowness =
+        cutOff
+            .or(() -> alone)
+            .or(this::findSlowness)
+            .or(() -> missed.filter(_ -> since(missedNoneNanos).compareTo(FEW_MISSED_FOR) >= 0));
     if (!leads || cutOff.isEmpty()) {
       linkedNanos = clock.nanos();
     }
@@ -106,7 +124,8 @@ final class HandoverPolicy {
       quickSinceNanos = clock.nanos();
     }
     proven = leads && (proven || since(quickSinceNanos).compareTo(PROVEN_AFTER) >= 0);
-    boolean othersCanElect = heard.stream().anyMatch(this::canBeElected);
+    // One that is alone can lead only if Raft's own connections reach a majority.
+    boolean othersCanElect = alone.isPresent() || heard.stream().anyMatch(this::canBeElected);
     reports().map(Report::handover).filter(Objects::nonNull).forEach(this::holdDownAfter);
     boolean heldDown =
         !proven
@@ -177,6 +196,20 @@ final class HandoverPolicy {
   private Optional<String> findCutOff() {
     Function<Report, @Nullable Links> standard = other -> canBeElected(other) ? other.fewest : null;
     return links(Math::max).flatMap(most -> besideOthers(standard, most::cutOffBeside));
+  }
+
+  /// Nodes that only this voter misses would count as dead under it. A slow voter is no standard,
+  /// or each could count as slow beside the other.
+  private Optional<String> findMissed() {
+    Function<Report, @Nullable Links> standard =
+        other -> canBeElected(other) && other.slowness == null ? other.fewest : null;
+    return links(Math::max).flatMap(most -> besideOthers(standard, most::fewerBeside));
+  }
+
+  private Optional<String> findAlone() {
+    return roundsWithoutMajority < SAMPLES
+        ? Optional.empty()
+        : Optional.of("its calls reach only %d other voters".formatted(votersReached.size()));
   }
 
   /// The first finding from comparing with a figure of each other voter that has it.

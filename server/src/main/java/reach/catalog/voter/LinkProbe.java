@@ -64,14 +64,15 @@ public final class LinkProbe {
     };
   }
 
-  /// Where there are deputies, all other nodes reach the leader through them.
+  /// Where there are deputies, all other nodes reach the leader through them, so a few of those do.
   private Stream<Member> asked(Role role) {
     if (role == Role.CATALOG) {
       return host.config().voters().stream();
     }
-    return role == Role.LOG && !deputies.isEmpty()
-        ? deputies.stream()
-        : ring.apply(role).stream().limit(ASKED_PER_ROLE);
+    if (deputies.isEmpty()) {
+      return ring.apply(role).stream();
+    }
+    return role == Role.LOG ? deputies.stream() : ring.apply(role).stream().limit(ASKED_PER_ROLE);
   }
 
   private CompletableFuture<byte[]> call(Member node, Deadline end) {

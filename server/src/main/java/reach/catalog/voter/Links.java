@@ -32,6 +32,15 @@ record Links(int total, Map<Role, Integer> byRole) {
                         of(role), role.name().toLowerCase(Locale.ROOT), voter, other.of(role)));
   }
 
+  /// Says so if another voter has more in all.
+  Optional<String> fewerBeside(String voter, Links other) {
+    return total < other.total
+        ? Optional.of(
+            "its calls work both ways with %d nodes, where those of %s work with %d"
+                .formatted(total, voter, other.total))
+        : Optional.empty();
+  }
+
   Links combine(Links other, IntBinaryOperator each) {
     Map<Role, Integer> combined = new EnumMap<>(Role.class);
     for (Role role : Role.values()) {

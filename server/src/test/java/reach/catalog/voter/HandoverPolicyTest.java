@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.catalog.voter.HandoverPolicy.Report;
 import reach.cluster.Member;
 import reach.cluster.Role;
@@ -133,11 +132,49 @@ class HandoverPolicyTest {
   }
 
   @Test
-  void deadNodesAndASingleBrokenLinkMoveNoLead() {
+  void deadNodesAndALinkThatBreaksBrieflyMoveNoLead() {
     blocked = (_, to) -> to >= 5;
     assertThat(run(60, _ -> QUICK)).isEmpty();
-    blocked = (from, to) -> from == 0 && to == 5;
-    assertThat(run(60, _ -> QUICK)).isEmpty();
+    for (int i = 0; i < 10; i++) {
+      blocked = (from, to) -> from == 0 && to == 5;
+      assertThat(run(10, _ -> QUICK)).isEmpty();
+      blocked = (_, _) -> false;
+      assertThat(run(1, _ -> QUICK)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,5", "5,0", "0,4"})
+  void aLeaderThatKeepsMissingOneNodeHandsOverOnce(int caller, int callee) {
+    assertThat(run(10, _ -> QUICK)).isEmpty();
+    blocked = (from, to) -> from == caller && to == callee;
+    assertThat(run(15, _ -> QUICK)).hasSize(1);
+    assertThat(voters.get(leader).warnings())
+        .anySatisfy(line -> assertThat(line).startsWith("n0 handed over").contains("7 nodes"));
+    assertThat(run(600, _ -> QUICK)).isEmpty();
+  }
+
+  /// Otherwise every voter would count as slow, and the lead would go back and forth.
+  @Test
+  void aSlowVoterIsNoStandardForALeaderThatMissesOneNode() {
+    blocked = (from, to) -> from != 4 && to == 5;
+    assertThat(run(600, voter -> voter == 4 ? SLOW : QUICK)).isEmpty();
+  }
+
+  @Test
+  void votersThatCannotCallEachOtherHandOverOnlyOnceEachInFiveMinutes() {
+    assertThat(run(10, _ -> QUICK)).isEmpty();
+    blocked = (from, to) -> from < 5 && to < 5;
+    assertThat(run(25, _ -> QUICK)).hasSize(5);
+    assertThat(run(270, _ -> QUICK)).isEmpty();
+  }
+
+  @Test
+  void aLeaderThatReachesNobodyHandsOverAgainIfItIsElectedAgain() {
+    blocked = (from, to) -> from == 0 || to == 0;
+    assertThat(run(10, _ -> QUICK)).hasSize(1);
+    leader = 0;
+    assertThat(run(12, _ -> QUICK)).hasSize(1);
   }
 
   @Test
@@ -157,9 +194,6 @@ class HandoverPolicyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a leader that only Raft still connects hears no reports, and keeps office",
-      withExceptions = AssertionError.class)
   void aLeaderThatCanNeitherCallNorBeCalledHandsOver() {
     assertThat(run(10, _ -> QUICK)).isEmpty();
     blocked = (from, to) -> from == 0 || to == 0;

@@ -23,7 +23,7 @@ import reach.sketch.Sharding;
 
 class LinkProbeTest {
   private static final List<Member> NODES =
-      IntStream.range(0, 6)
+      IntStream.range(0, 20)
           .mapToObj(
               i -> new Member("n" + i, List.of(i < 3 ? Role.CATALOG : Role.LOG), "d", "n" + i, 1))
           .toList();
@@ -41,6 +41,16 @@ class LinkProbeTest {
 
     assertThat(probe.begin(Deadline.after(Duration.ofSeconds(60))).get())
         .isEqualTo(Links.to(NODES.subList(0, 3)));
+  }
+
+  @Test
+  void withoutDeputiesEveryNodeIsAsked() {
+    Host voter = host(NODES.getFirst(), network.join(NODES.getFirst().rpc()));
+    NODES.stream().skip(1).forEach(node -> LinkProbe.serve(host(node, network.join(node.rpc()))));
+    var probe = new LinkProbe(voter, role -> NODES.stream().filter(n -> n.has(role)).toList());
+
+    assertThat(probe.begin(Deadline.after(Duration.ofSeconds(60))).get())
+        .isEqualTo(Links.to(NODES));
   }
 
   private static Host host(Member self, Transport transport) {
