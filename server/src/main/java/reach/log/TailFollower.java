@@ -3,6 +3,7 @@ package reach.log;
 import java.time.Duration;
 import java.util.List;
 import reach.base.Deadline;
+import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.cluster.Role;
@@ -33,6 +34,9 @@ final class TailFollower implements AutoCloseable {
 
   private Deadline nextLookUp;
 
+  /// Until when this node can vouch that the log has nothing newer. Its own idle polls renew that.
+  private volatile Deadline inTouch;
+
   private TailFollower(Host host, ManifestClient manifest, TailCache tail) {
     this.host = host;
     this.manifest = manifest;
@@ -42,6 +46,7 @@ final class TailFollower implements AutoCloseable {
     ownDeputies = deputies.all().contains(self) ? List.of() : deputies.of(self);
     calls = new DeputyCalls(host.config(), host.hedger());
     nextLookUp = host.scheduler().after(Duration.ZERO);
+    inTouch = nextLookUp;
     loop = Loop.onEveryNode(host, "log-tail");
   }
 
@@ -54,7 +59,10 @@ final class TailFollower implements AutoCloseable {
 
   private byte[] answer(byte[] request, Deadline deadline) {
     var poll = Versioned.read(request, BlockPage.Poll.class);
-    tail.hold(poll.after(), poll.wanted(), deadline);
+    if (!tail.hold(poll.after(), poll.wanted(), deadline) && inTouch.passed()) {
+      // An empty reply would keep idle log nodes from finding out until they have work.
+      throw new Refusal(Reason.UNAVAILABLE, "it is out of touch with the catalog's leader");
+    }
     return tail.from(poll.after()).toBytes();
   }
 
@@ -65,6 +73,7 @@ final class TailFollower implements AutoCloseable {
     Deadline next = host.scheduler().after(Timing.SPACING_PER_POLL.multipliedBy(pollers));
     long after = Math.max(tail.end(), manifest.newest().get() - BlockPage.MAX_BLOCKS / 2);
     BlockPage page = poll(after);
+    inTouch = host.scheduler().after(LongPoll.HOLD.plus(Timing.QUICK_TIMEOUT));
     tail.extend(page);
     manifest.newest().raise(page.newest());
     return next.remaining();

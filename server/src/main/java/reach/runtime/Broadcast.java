@@ -19,7 +19,7 @@ import reach.wire.WireWriter;
 /// Calls many nodes, through their [Deputies] if they have any.
 ///
 /// Nodes that one deputy does not reach are left to the next. The caller then asks the rest itself:
-/// all if they are few, and otherwise those whose deputies both keep failing.
+/// all if they are few, and otherwise those that both deputies keep failing to reach.
 public final class Broadcast {
   private static final String RELAY = "broadcast.relay";
   private static final int VERSION = 1;
@@ -39,11 +39,12 @@ public final class Broadcast {
   private final Host host;
   private final Deputies deputies;
 
-  /// How long deputies may fail before the caller asks all their nodes itself.
+  /// How long deputies may fail to reach a node before the caller asks it itself.
   private final Duration trust;
 
-  /// The deputies whose latest relay failed, and until when they are trusted all the same.
-  private final Map<Member, Deadline> failing = new ConcurrentHashMap<>();
+  /// The nodes that their deputies last failed to reach, and until when those are trusted all the
+  /// same. It goes by node, since a deputy that answers may still be cut off from its nodes.
+  private final Map<String, Deadline> unreached = new ConcurrentHashMap<>();
 
   /// Use one instance for repeated broadcasts. It takes several to learn that a deputy is gone.
   public Broadcast(Host host) {
@@ -69,8 +70,12 @@ public final class Broadcast {
       replies.putAll(askThrough(share(nodes, missing, turn), method));
       missing.keySet().removeAll(replies.keySet());
     }
+    unreached.keySet().removeAll(replies.keySet());
     if (missing.size() > FEW) {
-      nodes.stream().filter(this::hasTrustedDeputy).map(Member::name).forEach(missing::remove);
+      nodes.stream()
+          .filter(node -> missing.containsKey(node.name()) && isLeftToDeputies(node))
+          .map(Member::name)
+          .forEach(missing::remove);
     }
     replies.putAll(gather(host, method, List.copyOf(missing.values()), timeout(missing.size())));
     var answers = new HashMap<String, T>();
@@ -90,11 +95,9 @@ public final class Broadcast {
     host.transport().serve(RELAY, (request, _) -> relay(host, request));
   }
 
-  private boolean hasTrustedDeputy(Member node) {
-    return deputies.of(node).stream()
-        .limit(DEPUTIES_TRIED)
-        .map(failing::get)
-        .anyMatch(trusted -> trusted == null || !trusted.passed());
+  private boolean isLeftToDeputies(Member node) {
+    return !deputies.of(node).isEmpty()
+        && !unreached.computeIfAbsent(node.name(), _ -> host.scheduler().after(trust)).passed();
   }
 
   /// The calls that fall to each deputy in this turn.
@@ -116,13 +119,7 @@ public final class Broadcast {
     int largest = shares.values().stream().mapToInt(List::size).max().orElse(0);
     Map<String, byte[]> heard = gather(host, RELAY, calls, timeout(largest).plus(RELAY_GRACE));
     var replies = new HashMap<String, byte[]>();
-    for (Member deputy : shares.keySet()) {
-      byte[] reply = heard.get(deputy.name());
-      if (reply == null) {
-        failing.putIfAbsent(deputy, host.scheduler().after(trust));
-        continue;
-      }
-      failing.remove(deputy);
+    for (byte[] reply : heard.values()) {
       for (WireReader in = reader(reply); in.hasMore(); ) {
         replies.put(in.readText(), in.readBytes());
       }

@@ -77,6 +77,14 @@ class BroadcastTest {
   }
 
   @Test
+  void deputiesThatAnswerButReachNobodyHideNoNode() {
+    for (Member deputy : deputies.all()) {
+      nodes.stream().skip(11).forEach(node -> network.cut(deputy.rpc(), node.rpc()));
+    }
+    assertAllAnswerBut(List.of());
+  }
+
+  @Test
   void noFailureOfDeputiesHidesAnotherNode() {
     Member first = deputies.all().getFirst();
     nodes.stream().skip(11).forEach(node -> network.cut(first.rpc(), node.rpc()));

@@ -29,15 +29,8 @@ class DeputiesGoneTest {
         LARGE,
         cluster -> {
           cluster.clients.busy = false;
-          List<SimNode> deputies =
-              cluster.named(
-                  new Deputies(cluster.nodes.getFirst().host.config())
-                      .all().stream().map(Member::name).toList());
-          SimNode log =
-              cluster.nodes.subList(3, 10).stream()
-                  .filter(node -> !deputies.contains(node))
-                  .findFirst()
-                  .orElseThrow();
+          List<SimNode> deputies = deputies(cluster);
+          SimNode log = otherLogNode(cluster);
           for (SimNode deputy : deputies) {
             if (killed) {
               deputy.kill();
@@ -62,6 +55,25 @@ class DeputiesGoneTest {
           assertThat(cluster.network.calls(BlockPage.DEPUTY_POLL_METHOD) - polls)
               .as("idle polls of four log nodes")
               .isGreaterThanOrEqualTo(16);
+          cluster.clients.busy = true;
+        });
+  }
+
+  /// A gateway gives up on them in the same 20 s, so its first batch must not start another wait.
+  @Test
+  void idleLogNodesFindOutThatTheirDeputiesAreCutOff() {
+    play(
+        LARGE,
+        cluster -> {
+          cluster.clients.busy = false;
+          cluster.passSeconds(5);
+          for (SimNode deputy : deputies(cluster)) {
+            cluster.voters().forEach(v -> cluster.network.cut(deputy.toString(), v.toString()));
+          }
+          cluster.passSeconds(20);
+          assertThat(timeToFollow(cluster, otherLogNode(cluster)))
+              .isLessThan(Duration.ofSeconds(4));
+          cluster.network.heal();
           cluster.clients.busy = true;
         });
   }
@@ -118,6 +130,18 @@ class DeputiesGoneTest {
           }
           cluster.clients.busy = true;
         });
+  }
+
+  private static List<SimNode> deputies(Cluster cluster) {
+    var deputies = new Deputies(cluster.nodes.getFirst().host.config());
+    return cluster.named(deputies.all().stream().map(Member::name).toList());
+  }
+
+  private static SimNode otherLogNode(Cluster cluster) {
+    return cluster.nodes.subList(3, 10).stream()
+        .filter(node -> !deputies(cluster).contains(node))
+        .findFirst()
+        .orElseThrow();
   }
 
   /// From an acknowledgement until a log node can pass the block's record on.
