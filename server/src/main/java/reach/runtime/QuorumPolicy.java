@@ -1,5 +1,6 @@
 package reach.runtime;
 
+import java.time.Duration;
 import java.util.List;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -11,7 +12,11 @@ import reach.runtime.HedgedCall.Attempt;
 /// Nodes that got one request together are each other's yardstick. While none has answered, the
 /// cause is more likely to be congestion than a fault of them all, and further copies would add to
 /// it.
+///
+/// A delay may be longer than a paused node may cost, for a node that has a queue. Pings then tell
+/// the two apart.
 final class QuorumPolicy implements HedgePolicy {
+  private static final long PING_PERIOD_NANOS = Duration.ofMillis(250).toNanos();
 
   private final List<Peer> candidates;
   private final int needed;
@@ -46,8 +51,23 @@ final class QuorumPolicy implements HedgePolicy {
     long wait = delayNanos() - waited;
     if (wait <= 0) {
       oldest.peer().liveness.pingRarely();
+      return wait;
     }
-    return wait;
+    long most = Timing.MAX_HEDGE_DELAY.toNanos();
+    if (needed > 1 || waited + wait <= most) {
+      return wait;
+    }
+    if (waited < most / 2) {
+      return most / 2 - waited;
+    }
+    return hasStopped(oldest.peer()) ? 0 : Math.min(wait, PING_PERIOD_NANOS);
+  }
+
+  /// If the others are silent too, the cause is more likely this node's own link.
+  private boolean hasStopped(Peer asked) {
+    candidates.forEach(peer -> peer.liveness.ping(PING_PERIOD_NANOS));
+    return asked.liveness.seemsGone(2)
+        && candidates.stream().anyMatch(peer -> !peer.liveness.isSilent());
   }
 
   private long delayNanos() {

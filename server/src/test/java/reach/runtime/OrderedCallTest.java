@@ -112,6 +112,15 @@ class OrderedCallTest {
     assertThat(hedger.callOne(NODES.subList(0, 2), call(Duration.ofMillis(10)))).containsExactly(1);
   }
 
+  /// A batch's new names get seconds at a deputy, since they may be queueing there.
+  @Test
+  void aLongDelayIsNotWaitedOutAtAPausedNode() {
+    serve(node -> node);
+    network.pause(NODES.get(0).rpc());
+
+    assertThat(hedger.callOne(NODES, call(NEVER))).containsExactly(1);
+  }
+
   @Test
   void aDeadNodeIsAvoidedByEveryKindOfCallButARefusalCountsOnlyForItsOwn() {
     serve(node -> node == 1 ? refuse(Reason.UNAVAILABLE) : node);
