@@ -53,7 +53,7 @@ final class LocalCluster implements AutoCloseable {
   LocalCluster(Path home, int nodes, int shards, int groups, int port, String launcher)
       throws IOException, InterruptedException, GeneralSecurityException {
     this.launcher = launcher;
-    this.home = Files.createDirectories(home).toAbsolutePath();
+    this.home = Files.createDirectories(home).toAbsolutePath().normalize();
     dir = this.home.resolve("cluster");
     try {
       up(
@@ -148,6 +148,11 @@ final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /// Does not count it as a crash if the node's present process ends by itself.
+  void allowToStop(String name) {
+    ended.add(node(name).pid);
+  }
+
   void killAll() {
     kill(names().toArray(String[]::new));
   }
@@ -182,7 +187,11 @@ final class LocalCluster implements AutoCloseable {
   }
 
   JsonNode status() throws IOException, InterruptedException {
-    return http.get(urls().getFirst() + "/v1/status");
+    return status(urls().getFirst());
+  }
+
+  JsonNode status(String url) throws IOException, InterruptedException {
+    return http.get(url + "/v1/status");
   }
 
   String leader() throws IOException, InterruptedException {
@@ -204,6 +213,14 @@ final class LocalCluster implements AutoCloseable {
   /// The address that this node has if it is a gateway.
   String url(String name) {
     return "http://" + Switchboard.FRONT.getHostAddress() + ":" + port(name);
+  }
+
+  /// The ports on which these nodes take calls from others.
+  List<Integer> nodePorts(List<String> nodes, boolean withRaft) {
+    return nodes.stream()
+        .map(this::port)
+        .flatMap(port -> withRaft ? Stream.of(port + 1, port + 2) : Stream.of(port + 1))
+        .toList();
   }
 
   /// The first port after its last node's.

@@ -63,7 +63,26 @@ enum Mishap {
   /// Every link is equally slow.
   SLOW_EVERYWHERE,
   /// A gateway is cut off from all other nodes, and must refuse quickly.
-  GATEWAY_PARTITION;
+  GATEWAY_PARTITION,
+  /// The kernel drops all packets between nodes. This and the next two need a [PacketFilter].
+  NETWORK_OUTAGE,
+  /// It drops those to and from one node's ports.
+  DROPPED_PACKETS,
+  /// It drops one packet in fifty.
+  LOSSY_NETWORK,
+  /// One node cannot be called, cannot call, or both.
+  BLOCKED_CALLS,
+  BLOCKED_LEADER,
+  ONLY_RAFT_REACHES_LEADER,
+  LEADER_MISSES_ONE,
+  /// Shard nodes cannot call each other.
+  SHARDS_APART,
+  /// Needs 48 nodes.
+  DEPUTIES_CUT_OFF,
+  THIN_LINK,
+  /// This and the next need root, to mount a disk image.
+  HUNG_DISK,
+  FAILING_DISK;
 
   /// All that this user can inject, apart from those that must be named.
   static List<Mishap> possible() {

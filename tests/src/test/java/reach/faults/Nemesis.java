@@ -21,6 +21,7 @@ final class Nemesis {
   private final SplittableRandom seeds;
   private final DiskFaults disks;
   private final SlowFaults slow;
+  private final GreyFaults grey;
   private final List<String> added = new ArrayList<>();
   private final List<String> drained = new ArrayList<>();
   private Dice dice;
@@ -32,6 +33,7 @@ final class Nemesis {
     seeds = new SplittableRandom(seed);
     disks = new DiskFaults(cluster);
     slow = new SlowFaults(cluster);
+    grey = new GreyFaults(cluster, workload);
     dice = new Dice(cluster, drained, seeds.split());
   }
 
@@ -136,6 +138,17 @@ final class Nemesis {
       case LEADER_CUT_FROM_GATEWAYS -> slow.leaderCutFromGateways(dice);
       case SLOW_EVERYWHERE -> slow.slowEverywhere(dice);
       case GATEWAY_PARTITION -> slow.gatewayPartition(dice);
+      case NETWORK_OUTAGE -> grey.networkOutage();
+      case DROPPED_PACKETS -> grey.droppedPackets(dice);
+      case LOSSY_NETWORK -> grey.lossyNetwork(dice);
+      case BLOCKED_CALLS -> grey.blockedCalls(dice, dice.any());
+      case BLOCKED_LEADER -> grey.blockedCalls(dice, dice.leader());
+      case ONLY_RAFT_REACHES_LEADER -> grey.onlyRaftReachesLeader(dice);
+      case LEADER_MISSES_ONE -> grey.leaderMissesOne(dice);
+      case SHARDS_APART -> grey.shardsApart(dice);
+      case DEPUTIES_CUT_OFF -> grey.deputiesCutOff(dice);
+      case THIN_LINK -> grey.thinLink(dice);
+      case HUNG_DISK, FAILING_DISK -> grey.badDisk(dice, mishap == Mishap.HUNG_DISK);
       case OVERLOAD -> workload.overload(Duration.ofSeconds(10));
       case FLOOD -> workload.flood();
     }

@@ -13,7 +13,7 @@ final class SlowFaults {
 
   /// A leader that has just taken over from a slow one must be quick for 30 s before it may hand
   /// over in its turn.
-  private static final Duration PROBATION = Duration.ofSeconds(40);
+  static final Duration PROBATION = Duration.ofSeconds(40);
 
   private static final Duration QUICK_REFUSAL = Duration.ofSeconds(10);
 

@@ -17,7 +17,8 @@ import java.util.function.Supplier;
 /// Carries all traffic to the nodes, so that it can be cut without root.
 ///
 /// Nodes listen on [#BEHIND] but are known to each other at [#FRONT], where this relays the same
-/// ports. A cut holds the bytes that one node sends to another, whichever of them dialled.
+/// ports. A cut holds the bytes that one node sends to another, whichever of them dialled. A block
+/// stops the connections that one node dials to another's port, as a firewall does.
 final class Switchboard implements AutoCloseable {
   static final InetAddress FRONT = InetAddress.ofLiteral("127.0.0.1");
   static final InetAddress BEHIND = InetAddress.ofLiteral("127.0.0.2");
@@ -28,7 +29,17 @@ final class Switchboard implements AutoCloseable {
 
   private record Link(String from, String to) {}
 
+  private record Dial(String caller, int port) {}
+
+  /// What a block does to its connections.
+  enum Block {
+    HOLD,
+    RESET
+  }
+
   private final Supplier<Map<String, Long>> pids;
+  private final Map<Dial, Block> blocks = new ConcurrentHashMap<>();
+  private final Map<Link, Throttle> throttles = new ConcurrentHashMap<>();
   private final Set<Link> cut = ConcurrentHashMap.newKeySet();
   private final Map<Link, Duration> delays = new ConcurrentHashMap<>();
   private final Set<Closeable> open = ConcurrentHashMap.newKeySet();
@@ -67,18 +78,31 @@ final class Switchboard implements AutoCloseable {
     to.forEach(receiver -> delays.put(new Link(sender, receiver), delay));
   }
 
+  void block(Collection<String> callers, Collection<Integer> ports, Block how) {
+    callers.forEach(caller -> ports.forEach(port -> blocks.put(new Dial(caller, port), how)));
+  }
+
+  /// Has all that these nodes send to those share one thin link, until the network is healed.
+  void throttle(Collection<String> from, Collection<String> to, int bytesPerSecond) {
+    var shared = new Throttle(bytesPerSecond);
+    from.forEach(sender -> to.forEach(node -> throttles.put(new Link(sender, node), shared)));
+  }
+
   /// @param deliver whether held bytes arrive late, or are lost with their connections
   void heal(boolean deliver) {
     if (!deliver) {
       held.forEach(this::shut);
     }
     cut.clear();
+    blocks.clear();
     delays.clear();
+    throttles.clear();
   }
 
   @Override
   public void close() {
     cut.clear();
+    blocks.clear();
     open.forEach(this::shut);
   }
 
@@ -125,11 +149,15 @@ final class Switchboard implements AutoCloseable {
         for (int n = from.getInputStream().read(buffer);
             n >= 0;
             n = from.getInputStream().read(buffer)) {
-          while (!cut.isEmpty() && cut.contains(link(from))) {
+          while (isBlocked() || (!cut.isEmpty() && cut.contains(link(from)))) {
             held.add(to);
             Thread.sleep(POLL_MILLIS);
           }
           held.remove(to);
+          Throttle throttle = throttles.isEmpty() ? null : throttles.get(link(from));
+          if (throttle != null) {
+            throttle.pass(n);
+          }
           Duration delay = delays.isEmpty() ? null : delays.get(link(from));
           line.write(to.getOutputStream(), buffer, n, delay);
         }
@@ -139,6 +167,17 @@ final class Switchboard implements AutoCloseable {
       } finally {
         hangUp();
       }
+    }
+
+    private boolean isBlocked() throws IOException {
+      Block block =
+          blocks.isEmpty()
+              ? null
+              : blocks.get(new Dial(link(caller).from(), caller.getLocalPort()));
+      if (block == Block.RESET) {
+        throw new IOException("blocked");
+      }
+      return block != null;
     }
 
     /// Finding the caller reads `/proc`, so it waits until a cut makes it matter.

@@ -35,4 +35,32 @@ class SwitchboardTest {
       }
     }
   }
+
+  @Test
+  void aBlockEndsOnlyTheConnectionsThatItsCallerDialled() throws Exception {
+    int port = TestPorts.reserve();
+    try (var network = new Switchboard(() -> Map.of("a", ProcessHandle.current().pid()));
+        var server = new ServerSocket(port, 1, Switchboard.BEHIND)) {
+      network.relay("b", port, false);
+      try (var a = new Socket(Switchboard.FRONT, port);
+          Socket b = server.accept()) {
+        network.block(List.of("b"), List.of(port), Switchboard.Block.RESET);
+        b.getOutputStream().write(1);
+        assertThat(a.getInputStream().read()).isEqualTo(1);
+
+        network.block(List.of("a"), List.of(port), Switchboard.Block.RESET);
+        b.getOutputStream().write(2);
+        assertThat(a.getInputStream().read()).isEqualTo(-1);
+      }
+    }
+  }
+
+  @Test
+  void aThinLinkIsSharedAndSavesNoIdleTime() {
+    var link = new Throttle(1_000);
+    long now = System.nanoTime();
+    assertThat(link.reserve(500, now)).hasMillis(500);
+    assertThat(link.reserve(250, now)).hasMillis(750);
+    assertThat(link.reserve(250, now + 9_000_000_000L)).hasMillis(250);
+  }
 }

@@ -41,13 +41,21 @@ final class VolatileDisk {
   }
 
   /// Holds every write for this long.
-  void stall(Duration duration) throws IOException, InterruptedException {
-    Shell.run("fsfreeze", "--freeze", "" + data);
-    try {
+  void stall(Duration duration) throws Exception {
+    try (var _ = freeze()) {
       Thread.sleep(duration);
-    } finally {
-      Shell.run("fsfreeze", "--unfreeze", "" + data);
     }
+  }
+
+  /// Holds every write until the result is closed.
+  AutoCloseable freeze() throws IOException, InterruptedException {
+    Shell.run("fsfreeze", "--freeze", "" + data);
+    return () -> Shell.run("fsfreeze", "--unfreeze", "" + data);
+  }
+
+  /// Fails every write from now on, as ext4 does after an I/O error.
+  void fail() throws IOException, InterruptedException {
+    Shell.run("mount", "-o", "remount,abort", "" + data);
   }
 
   private void mount(Path file) throws IOException, InterruptedException {

@@ -146,6 +146,19 @@ final class Workload {
     Recorder.insist(() -> client.ask(Kind.ASK, questions.draw(seeds)));
   }
 
+  /// The same at one gateway, and within a time.
+  void demandProgress(String url, Duration limit) throws InterruptedException {
+    long start = System.nanoTime();
+    int batch = batches.getAndIncrement();
+    deliver(() -> recorder.send(url, batch));
+    Question question = questions.draw(seeds);
+    Recorder.insist(() -> recorder.ask(url, question));
+    Duration took = Duration.ofNanos(System.nanoTime() - start);
+    if (took.compareTo(limit) > 0) {
+      history.add(new Event.Stuck("a batch and a question at %s took %s".formatted(url, took)));
+    }
+  }
+
   private void loadBase() throws InterruptedException {
     Client client = recorder.new Client(seeds.split());
     Recorder.insist(() -> recorder.watch(urls.getFirst()));
