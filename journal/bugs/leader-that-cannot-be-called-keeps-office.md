@@ -16,8 +16,15 @@ The fix also missed three neighbours among seven log nodes that could not call t
 
 **The same mistake elsewhere.** [A gateway that could call nobody](gateway-that-can-call-nobody-stays-ready.md) went by heartbeats too.
 
-**What is left.** A leader that is cut off from under half of a role's nodes, or only from those that are not asked, stays. Those nodes count as dead. A leader also stays if its port for calls is blocked both ways while Raft's port works: it hears no reports, so it has no standard, and nothing is answered until the cut ends or it is stopped. `HandoverPolicyTest.aLeaderThatCanNeitherCallNorBeCalledHandsOver` shows that, and is expected to fail.
+**A leader that only Raft connected** still stayed. It heard no reports, so it had no standard. But a leader that keeps office has a majority in Raft, and that majority can elect another with its vote. So one whose pings reach no majority for four rounds now steps down without a standard.
+If the voters all cannot call each other, the cluster may well be working, so the wait between such handovers is the long one unless the leader reaches no node at all.
 
-**Cost.** Each voter makes up to about 30 small calls a second. Such a cut costs about 5 s and an election.
+**A leader that missed a few nodes** stayed too, and their data was moved as if they were dead. It now counts as slow once another voter has had more nodes for 10 s, which is longer than connections take to come back after a cut. That voter must not be slow itself, or a slow disk on one
+voter and a broken link on the others would make all of them slow. Without deputies every node is asked, and not eight of each role. With them, the leader's own link to a node does not matter.
+Relaying heartbeats through a follower lost again: the node would count as alive, but a log node could still neither follow the log nor be audited. `deadNodesAndASingleBrokenLinkMoveNoLead` asserted the old behaviour, and now covers links that break for up to 10 s.
 
-**Tests.** `HandoverPolicyTest.aLeaderThatCannotBeCalledHandsOver`, `aLeaderThatIsCutOffFromTheLogNodesHandsOverAndSaysWhy`, `aVoterThatCannotBeElectedIsNoStandardForTheLeadersLinks`, `LinkProbeTest` and `DeputiesGoneTest.aReplicaLeavesThreeLogNodesThatCannotFollowTheLeader`.
+**What is left.** If every voter misses some node, the leader's missed nodes count as dead. A leader that took over from a slow one within the last five minutes, and was not quick in office for 30 s, keeps a few missed nodes until that time is up.
+
+**Cost.** Each voter makes one small call a second to every node, or about 30 where there are deputies. A large cut costs about 5 s and an election, and a small one that lasts 14 s costs an election.
+
+**Tests.** `HandoverPolicyTest.aLeaderThatCannotBeCalledHandsOver`, `aLeaderThatIsCutOffFromTheLogNodesHandsOverAndSaysWhy`, `aVoterThatCannotBeElectedIsNoStandardForTheLeadersLinks`, `aLeaderThatCanNeitherCallNorBeCalledHandsOver`, `aLeaderThatKeepsMissingOneNodeHandsOverOnce`, `LinkProbeTest` and `DeputiesGoneTest.aReplicaLeavesThreeLogNodesThatCannotFollowTheLeader`.

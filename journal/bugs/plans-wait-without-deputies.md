@@ -12,8 +12,14 @@
 
 **The same mistake elsewhere.** Commits, new names and the calls at a start each waited in turn. They share the trust.
 
-**What is left.** Deputies that are cut off from the voters cost a gateway 20 s, and then the log nodes about as long, since each finds out only when it has work.
+**Deputies that were cut off from the voters** still cost 35 s: a gateway's 20 s, and then most of that again at the log nodes. Those found out only when they had work, since the deputies answered idle polls with "nothing new". A deputy now says that only if its own poll
+of the leader has ended within the last 3 s, and refuses otherwise. So all nodes' 20 s run at the same time.
 
-**Cost.** None while the deputies work.
+**Deputies that answered the leader but reached no node** were found by reading. The leader trusted any deputy that replied, even with no answers, so over 32 nodes behind such deputies were never called and counted as dead. It now keeps the time for each node, and not for each deputy.
 
-**Tests.** `DeputiesGoneTest` and `DeputyTrustTest`.
+**A paused deputy** could cost a batch with new names 8 s, which had been written into the promise of 3 s. The delay is that long because in a flood of names every deputy has a queue. Pings tell a queue from a pause, so a call to one node with a delay of over 1.5 s now pings the candidates,
+and moves on when its node is silent and another is not. That also covers a deputy's own call to a paused voter, and the caveat is gone.
+
+**Cost.** None while the deputies work. While over 32 nodes are dead, the leader tries to connect to each in every round. After 20 s without a leader, idle log nodes turn to the voters, as busy ones did.
+
+**Tests.** `DeputiesGoneTest`, `DeputyTrustTest`, `BroadcastTest.deputiesThatAnswerButReachNobodyHideNoNode` and `OrderedCallTest.aLongDelayIsNotWaitedOutAtAPausedNode`.

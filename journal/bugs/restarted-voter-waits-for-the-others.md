@@ -1,0 +1,16 @@
+# The catalog can stay down with nothing lost
+
+This was examined and left as it is. The [guarantees](../../docs/guarantees.md#what-is-survived-and-what-happens-beyond) state both limits.
+
+**Found by** a reading of the project's own records.
+
+| how it shows | why it stays |
+|---|---|
+| With three voters, one is down and another restarts. With five, two are down and a third restarts. | The restarted voter may be on an image of its volume, which nothing on that disk reveals. It and the absent voters are a majority, so they may be all that had the newest commit. Those that answer look the same either way, so no rule over the voters' reports is both safe and live. |
+| Most voters restart while three log nodes are dead. | Any three log nodes may hold the only marks of an acknowledged batch, and the voters' disks may all be old. The same two cases look alike. |
+| Every voter loses its `roster` while drained log nodes are off. | It does not show. The voters' checkpoints name the drains, and `DrainedFoundersIT` covers that. |
+
+**The option that lost,** not built. In the first case the voters could begin a new era and go by the commit marks, as they do when most have restarted. But the marks have [gaps](../../docs/catalog.md#old-disks) that today need most voters' disks to be old.
+One old disk would then be enough. An operator who knows that the disk is its own can already go on, by accepting the loss.
+
+**Tests.** `RecoveryRulesTest.aSilentVoterIsAwaitedAndThenFencedOut` and `theCheckOfOldDisksFailsWithoutAnyOnePartOfTheMarks`.
