@@ -22,7 +22,7 @@ damaged copy stayed until its replacement was installed.
 The leader keeps no record of why a move began, so a new leader decides alike.
 
 Always deleting a damaged copy first would be simpler. It is kept while there is room, because it is the only source for a repair by hand if
-the other two fail during the copy. Two damaged copies on full disks still need an operator.
+the other two fail during the copy. Two damaged copies on full disks [take turns](bugs/two-damaged-copies-wait-for-each-other.md).
 
 ## A wrong guess
 

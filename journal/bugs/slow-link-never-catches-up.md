@@ -12,7 +12,11 @@
 
 **Failed try.** The simulation's first thin link went on sending replies that had been given up, which no real link does, and the fix could not get through that backlog.
 
-**Also checked, and not changed.** A copy of a replica moves 2 MiB in each 5 s call, so it needs about 4 Mbit/s. A log node's repair moves whole blocks. Below those rates the node lacks its copy, which `status` shows.
+**The same mistake elsewhere.** A copy of a replica moved 2 MiB in each 5 s call, so it never ended below about 4 Mbit/s. Its chunks now start at 16 KiB, double while they come
+within a quarter of that time, and halve otherwise. A chunk that fails is asked for once more at the least size, so a copy outlasts a link that thins suddenly, and a paused source costs 10 s and not 5.
+`BadHardwareTest.aReplicaIsCopiedOverAThinLink` fails without that.
+
+**Also checked, and not changed.** A log node's repair moves whole blocks. One that cannot have them lacks those copies, which `status` shows, and they get another holder.
 
 **Cost.** After all of a replica's log nodes have been away for a while, its first few replies are small.
 

@@ -111,8 +111,7 @@ record Observation(
   }
 
   /// The groups whose folders a node may delete: those placed elsewhere that have all their copies
-  /// there, and unusable ones that are in the way of their replacement and have two copies
-  /// elsewhere.
+  /// there, and unusable ones that are in the way of their replacement.
   List<Integer> deletableGroups(String node) {
     return shard(node).stream()
         .flatMap(shard -> shard.folders().stream())
@@ -125,8 +124,19 @@ record Observation(
     return placement.keepers().contains(node)
         ? lacksRoom(node, group)
             && copy(node, group).isEmpty()
-            && copies(group).size() >= Layout.COPIES - 1
+            && (copies(group).size() >= Layout.COPIES - 1 || isFirstOfTwoStuck(node, group))
         : copies(group).size() == placement.holders().size();
+  }
+
+  /// Two damaged copies without room would wait for each other for ever. So one goes first, and the
+  /// other stays, to be mended if the only sound one fails meanwhile.
+  private boolean isFirstOfTwoStuck(String node, int group) {
+    List<String> stuck =
+        layout().placement(group).holders().stream()
+            .filter(holder -> lacksRoom(holder, group))
+            .sorted()
+            .toList();
+    return !copies(group).isEmpty() && stuck.size() > 1 && stuck.getFirst().equals(node);
   }
 
   boolean hasCaughtUp(String node, int group) {

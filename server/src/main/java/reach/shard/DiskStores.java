@@ -5,8 +5,10 @@ import java.nio.file.Path;
 import java.util.Optional;
 import reach.change.Change;
 import reach.sketch.Households;
+import reach.store.Donors;
 import reach.store.Store;
 import reach.store.engine.LsmStore;
+import reach.store.engine.Mender;
 import reach.store.migration.Conversion;
 
 /// The stores of a real node, in this release's format or in 0.3.0's.
@@ -28,6 +30,16 @@ public final class DiskStores implements StoreOpener {
   @Override
   public Optional<Conversion> conversion(Path folder, String identity) throws IOException {
     return Conversion.of(folder, identity);
+  }
+
+  @Override
+  public boolean mend(Path folder, String identity, Donors donors) throws IOException {
+    return Mender.mend(folder, identity, donors);
+  }
+
+  @Override
+  public Optional<byte[]> findFrame(Path folder, Donors.Wanted wanted) throws IOException {
+    return Mender.findFrame(folder, wanted);
   }
 
   /// Checks every byte of a store that no node has open, and changes nothing.

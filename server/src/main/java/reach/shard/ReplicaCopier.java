@@ -17,11 +17,17 @@ import reach.store.Store;
 
 /// Copies a replica from a [ReplicaSource], at a rate that leaves both nodes room for queries. An
 /// interrupted copy starts again.
+///
+/// A call is given up after a fixed time, however much of its reply has come. So chunks start
+/// small, grow while they come quickly, and shrink after one that is slow or fails.
 final class ReplicaCopier {
   private static final long BYTES_PER_MILLI = 80_000;
 
+  private static final int LEAST_CHUNK_BYTES = 16 << 10;
+
   private final Host host;
   private final StoreOpener opener;
+  private int chunkBytes = LEAST_CHUNK_BYTES;
 
   ReplicaCopier(Host host, StoreOpener opener) {
     this.host = host;
@@ -72,14 +78,39 @@ final class ReplicaCopier {
     Path target = folder.resolve(file.name());
     long offset = 0;
     do {
-      int length = (int) Math.min(ReplicaSource.CHUNK_BYTES, file.bytes() - offset);
-      Deadline pace = host.scheduler().after(Duration.ofMillis(length / BYTES_PER_MILLI));
-      var read = new ReplicaSource.Read(offer.lease(), index, offset, length);
-      host.disk().append(target, ask(source, ReplicaSource.READ, read, Timing.ATTEMPT_TIMEOUT));
-      offset += length;
+      long most = Math.min(chunkBytes, file.bytes() - offset);
+      Deadline pace = host.scheduler().after(Duration.ofMillis(most / BYTES_PER_MILLI));
+      byte[] chunk = readChunk(source, offer, index, offset);
+      host.disk().append(target, chunk);
+      offset += chunk.length;
       host.scheduler().pause(pace.remaining());
     } while (offset < file.bytes());
     host.disk().sync(target);
+  }
+
+  private byte[] readChunk(Member source, ReplicaSource.Offer offer, int index, long offset) {
+    int length = (int) Math.min(chunkBytes, offer.files().get(index).bytes() - offset);
+    var read = new ReplicaSource.Read(offer.lease(), index, offset, length);
+    Deadline quick = host.scheduler().after(Timing.ATTEMPT_TIMEOUT.dividedBy(4));
+    byte[] chunk;
+    try {
+      chunk = ask(source, ReplicaSource.READ, read, Timing.ATTEMPT_TIMEOUT);
+    } catch (Refusal refusal) {
+      if (length <= LEAST_CHUNK_BYTES) {
+        throw refusal;
+      }
+      chunkBytes = LEAST_CHUNK_BYTES;
+      return readChunk(source, offer, index, offset);
+    }
+    if (chunk.length != length) {
+      throw new Refusal(Reason.DAMAGED, "a file of a replica is shorter than its source said");
+    }
+    if (quick.passed()) {
+      chunkBytes = Math.max(LEAST_CHUNK_BYTES, length / 2);
+    } else if (length == chunkBytes) {
+      chunkBytes = Math.min(ReplicaSource.CHUNK_BYTES, 2 * length);
+    }
+    return chunk;
   }
 
   private void verify(Path folder, int group, long atLeast) throws IOException {

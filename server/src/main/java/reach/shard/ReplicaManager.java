@@ -39,6 +39,7 @@ import reach.runtime.Timing;
 /// | placed here | damaged, or behind the truncated log | it is retired, and its claims are voided |
 /// | placed here | back after its folder was away | it is opened again |
 /// | placed here | retired or absent | it is copied from a peer, or replayed if the log is whole |
+/// | placed here | damaged, with no whole copy to be had | it is mended, if that can be done |
 /// | placed here | retired, and in the way of its copy | it is deleted, if the controller allows |
 /// | placed elsewhere | on disk | it is deleted, if the controller allows |
 final class ReplicaManager {
@@ -56,6 +57,7 @@ final class ReplicaManager {
   private final ReplicaFolders folders;
   private final CleanMark cleanMark;
   private final ReplicaCopier copier;
+  private final Salvage salvage;
   private final Conversions conversions;
 
   /// The groups whose folder is not to be opened again.
@@ -87,8 +89,17 @@ final class ReplicaManager {
     folders = new ReplicaFolders(host.disk(), host.config().data());
     cleanMark = new CleanMark(node, boot, replicas, folders);
     copier = new ReplicaCopier(host, opener);
+    salvage = new Salvage(host, opener, folders);
     conversions = replicas.conversions();
     nextDiscard = host.scheduler().after(Duration.ZERO);
+  }
+
+  void serve() {
+    salvage.serve(
+        group ->
+            !starting
+                && replicas.find(group).isEmpty()
+                && conversions.state().claims().stream().noneMatch(c -> c.group() == group));
   }
 
   /// The groups that have a folder here.
@@ -182,7 +193,15 @@ final class ReplicaManager {
     if (present.containsKey(group) && withoutRoom.contains(group) && deletable.contains(group)) {
       makeRoom(group);
     }
-    node.diskHealth().watch(() -> rebuild(group));
+    try {
+      node.diskHealth().watch(() -> rebuild(group));
+    } catch (Refusal noCopy) {
+      Path folder = present.get(group);
+      if (folder == null || !salvage.mend(group, folder, peersOf(group))) {
+        throw noCopy;
+      }
+      unusableFolders.remove(group);
+    }
     return withoutRoom.contains(group) ? PERIOD : Duration.ZERO;
   }
 
@@ -348,11 +367,16 @@ final class ReplicaManager {
     return host.config().sharding().describe(group);
   }
 
+  private List<Member> peersOf(int group) {
+    Layout layout = manifest.layout();
+    var peers = new ArrayList<>(layout.named(layout.placement(group).holders()));
+    peers.remove(host.config().self());
+    return peers;
+  }
+
   /// Stages a copy from any other holder, and says whether there was room for it.
   private boolean copyFromPeer(int group, long atLeast) throws IOException {
-    Layout layout = manifest.layout();
-    var sources = new ArrayList<>(layout.named(layout.placement(group).holders()));
-    sources.remove(host.config().self());
+    List<Member> sources = peersOf(group);
     Collections.rotate(sources, (int) (host.scheduler().randomLong() & 0xFFFF));
     var refusal = new Refusal(Reason.UNAVAILABLE, "no other node holds group " + group);
     for (Member source : sources) {

@@ -83,6 +83,7 @@ public final class ShardNode implements AutoCloseable {
         new Loop(host.scheduler(), "scrub"), new Scrubber(host.scheduler(), node::scrubs)::turn);
     node.run(new Loop(host.scheduler(), "leases"), node::expireLeases);
     node.source.serve();
+    node.manager.serve();
     host.transport().serve(GroupCall.METHOD, node::query);
     Gauge.builder("reach.shard.lag", node, ShardNode::lag)
         .description("Snapshots by which this node's slowest replica is behind")

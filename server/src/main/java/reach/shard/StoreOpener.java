@@ -5,6 +5,7 @@ import static reach.base.Checks.invariant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import reach.store.Donors;
 import reach.store.Store;
 import reach.store.migration.Conversion;
 
@@ -17,6 +18,16 @@ public interface StoreOpener {
   /// Prepares an empty folder to open as an empty store at a snapshot, and syncs what it writes.
   default void create(Path folder, String identity, long snapshot) throws IOException {
     invariant(snapshot == 0, "this kind of store begins only at snapshot 0");
+  }
+
+  /// Mends a damaged store that is not open, and says whether it changed. It may refuse instead.
+  default boolean mend(Path folder, String identity, Donors donors) throws IOException {
+    return false;
+  }
+
+  /// As [Donors#find], in the folder of a store that may be damaged.
+  default Optional<byte[]> findFrame(Path folder, Donors.Wanted wanted) throws IOException {
+    return Optional.empty();
   }
 
   /// What must be done first, if an earlier release wrote the folder. Asking changes nothing.

@@ -84,22 +84,42 @@ class BadHardwareTest {
         cluster -> {
           cluster.clients.busy = false;
           cluster.network.thinLinks.put("n5", 25_000);
-          for (int batch = 0; batch < 2; batch++) {
-            int number = cluster.clients.nextBatch();
-            var rows = ByteBuffer.allocate(200_001).put(FakeStore.slice(number));
-            while (rows.hasRemaining()) {
-              rows.putInt(number);
-            }
-            cluster.onGateway(
-                gateway ->
-                    gateway.writer.append(
-                        BlockParts.of(new byte[][] {rows.array()}),
-                        ChangeRequest.PLAIN,
-                        gateway.process.after(Duration.ofSeconds(5))));
-          }
-          long newest = cluster.progress().snapshot();
-          cluster.await("truncation", () -> cluster.progress().truncated() >= newest);
+          storeLargeBatches(cluster);
         });
+  }
+
+  @Test
+  void aReplicaIsCopiedOverAThinLink() {
+    play(
+        new Shape(6, 3, 3, 3, 1, 1, 6),
+        cluster -> {
+          cluster.clients.busy = false;
+          storeLargeBatches(cluster);
+          SimNode far = cluster.node("n5");
+          far.replaceDisk(new Volume());
+          cluster.network.thinLinks.put("n5", 25_000);
+          far.start();
+          cluster.awaitHealthy();
+          assertThat(far.volume.usedBytes()).isGreaterThan(400_000);
+        });
+  }
+
+  private static void storeLargeBatches(Cluster cluster) {
+    for (int batch = 0; batch < 2; batch++) {
+      int number = cluster.clients.nextBatch();
+      var rows = ByteBuffer.allocate(200_001).put(FakeStore.slice(number));
+      while (rows.hasRemaining()) {
+        rows.putInt(number);
+      }
+      cluster.onGateway(
+          gateway ->
+              gateway.writer.append(
+                  BlockParts.of(new byte[][] {rows.array()}),
+                  ChangeRequest.PLAIN,
+                  gateway.process.after(Duration.ofSeconds(5))));
+    }
+    long newest = cluster.progress().snapshot();
+    cluster.await("truncation", () -> cluster.progress().truncated() >= newest);
   }
 
   private static List<String> holdersOf(Cluster cluster, long snapshot) {

@@ -144,6 +144,26 @@ class DiskSpaceTest {
   }
 
   @Test
+  void twoDamagedReplicasMakeRoomOneAfterTheOther() {
+    playTwoThirdsFull(
+        Shape.TIGHT,
+        cluster -> {
+          List<SimNode> damaged = cluster.holders(0).subList(0, 2);
+          damaged.forEach(SimNode::kill);
+          damaged.forEach(DiskSpaceTest::damageReplica);
+          damaged.forEach(SimNode::start);
+          cluster.await(
+              "the repairs",
+              () ->
+                  damaged.stream()
+                      .flatMap(node -> node.volume.files(SimNode.SHARDS).values().stream())
+                      .noneMatch(file -> file.corrupted));
+          cluster.awaitHealthy();
+          ingestAndAwaitTruncation(cluster);
+        });
+  }
+
+  @Test
   void aGroupLeavesANodeWhoseNewDiskIsTooSmall() {
     playTwoThirdsFull(
         ONE_SPARE,

@@ -37,6 +37,10 @@ final class IndexFormat {
 
   private static final int VERSION = 2;
 
+  interface RunOpener {
+    Run open(StoreFile file, Run.Summary summary) throws IOException;
+  }
+
   private IndexFormat() {}
 
   static byte[] write(Index index, String identity) {
@@ -107,6 +111,11 @@ final class IndexFormat {
   ///
   /// @param runs gets each run as it is opened. The caller must release them, even after a failure.
   static Index read(byte[] bytes, Path folder, String identity, List<Run> runs) throws IOException {
+    return read(bytes, folder, identity, runs, Run::open);
+  }
+
+  static Index read(byte[] bytes, Path folder, String identity, List<Run> runs, RunOpener opener)
+      throws IOException {
     var in = new WireReader(Checksum.unseal(bytes, "the index of " + identity));
     in.expectVersion("the index of " + identity, VERSION);
     String found = in.readText();
@@ -125,7 +134,8 @@ final class IndexFormat {
     long cleanThrough = in.readVarint();
     long flushedGeneration = in.readVarint();
     for (int left = in.readCount(1); left > 0; left--) {
-      runs.add(Run.open(new StoreFile(folder, StoreFile.Kind.RUN, in.readVarint()), readRun(in)));
+      runs.add(
+          opener.open(new StoreFile(folder, StoreFile.Kind.RUN, in.readVarint()), readRun(in)));
     }
     Index.SavedTables tables = null;
     if (in.readBoolean()) {

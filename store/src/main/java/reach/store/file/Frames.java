@@ -15,8 +15,8 @@ import reach.store.record.LittleEndian;
 ///
 /// Both checksums are [tied][StoreFile#checksum] to the file and to the frame's offset.
 public final class Frames implements Closeable {
-  private static final int HEADER = 8;
-  private static final int OVERHEAD = HEADER + 4;
+  static final int HEADER = 8;
+  static final int OVERHEAD = HEADER + 4;
 
   private final StoreFile file;
   private final InputStream in;

@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -37,6 +38,18 @@ public record StoreFile(Path folder, Kind kind, long salt) {
     }
   }
 
+  /// The file at a path, if it has the name of one.
+  public static Optional<StoreFile> at(Path path) {
+    String name = String.valueOf(path.getFileName());
+    return Arrays.stream(Kind.values())
+        .filter(kind -> name.matches("[0-9a-f]{16}\\" + kind.suffix))
+        .findAny()
+        .map(
+            kind ->
+                new StoreFile(
+                    path.resolveSibling(""), kind, HexFormat.fromHexDigitsToLong(name, 0, 16)));
+  }
+
   public Path path() {
     return folder.resolve(HexFormat.of().toHexDigits(salt) + kind.suffix);
   }
@@ -45,7 +58,12 @@ public record StoreFile(Path folder, Kind kind, long salt) {
   public int checksum(byte[] bytes, int from, int to, long place) {
     var crc = new CRC32C();
     crc.update(bytes, from, to - from);
-    return (int) crc.getValue() ^ (int) (((salt + place) * 0x9E3779B97F4A7C15L) >>> 32);
+    return (int) crc.getValue() ^ tie(place);
+  }
+
+  /// What a checksum at a place differs by from the plain CRC32C.
+  int tie(long place) {
+    return (int) (((salt + place) * 0x9E3779B97F4A7C15L) >>> 32);
   }
 
   /// Reads the file from an offset on. Refuses as `DAMAGED` if it is missing, or ends before that.

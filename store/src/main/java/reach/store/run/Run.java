@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import reach.base.Refusal;
 import reach.io.MemoryAdvice;
 import reach.store.file.Frames;
 import reach.store.file.StoreFile;
@@ -62,11 +63,23 @@ public final class Run {
     }
   }
 
+  /// A run that cannot be opened is given as one that may only be checked, and will fail that.
+  public static Run openEvenIfDamaged(StoreFile file, Summary summary) {
+    try {
+      return open(file, summary);
+    } catch (IOException | Refusal _) {
+      return new Run(file, summary, new long[] {summary.last});
+    }
+  }
+
   /// Maps it, unless it is mapped. Only before it is shared with other threads.
   @SuppressWarnings("MustBeClosedChecker") // The last holder closes it.
   public void map() throws IOException {
     if (arena != null) {
       return;
+    }
+    if (firsts.length != summary.pages) {
+      throw file.damaged("could not be opened");
     }
     try (var channel = FileChannel.open(file.path())) {
       Arena own = Arena.ofShared();

@@ -1,0 +1,26 @@
+# Three copies that were damaged in different places were all lost
+
+**Found by** a reading of the project's own limits. `DamagedCopiesIT` then showed it: one flipped bit in each of three replicas, each in another snapshot's frame, left the group refused for good.
+
+**Cause.** The only repair was to copy a whole, verified replica.
+
+**Fix.** A node that finds no whole copy mends its own (`Salvage`, `Mender`). [The manual](../../docs/replication.md#when-every-copy-is-damaged) lists what comes from where.
+
+- Nearly all of a large store is runs, and it has every pair twice. So a damaged partition of lists is sorted anew from the rows, or the other way round, with no other node.
+- A small store is mostly change log. Replicas number households in their order of arrival, so a snapshot's frame has the same content in each, whatever file it is in. The damaged frame's own
+  CRC32C says whether a peer's frame is the one that it had, and the peer's must pass its own check. Nothing is assumed about the two being alike.
+- The mended folder is opened and scrubbed like any other. A store with no damaged file is never called mended, so one that was given up for another reason stays so.
+
+**Options that lost.**
+
+- Taking each range of households from whichever copy can read it. That needs all three open at one snapshot, and a store with a damaged log or tables cannot be opened at all: its numbers have lost their fingerprints.
+- Parity in every file. It would cost every write, and help no file that exists.
+- Finding a flipped bit from the checksum. It would turn some larger damage into wrong data.
+
+**Still open.** A group is lost if each copy has damage of a kind that cannot be mended. Runs are not taken from other copies, since each merges at its own times and no two have the same.
+Fetching the missing pairs by fingerprint instead needs a reader on a damaged store, at a snapshot that the mending store's runs may be behind or ahead of.
+`MendingTest.damageToBothListsAndRowsIsMendedFromAnotherDamagedCopy` is expected to fail. A lost index cannot be mended either, as it alone says which runs count and in what order.
+
+**Cost.** While a node mends, it makes no other copy. Each damaged partition takes one scan of the other tree.
+
+**Tests.** `MendingTest` and `DamagedCopiesIT`.

@@ -1,0 +1,148 @@
+package reach.shard;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reach.base.Deadline;
+import reach.base.Refusal;
+import reach.cluster.Member;
+import reach.runtime.Host;
+import reach.runtime.Timing;
+import reach.runtime.Versioned;
+import reach.runtime.Workers;
+import reach.store.Donors;
+
+/// Mends a damaged replica from what is sound in it and in the group's other folders, when no node
+/// that answers has a whole one to copy.
+final class Salvage {
+  private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
+  private static final String LACKS = "shard.lacks";
+  private static final String FRAME = "shard.frame";
+
+  /// A try reads the whole replica, and is seldom worth repeating with the same peers.
+  private static final Duration REST = Duration.ofMinutes(10);
+
+  record Lacks(int group) {}
+
+  record Frame(int group, Donors.Wanted wanted) {}
+
+  private record Try(List<Member> peers, Deadline restsUntil) {}
+
+  private final Host host;
+  private final StoreOpener opener;
+  private final ReplicaFolders folders;
+
+  /// By group, the last try if it failed.
+  private final Map<Integer, Try> failed = new HashMap<>();
+
+  Salvage(Host host, StoreOpener opener, ReplicaFolders folders) {
+    this.host = host;
+    this.opener = opener;
+    this.folders = folders;
+  }
+
+  /// @param lacks whether this node has found that it has no whole replica of a group
+  void serve(IntPredicate lacks) {
+    var worker = new Workers(host.scheduler(), "shard-salvage", 1, 16);
+    host.transport()
+        .serve(
+            LACKS,
+            (request, _) ->
+                Versioned.write(lacks.test(Versioned.read(request, Lacks.class).group)));
+    host.transport()
+        .serve(
+            FRAME,
+            (request, deadline) ->
+                worker.call(() -> give(Versioned.read(request, Frame.class)), deadline));
+  }
+
+  /// No frame is empty, so an empty reply stands for none.
+  private byte[] give(Frame request) throws IOException {
+    Path folder = folders.current().get(request.group);
+    return folder == null
+        ? new byte[0]
+        : opener.findFrame(folder, request.wanted).orElse(new byte[0]);
+  }
+
+  /// Says whether the folder is worth opening again. For one thread.
+  ///
+  /// @param peers the group's other holders
+  boolean mend(int group, Path folder, List<Member> peers) throws IOException {
+    List<Member> lacking = new ArrayList<>();
+    for (Member peer : peers) {
+      try {
+        byte[] reply = ask(peer, LACKS, new Lacks(group), Timing.BRIEF_TIMEOUT);
+        if (!Versioned.read(reply, Boolean.class)) {
+          return false;
+        }
+        lacking.add(peer);
+      } catch (Refusal _) {
+        // It may never return, so mending goes on without it.
+      }
+    }
+    Try last = failed.get(group);
+    if (last != null && last.peers.containsAll(lacking) && !last.restsUntil.passed()) {
+      return false;
+    }
+    var donors = new Peers(group, List.copyOf(lacking), lacking.size() == peers.size());
+    String shards = host.config().sharding().describe(group);
+    try {
+      if (opener.mend(folder, ReplicaFolders.identity(host.config().clusterId(), group), donors)) {
+        LOG.warn("Mended the replica of {}, as no whole one was to be had", shards);
+        failed.remove(group);
+        return true;
+      }
+    } catch (Refusal unable) {
+      LOG.warn("The replica of {} cannot be mended: {}", shards, unable.detail());
+    }
+    failed.put(group, new Try(donors.answering, host.scheduler().after(REST)));
+    return false;
+  }
+
+  private byte[] ask(Member peer, String method, Object request, Duration timeout) {
+    Deadline deadline = host.scheduler().after(timeout);
+    var reply = host.transport().call(peer.rpc(), method, Versioned.write(request), deadline);
+    return host.scheduler().get(reply, deadline, peer.name());
+  }
+
+  private final class Peers implements Donors {
+    private final int group;
+    private final List<Member> answering;
+    private boolean allAnswered;
+
+    Peers(int group, List<Member> answering, boolean allAnswered) {
+      this.group = group;
+      this.answering = new ArrayList<>(answering);
+      this.allAnswered = allAnswered;
+    }
+
+    @Override
+    public Optional<byte[]> find(Wanted wanted) {
+      for (Member peer : List.copyOf(answering)) {
+        try {
+          byte[] content = ask(peer, FRAME, new Frame(group, wanted), Timing.LONG_TIMEOUT);
+          if (content.length == wanted.length()) {
+            return Optional.of(content);
+          }
+        } catch (Refusal _) {
+          answering.remove(peer);
+          allAnswered = false;
+        }
+      }
+      return Optional.empty();
+    }
+
+    @Override
+    public boolean allAreLost() {
+      return allAnswered;
+    }
+  }
+}

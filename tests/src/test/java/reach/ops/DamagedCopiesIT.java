@@ -1,0 +1,30 @@
+package reach.ops;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import reach.faults.TestPorts;
+
+class DamagedCopiesIT extends WithCluster {
+  @Test
+  void threeCopiesThatAreDamagedInDifferentPlacesAreCombined() throws Exception {
+    up("--nodes", 3, "--port", TestPorts.reserve(), "--shards", 1).succeeded();
+    for (String segment : List.of("a", "b", "c")) {
+      ingestOnce(segment);
+    }
+    long before = count("a", "b", "c");
+    awaitStored();
+    down();
+    for (int node = 0; node < 3; node++) {
+      Path log = replicas(node).getFirst();
+      byte[] bytes = Files.readAllBytes(log);
+      bytes[bytes.length * (2 * node + 1) / 6] ^= 1;
+      Files.write(log, bytes);
+    }
+    up().succeeded();
+    assertThat(count("a", "b", "c")).isEqualTo(before).isPositive();
+  }
+}
