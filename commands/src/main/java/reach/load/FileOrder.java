@@ -20,7 +20,14 @@ final class FileOrder {
   private static final Pattern WORD = Pattern.compile("\\p{Alnum}*\\P{Alnum}?");
 
   private static final Pattern NUMBER = Pattern.compile("\\d+");
-  private static final Pattern STAMP = Pattern.compile("\\D*(19|20)\\d\\d[01]\\d[0-3]\\d.*");
+  private static final Pattern STAMP =
+      Pattern.compile("\\D*(19|20)\\d\\d[01]\\d[0-3]\\d(?!\\D+\\d\\D*$).*");
+
+  /// A number of seconds and its point, after which `5` is more than `25`. A date has no fraction.
+  private static final Pattern BEFORE_FRACTION =
+      Pattern.compile(
+          "(?!.*(?<!\\d)(19|20)\\d\\d[-_]?\\d\\d[-_]?\\d\\d.$).*(\\d{6}|\\d[:_.-]\\d\\d)[.,]");
+
   private static final Pattern COUNTER = Pattern.compile("\\D*(0|[1-9]\\d{0,4})\\P{Alnum}?");
   private static final int SORTED_DIGITS = 20;
 
@@ -47,12 +54,13 @@ final class FileOrder {
     }
     Map<String, List<Named>> byWord =
         files.stream().collect(groupingBy(file -> file.words.get(depth)));
-    for (String word : inOrder(byWord)) {
+    String before = String.join("", files.getFirst().words.subList(0, depth));
+    for (String word : inOrder(byWord, BEFORE_FRACTION.matcher(before).matches())) {
       addInOrder(byWord.getOrDefault(word, List.of()), depth + 1, ordered);
     }
   }
 
-  private static List<String> inOrder(Map<String, List<Named>> byWord) {
+  private static List<String> inOrder(Map<String, List<Named>> byWord, boolean mayBeFractions) {
     List<String> byText = byWord.keySet().stream().sorted().toList();
     List<String> numbered = byText.stream().filter(NUMBER.asPredicate()).toList();
     if (numbered.stream().map(FileOrder::width).distinct().count() <= 1
@@ -60,7 +68,7 @@ final class FileOrder {
       return byText;
     }
     List<String> byValue = byText.stream().sorted(Comparator.comparing(FileOrder::padded)).toList();
-    if (numbered.stream().allMatch(COUNTER.asMatchPredicate())) {
+    if (!mayBeFractions && numbered.stream().allMatch(COUNTER.asMatchPredicate())) {
       return byValue;
     }
     for (int at = 0; at < byText.size(); at++) {

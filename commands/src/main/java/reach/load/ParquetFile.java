@@ -2,6 +2,7 @@ package reach.load;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -12,8 +13,11 @@ import java.util.List;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
+import reach.base.Json;
+import tools.jackson.core.json.JsonReadFeature;
 
 /// One Parquet file in an input, which may hold several that were joined end to end.
 ///
@@ -43,6 +47,24 @@ record ParquetFile(Ranges bytes, long start, long footerStart, FileMetaData foot
   /// The row groups that have rows. The others' offsets and counts mean nothing.
   List<RowGroup> groups() {
     return footer.row_groups.stream().filter(group -> group.num_rows != 0).toList();
+  }
+
+  /// The columns that fastparquet notes it has partitioned by. Other writers note none.
+  List<String> partitionColumns() {
+    for (KeyValue note : requireNonNullElse(footer.key_value_metadata, List.<KeyValue>of())) {
+      if (note.key.equals("pandas") && String.valueOf(note.value).contains("partition_columns")) {
+        // Python writes NaN, which is not JSON.
+        return Json.MAPPER
+            .reader()
+            .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .readTree(note.value)
+            .path("partition_columns")
+            .valueStream()
+            .map(column -> column.path("name").asString(""))
+            .toList();
+      }
+    }
+    return List.of();
   }
 
   long rows() throws IOException {

@@ -21,6 +21,7 @@ final class ParquetRows {
   private ParquetRows(ParquetFile file, Schema schema) {
     this.file = file;
     fields = ParquetField.allIn(file.footer().schema);
+    schema.partitionedBy(file.partitionColumns());
     columns = schema.require(fields.stream().map(ParquetField::name).toList());
     options = schema.options();
   }

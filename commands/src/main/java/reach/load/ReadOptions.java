@@ -105,6 +105,11 @@ public final class ReadOptions {
       description = "Take IDs as written, even ones such as 1234.0, NULL or [a].")
   boolean verbatimIds;
 
+  @Option(
+      names = "--partition-subfolders",
+      description = "The folders below a partition such as segment=cars/ are no part of its value.")
+  boolean partitionSubfolders;
+
   @Option(names = "--ignore-statistics", description = IGNORE_STATISTICS)
   boolean ignoreStatistics;
 

@@ -1,8 +1,5 @@
 package reach.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.net.URLDecoder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,40 +22,35 @@ final class Schema {
       Pattern.compile(
           "(?i)(\\.snappy|\\.gz|\\.zstd)?(" + Folder.FORMAT + ")?(" + Folder.PACKING + ")?$");
 
-  /// fastparquet names its files like this, and does not escape a `/` in a partition's value.
-  private static final Pattern UNESCAPED =
-      Pattern.compile(
-          "(?<![^/])([^/=]+)=([^/]*(?:/[^/=]+)+)(?=/(?:[^/]+=.*/)?part\\.\\d+\\.parquet$)");
-
   private final ReadOptions options;
   private final String householdName;
 
   /// The columns that have one value for the whole input, as in Hive's `segment=cars/`.
   private final Map<String, String> constants = new LinkedHashMap<>();
 
-  /// The partitions whose values may go on in the folders below, with those longer values.
-  private final Map<String, String> doubtful = new LinkedHashMap<>();
+  private final Partitions partitions;
+
+  /// The columns that the input says it was partitioned by.
+  private List<String> partitionedBy = List.of();
 
   Schema(Input input, ReadOptions options) {
     this.options = options;
     householdName = plain(options.householdColumn == null ? "household" : options.householdColumn);
     Path path = input instanceof Input.Stored stored ? stored.path() : null;
-    if (path != null && path.getParent() != null) {
-      path.getParent().forEach(folder -> addPartition(folder.toString()));
-      UNESCAPED
-          .matcher(path.toString())
-          .results()
-          .forEach(partition -> doubtful.put(partition.group(1), partition.group(2)));
-    }
+    partitions = new Partitions(path);
+    constants.putAll(partitions.values());
     if (options.namesSegment()) {
       constants.keySet().removeIf(name -> !segments(List.of(name)).isEmpty());
-      doubtful.remove("segment");
       constants.put("segment", options.segment != null ? options.segment : stem(path));
     }
   }
 
   ReadOptions options() {
     return options;
+  }
+
+  void partitionedBy(List<String> columns) {
+    partitionedBy = columns;
   }
 
   /// Empty unless the names give an ID, and they or the constants the other. Refuses names that
@@ -82,13 +74,9 @@ final class Schema {
       throw new BadInput("one column cannot hold both the segment and the household");
     }
     for (int id : List.of(segment, household)) {
-      if (id >= names.size() && doubtful.containsKey(all.get(id))) {
-        throw new BadInput(
-            "its %s could be %s or %s; write a / in a partition as %%2F, as pyarrow does, or give the segment with --segment"
-                .formatted(
-                    all.get(id),
-                    BadInput.quote(constants.getOrDefault(all.get(id), "")),
-                    BadInput.quote(doubtful.getOrDefault(all.get(id), ""))));
+      boolean given = id == segment && options.namesSegment();
+      if (id >= names.size() && !given && !options.partitionSubfolders) {
+        partitions.requireWhole(all.get(id), partitionedBy);
       }
     }
     if (options.namesSegment() && segment < names.size()) {
@@ -177,20 +165,6 @@ final class Schema {
               .formatted(BadInput.quote(stored), BadInput.quote(options.opColumn)));
     }
     return only(found, all, "op");
-  }
-
-  private void addPartition(String folder) {
-    int equals = folder.indexOf('=');
-    if (equals > 0) {
-      constants.put(folder.substring(0, equals), unescaped(folder.substring(equals + 1)));
-    }
-  }
-
-  /// Writers escape a partition's value as in a URL, but leave `+` as it is. They also escape `%`,
-  /// so a folder with a bare one was named by hand.
-  private static String unescaped(String value) {
-    return URLDecoder.decode(
-        value.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
   }
 
   private static String stem(@Nullable Path path) {

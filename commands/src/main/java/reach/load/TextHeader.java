@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -132,7 +133,41 @@ record TextHeader(
               .min(Comparator.comparingInt(TextHeader::line));
       found.ifPresent(this::refuseRow);
       found.ifPresent(this::refuseRowsAbove);
-      return found.orElseGet(this::withoutHeader);
+      return splitAsItsRows(found.orElseGet(this::withoutHeader));
+    }
+
+    /// A first line of one cell shows no delimiter, but the rows below it may have one. An ID such
+    /// as `auth0|17` is likelier than a header that names only some columns.
+    private TextHeader splitAsItsRows(TextHeader header) {
+      if (header.names.size() > 1 || !header.columns.isStored(header.columns.household())) {
+        return header;
+      }
+      for (char delimiter : delimiters.subList(1, delimiters.size())) {
+        List<CsvRecord> split =
+            rows(delimiter).stream()
+                .filter(row -> row.getStartingLineNumber() > header.line && row.getFieldCount() > 1)
+                .toList();
+        if (split.isEmpty() || split.size() * 2 < header.sample.size()) {
+          continue;
+        }
+        if (header.line > 0 && split.stream().allMatch(Search::hasOneCell)) {
+          return written(delimiter).orElse(header);
+        }
+        if (header.line == 0
+            || delimiter != '|'
+            || split.stream().allMatch(row -> DATE_OR_PHRASE.matcher(row.getField(1)).matches())) {
+          sink.atLine(split.getFirst().getStartingLineNumber());
+          throw new BadInput(
+              ("%s has more columns than the first line; name them all in a header, or pass"
+                      + " --delimiter , if each line is one ID")
+                  .formatted(BadInput.quote(split.getFirst().getFields())));
+        }
+      }
+      return header;
+    }
+
+    private static boolean hasOneCell(CsvRecord row) {
+      return isBlank(row.getFields().subList(1, row.getFieldCount()));
     }
 
     private Optional<TextHeader> written(char delimiter) {
@@ -276,15 +311,17 @@ record TextHeader(
               .formatted(BadInput.quote(first), schema.wanted()));
     }
 
-    /// Whether the first line is a word and those below it are not, as with a header.
+    /// Whether the first line is a word or a title, and those below it are not.
     private static boolean standsOut(List<CsvRecord> rows) {
-      return rows.size() > 1
-          && isWords(rows.getFirst())
-          && rows.stream().skip(1).filter(Search::isWords).count() * 2 < rows.size() - 1;
+      return standsOut(rows, RowLikeness::isWords)
+          || standsOut(rows, cell -> TITLE.matcher(Ids.unpadded(cell)).matches());
     }
 
-    private static boolean isWords(CsvRecord row) {
-      return RowLikeness.isWords(row.getField(0));
+    private static boolean standsOut(List<CsvRecord> rows, Predicate<String> kind) {
+      List<String> cells = rows.stream().map(row -> row.getField(0)).toList();
+      return cells.size() > 1
+          && kind.test(cells.getFirst())
+          && cells.stream().skip(1).filter(kind).count() * 2 < cells.size() - 1;
     }
 
     private TextHeader supplied(List<String> names) {

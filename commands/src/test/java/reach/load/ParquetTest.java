@@ -324,6 +324,20 @@ class ParquetTest {
   }
 
   @Test
+  void partitionThatFastparquetDidNotDeclareMayBePartOfAnId() throws Exception {
+    String note = ", KV_METADATA {pandas: '{\"x\": NaN, \"partition_columns\": [%s]}'}";
+    String segment = "{\"name\": \"segment\"}";
+    Path file = Files.createDirectories(folder.resolve("segment=demo/age=25")).resolve("p.parquet");
+    Files.move(write("SELECT 1 AS household", note.formatted(segment)), file);
+    assertThat(Loaded.files(folder).refusal()).contains("demo/age=25");
+
+    Files.delete(file);
+    String both = note.formatted(segment + ", {\"name\": \"age\"}");
+    Files.move(write("SELECT 1 AS household", both), file);
+    assertThat(Loaded.files(folder).saved()).containsExactly("demo>1");
+  }
+
+  @Test
   void partitionsSupplyTheirColumn() throws Exception {
     String query = "FROM (VALUES ('a/b c+', 1, 5), ('d', 2, 6)) t(segment, household, day)";
     Path table = write(query, ", PARTITION_BY (day, segment), OVERWRITE");

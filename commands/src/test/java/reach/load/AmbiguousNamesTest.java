@@ -1,0 +1,87 @@
+package reach.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Paths and first lines that could be read in two ways.
+class AmbiguousNamesTest {
+  @TempDir Path folder;
+
+  private void write(String path) throws IOException {
+    Files.writeString(
+        Files.createDirectories(folder.resolve(path)).resolve("x.csv"), "household\nh1\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"auto/1", "7101", "2027", "auto/day=1", "2027-01-07/auto"})
+  void foldersBelowAPartitionMayBeMoreOfItsValue(String below) throws IOException {
+    write("segment=acme/" + below);
+    assertThat(Loaded.files(folder).refusal()).contains("could be \"acme\" or \"acme/");
+    assertThat(Loaded.file(folder, "--partition-subfolders").saved()).containsExactly("acme>h1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"day=1/more", "2027-01-07", "20270107", "2027/01/07/13", "HIVE_UNION_SUBDIR_1"})
+  void daysAndOtherPartitionsAreNot(String below) throws IOException {
+    write("source=a/exports/segment=acme/" + below);
+    assertThat(Loaded.files(folder).saved()).containsExactly("acme>h1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Opt-outs 2027-01-07\nhh_id;date\nh1;2027-01-07\nh2;2027-01-07\n",
+        "# exported 2027-01-07\nh1|2027-01-07\nh2|2027-01-07\n",
+        "# exported 2027-01-07\nh1\nh2\n",
+        "v2\nh1|a1\nh2|a2\n",
+        "household\nh1;7\nh2;8\n",
+        "household\nh1|2027-01-07\nh2|2027-01-07\n"
+      })
+  void aRowOrATitleIsNotTakenForAHousehold(String text) {
+    assertThat(Loaded.text(text, "--segment=a").refusal())
+        .containsAnyOf("--columns", "--delimiter");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "h1;,--trim,h1",
+    "h1|,--trim,h1",
+    "auth0|1,--trim,auth0|1",
+    "h1;7,'--delimiter=,',h1;7"
+  })
+  void oneColumnKeepsItsIds(String row, String option, String id) {
+    assertThat(Loaded.text("household\n" + row + "\n", "--segment=a", option).saved())
+        .containsExactly("a>" + id);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "c-1799353538.25.csv,c-1799353538.5.csv",
+    "2027-01-07T10:30:05.25.csv,2027-01-07T10:30:05.5.csv",
+    "20270107T9.csv,20270107T10.csv"
+  })
+  void aFractionOrAnUnpaddedHourHasTwoOrders(Path first, Path second) {
+    assertThatThrownBy(() -> FileOrder.of(List.of(first, second))).hasMessageContaining("as text");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "e.2027-01-07.9.csv,e.2027-01-07.10.csv",
+    "20270107.9.csv,20270107.10.csv",
+    "v1.9.csv,v1.10.csv",
+    "c-1799353538.250.csv,c-1799353538.500.csv"
+  })
+  void aCounterAfterADateOrAVersionHasOne(Path first, Path second) {
+    assertThat(FileOrder.of(List.of(second, first))).containsExactly(first, second);
+  }
+}

@@ -1,0 +1,15 @@
+# A partition's value was cut at an unescaped slash
+
+**Found by** an independent test of the loader.
+
+**How it showed.** `segment=acme/auto/1/` from pyarrow 9, and `segment=demo/age=25-34/` from fastparquet, loaded as `acme` and `demo`. `--replace` then overwrote those segments, and exited with 0.
+
+**Cause.** [The first fix](folder-misread-by-its-names.md) went by fastparquet's file names, and took every folder with `=` for a partition.
+
+**Fix.** `Partitions` doubts any plain folder below an ID's partition, apart from a date or Hive's own subfolder. Where a file's footer lists its partition columns, any other folder is doubted. Joining the folders would load fastparquet's files, but merge nothing rightly for those who keep subfolders.
+
+**What is left.** An ID with both `/` and `=`, from a writer that neither escapes nor lists its partitions, is the same input as a second partition.
+
+**Cost.** Those who keep other subfolders below a partition need `--partition-subfolders`.
+
+**Tests.** `AmbiguousNamesTest`, and `ParquetTest.partitionThatFastparquetDidNotDeclareMayBePartOfAnId`.
