@@ -13,3 +13,5 @@
 **Cost.** One more read of the catalog.
 
 **Test.** `SuccessionTest.aClusterThatIsRolledBackHasTheNewestBackupThoughItsSnapshotsAreLower`.
+
+**What that fix caused.** An independent test of backups rolled a cluster back to 100 of its 100,100 pairs. Its next backup became the newest, and the prune deleted the real one. Only an empty cluster had been refused. The backups from before a roll-back now count as [another cluster's](empty-cluster-backed-up-over-real-backups.md): under a tenth of their pairs is refused, and the last is kept while it is larger. `SuccessionTest.theLastBackupFromBeforeARollBackOutlivesPrunesWhileItIsLarger` shows it.

@@ -50,7 +50,7 @@ public final class PruneCommand implements Runnable {
         spec.commandLine()
             .getOut()
             .printf(
-                "Snapshot %d is kept too, as it is another cluster's last backup and has more pairs than the newest."
+                "Snapshot %d is kept too, as it has more pairs than the newest, and is another cluster's last backup or the last before a roll-back."
                     + " Restore it with --snapshot, or give it up with `reach backup --take-over`.%n",
                 snapshot);
       }

@@ -145,7 +145,7 @@ final class ClusterBackup {
             names,
             saved,
             end.formerClusters(),
-            takeOver ? List.of() : end.unreplaced(pairs, restoredFrom),
+            takeOver ? List.of() : end.unreplaced(pairs, restoredFrom, abandoned),
             new DigestCases(cases));
     if (!takeOver) {
       end.requireNotSuperseded();

@@ -55,22 +55,28 @@ public final class Succession {
   /// so each stays until the cluster has as many pairs, or has been restored from it.
   ///
   /// @param restoredFrom the [Backup#id] that the cluster was restored from, or empty
-  public List<String> unreplaced(long pairs, String restoredFrom) {
+  /// @param abandoned from [#abandonedSeries], whose backups count as another cluster's
+  public List<String> unreplaced(long pairs, String restoredFrom, long abandoned) {
     List<ListName> candidates = new ArrayList<>();
     for (ListName list : lists.reversed()) {
       Optional<Backup> backup = readIfPossible(list);
       if (backup.isPresent()) {
         candidates.addAll(backup.get().unreplacedAmong(lists));
-        candidates.add(list);
+        if (!isOwn(list, abandoned)) {
+          candidates.add(list);
+        }
         break;
       }
     }
     return candidates.stream()
-        .filter(list -> !list.cluster().equals(cluster))
         .filter(list -> !Backup.isOf(restoredFrom, list.cluster()))
         .filter(list -> readIfPossible(list).map(other -> other.pairs() > pairs).orElse(true))
         .map(ListName::path)
         .toList();
+  }
+
+  private boolean isOwn(ListName list, long abandoned) {
+    return list.cluster().equals(cluster) && list.series() != abandoned;
   }
 
   /// The newest backup's series if the cluster has been rolled back to before that backup, or 0.
@@ -97,13 +103,11 @@ public final class Succession {
   /// whose size cannot be read.
   ///
   /// @param restoredFrom the [Backup#id] that the cluster was restored from, or empty
-  /// @param abandoned from [#abandonedSeries], whose backups an empty cluster may not hide either
+  /// @param abandoned from [#abandonedSeries], whose backups count as another cluster's
   public void requireFilled(long pairs, String restoredFrom, long abandoned) {
     for (ListName list : lists.reversed()) {
       boolean own =
-          list.cluster().equals(cluster)
-              ? pairs > 0 || list.series() != abandoned
-              : pairs > 0 && Backup.isOf(restoredFrom, list.cluster());
+          isOwn(list, abandoned) || (pairs > 0 && Backup.isOf(restoredFrom, list.cluster()));
       long held;
       try {
         held = archive.readEither(list).pairs();

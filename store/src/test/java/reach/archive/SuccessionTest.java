@@ -32,6 +32,7 @@ class SuccessionTest {
     Generation generation = Generation.join(archive);
     var writer = new ChunkWriter(archive, generation, List.of());
     Chunk store = new SavedStore(cluster, List.of()).save(writer);
+    long abandoned = new Succession(archive, cluster).abandonedSeries(snapshot);
     return archive.finish(
         new Backup(
             Backup.FORMAT,
@@ -42,10 +43,10 @@ class SuccessionTest {
             List.of(),
             List.of(new Backup.Group("n0", store, pairs, 0, List.of())),
             new Succession(archive, cluster).formerClusters(),
-            new Succession(archive, cluster).unreplaced(pairs, restoredFrom),
+            new Succession(archive, cluster).unreplaced(pairs, restoredFrom, abandoned),
             DigestCases.NONE),
         generation,
-        new Succession(archive, cluster).abandonedSeries(snapshot));
+        abandoned);
   }
 
   private void requireFilled(String cluster, long pairs) {
@@ -136,10 +137,20 @@ class SuccessionTest {
     var rolledBack = new Succession(archive, "a");
     assertThatThrownBy(() -> rolledBack.requireFilled(0, "", rolledBack.abandonedSeries(0)))
         .hasMessageContaining("cluster is empty");
-    backUp("a", 3, 10);
-    backUp("a", 4, 10);
+    assertThatThrownBy(() -> rolledBack.requireFilled(99, "", rolledBack.abandonedSeries(3)))
+        .hasMessageContaining("has 1,000 pairs");
+    backUp("a", 3, 100);
+    backUp("a", 4, 1_000);
     assertThat(erasuresAfter(first, false)).containsExactly(4L, 3L, 21L);
     assertThat(new Pruning(archive).run(2).kept()).containsExactly(3L, 4L);
+  }
+
+  @Test
+  void theLastBackupFromBeforeARollBackOutlivesPrunesWhileItIsLarger() {
+    backUp("a", 21, 1_000);
+    backUp("a", 3, 500);
+    backUp("a", 30, 600);
+    assertThat(new Pruning(archive).run(1).kept()).containsExactly(21L, 30L);
   }
 
   private List<Long> erasuresAfter(ListName restored, boolean skipUnreadable) {
