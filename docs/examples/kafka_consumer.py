@@ -47,8 +47,7 @@ class Copier:
         self.mark = reach.mark()
 
     def take_over(self, _consumer, _partitions):
-        """Bars any batch that the partitions' last owner still has on its way."""
-        self.mark = self.reach.begin()
+        self.mark = self.reach.mark()
 
     def marks(self, messages):
         """A consumer that has lost its partitions must not renew its fence. Its commit fails."""
@@ -113,9 +112,10 @@ def digest_length(row):
 
 
 def cases_of(rows):
-    """Both cases, first the one that most of the digests have."""
-    digests = [household for _, household, _ in rows if DIGEST.fullmatch(household)]
-    return sorted([str.lower, str.upper], key=lambda case: sum(case(each) != each for each in digests))
+    """Both cases, first the one that most of the digests' letters have."""
+    digests = "".join(household for _, household, _ in rows if DIGEST.fullmatch(household))
+    lower, upper = (sum(map(digests.count, letters)) for letters in ("abcdef", "ABCDEF"))
+    return [str.upper, str.lower] if upper > lower else [str.lower, str.upper]
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ import collections
 import csv
 import http.client
 import io
+import itertools
 import json
 import pathlib
 import random
@@ -27,7 +28,6 @@ class Reach:
     def __init__(self, urls, token):
         self.urls = collections.deque(random.sample(urls, len(urls)))
         self.token = token
-        self.began = None
 
     @classmethod
     def in_folder(cls, path):
@@ -40,11 +40,6 @@ class Reach:
         """The cluster's count of changes, by which a fence says when a change was sent."""
         return self.call("/v1/fence", None, {}, timeout=10)["mark"]
 
-    def begin(self):
-        """Lets this client's changes bar all that were sent until now, and have yet to arrive."""
-        self.began = self.mark()
-        return self.began
-
     def ingest(self, rows, marks=None):
         """Saves (segment, household, op) rows, whole or not at all, and returns their snapshot.
 
@@ -54,18 +49,13 @@ class Reach:
         csv.writer(body).writerows([("segment", "household", "op"), *rows])
         # Every attempt has the same key, so the batch takes effect once.
         headers = {"Content-Type": "text/csv", "Idempotency-Key": str(uuid.uuid4())}
-        for overtaken, seen in enumerate(marks or iter(self.mark, None)):
-            began = seen if self.began is None else min(self.began, seen)
+        began = self.mark()
+        for overtaken, seen in enumerate(marks or itertools.chain([began], iter(self.mark, None))):
             # The fence keeps a copy that is held up on its way from undoing a later change.
-            headers["Reach-Fence"] = f"seen={seen}, began={began}, overtaken={overtaken}"
-            self.began = seen  # If this batch is given up on, the next one bars it.
+            headers["Reach-Fence"] = f"seen={seen}, began={min(began, seen)}, overtaken={overtaken}"
             try:
-                snapshot = self.post("/v1/batches", body.getvalue(), headers)["snapshot"]
-                self.began = began
-                return snapshot
+                return self.post("/v1/batches", body.getvalue(), headers)["snapshot"]
             except Refused as refusal:
-                if refusal.status not in (401, 403):
-                    self.began = began
                 if refusal.status != 412:
                     raise
 

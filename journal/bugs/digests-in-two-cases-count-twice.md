@@ -16,19 +16,17 @@ is the remedy in a cluster of upper case. A backup carries the cases to its rest
 households that were erased in upper case. One case for all lengths would refuse lower-case email digests beside Apple's upper-case device IDs, which cannot collide.
 
 **A failed try.** At first, letters of both cases were a third case that could be settled. An independent test of the fix sent one such digest to a new cluster, which then refused
-every good one for good, and the Kafka consumer stopped. Such a digest settles nothing (`DigestCaseTest.aDigestWithLettersOfBothCasesSettlesNothing`). Refusing it outright would stop
-feeds that earlier releases took, and leave the consumer to drop it or to guess the cluster's case. So one that comes before its length has a case is stored as written, and is
-another household than its folded form (`anEarlyDigestInMixedCaseIsNotCountedApart`, expected to fail).
+every good one for good, and the Kafka consumer stopped. Such a digest settles nothing (`DigestCaseTest.aDigestWithLettersOfBothCasesSettlesNothing`). It was then stored as written
+if it came first, and counted apart from its folded form. Folding it needs a case that is not yet known, so it is refused, with the remedy, unless it is meant as written (`anEarlyDigestInMixedCaseIsNotCountedApart`). The consumer folds it.
 
-**Open.** Only fingerprints are stored, and they do not show a case. So digests from an earlier release or its backups, or sent with `verbatim_ids` settle nothing, and the
+**Open.** Only fingerprints are stored, and they do not show a case. So digests from an earlier release or its backups settle nothing, and the
 first checked batch after them does. Households that are already stored in both cases count twice until one is removed.
 
 **Cost.** One more command in the catalog for a gateway's first batch of each length. An erased digest takes two fingerprints. Two feeds of one length in different cases
-need `verbatim_ids`. The manifest's checkpoint and a backup's list each have one more field.
+need `verbatim_ids`, and so does a feed in mixed case that earlier releases took. The manifest's checkpoint and a backup's list each have one more field.
 
-**Tests.** `DigestCaseTest`, `DigestCaseIT`, `ErasuresTest.aDigestIsErasedInBothCasesUnlessItIsMeantAsWritten` and `WaivedRulesTest`. Expected to fail:
-`DigestCaseTest.digestsThatWereStoredUncheckedSettleTheCaseToo`.
+**Tests.** `DigestCaseTest`, `DigestCaseIT`, `ErasuresTest.aDigestIsErasedInBothCasesUnlessItIsMeantAsWritten` and `WaivedRulesTest`.
 
-**Failed try.** An independent test of the fix found that a batch refused for a reused key settled the case for good. The case is settled after the gateway's own checks, and only if the catalog
-judges the request acceptable (`DigestCaseTest.aBatchThatTheCatalogRefusesSettlesNothing`). Settling after the commit was dropped, as two first batches in different cases could both be saved.
-So a batch that passes every check and then fails to commit still settles it, and so does one for a load that is later abandoned.
+**Failed try.** An independent test of the fix found that a batch refused for a reused key settled the case for good. Settling it later, just before the commit, still left
+a batch that then failed, and a load that was abandoned. So the cases travel in the commit, and the catalog judges and settles them with the batch (`CaseTable`). A load keeps its own until it commits. A batch with
+`verbatim_ids` settles a case too, and is never refused.

@@ -13,14 +13,14 @@ A request waited in the kernel, and its time began when the gateway read it. A k
 are written without it. `Administration` asks before each command. This needs nothing of the client, but a proxy defeats it, and so does a pause after the check.
 
 **The fence.** Nothing shows whether a sender has gone, so the catalog refuses a change that arrives after one that it could undo, with 412. A sender that is still there
-reads a new mark and sends it again. `FenceTable` has the rules, and holds seven numbers however many senders there are. It also bars a copy that outlives its key.
+reads a new mark and sends it again. `FenceTable` has the rules. It also bars a copy that outlives its key.
 
 | design | why not |
 |---|---|
 | A sender's name and a sequence number | Two runs of a command share no name. With a default name, commands that run side by side would shut each other out. |
 | The client withdraws what it gives up on | A killed client cannot, nor one that gave up because it reaches nobody. |
 | A time limit on each request | The successor would have to wait it out. |
-| Always refuse after any opposite change | A bulk load beside a feed of removals would never commit. So a change yields first to all, then only to new senders, then to none. |
+| Always refuse after any opposite change | A bulk load beside a feed of removals would never commit. So overtaken changes get a turn, as below. |
 | Count time in snapshots | Tokens, drains and a rollout that changes nothing make none. |
 
 Commands from older releases do not move the mark. Voters replay them from different checkpoints, and would count differently.
@@ -37,26 +37,46 @@ An independent test of the fix found two holes in it.
 
 **Another cluster.** Every cluster's mark began at 0, so a copy from before a rebuild passed once the new mark had caught up, and deleted restored pairs. A loss of commits used
 marks again in the same way. The mark leaps by a hash of the cluster's name at its founding, a restore's end and a loss, and all before the leap counts as forgotten. Naming the
-cluster in the header would have changed every client, and missed a restore. The cost is one 412 for a change that is under way at a leap. Since a rebuilt cluster's marks can be lower
-for good, `Sender` lowers its `began` once, or it would pass for a new sender at every change.
+cluster in the header would have changed every client, and missed a restore. The cost is one 412 for a change that is under way at a leap. 
+
+**Yielding less.** At first a change yielded, after one 412, only to senders that began since, and after five to none. That ended starvation, and gave the fault back among busy senders: a held
+second attempt undid a running feed's removal. The catalog cannot tell a slow attempt from a held one whose sender has died. So either the attempt is refused or the other change waits.
+
+Every attempt now yields alike, and an overtaken change gets a `Turn`, during which changes that would overtake it wait at their gateways. Those that waited form the next turn together. The cluster knew of all of
+them before any renewed its fence, so they cannot bar each other, and the wait does not grow with their number. If a turn runs out, its members are overtaken again. So the clock decides only who waits.
+
+| design | why not |
+|---|---|
+| Bar only changes that touch the same pairs | A filter that tells two batches of 100,000 rows apart needs over a billion bits, in the catalog's log. Segments are too coarse, as feeds share them. |
+| One change at a time, in order of arrival | Eight lanes of eight senders would wait for 63 commits each. |
+| Keep the refused body at the gateway, and only ask its sender to confirm | It saves an upload, but the confirmation can be held too, and needs the same turn. |
+| Take each sender's word for when its change began | A consumer reads its mark before the messages that it sends. |
+
+A waiting change holds room in its gateway, which the turn's own change may need. So it gets 429 as soon as any other request waits for room. A client's own changes
+do not bar each other (`sender`), or a load with eight lanes would send everything twice. Settings take no turns: they are rare, and each refusal means that another has succeeded.
+
+**A deletion in a shared block.** An independent test of clients found that a held add and a later deletion could share a block. The catalog judged them in that order, and passed both. But a store
+applies a block's shared records first, so the add came last. A deletion has a block to itself. The other shared records are a load's end, which had one already, and its list of segments, whose order does not matter.
+
+**A key that is forgotten.** A late copy got 412, but a sender that was still there renewed it, and the change was made twice. `began` is the change's first attempt, and a repeat gets 410 if a key from since
+then is forgotten. A program that repeats a key in a new call, with a new `began`, is bound by the hour for which keys are kept.
 
 ## What stays open
 
 **A change with no fence that a proxy holds.** A gateway gets the same bytes at the same time on an open connection, whether they were sent just now or before the
 later change. In the first case they must be saved. So no fix is possible, short of refusing every request without a fence, which would break released programs.
 
-**A fenced change under contention.** After a 412 it yields only to senders that began since, and after five to none. If a proxy then holds it and its sender
-goes, it can undo a change of the others. Closing this needs the catalog to know which pairs a change touches, or to make other senders wait.
-A limit on a fence's age was weighed. One short enough to matter would refuse each slow upload five times, and a copy that is held for less would still pass.
-
-`LateCopiesTest` has a test of each that is expected to fail.
+`LateCopiesTest.aHeldAddWithNoFenceUndoesNothing` is expected to fail.
 
 ## Cost
 
-One more round trip for each change, and a second upload after a 412. A client that closes its sending side before the answer gets 503, and one that pipelines a
+One more round trip for each change, and a second upload after a 412. Senders whose changes could undo each other send nearly every one twice, and wait for one turn. A sender that
+goes in its turn holds the opposite changes up for about a second, or at most 16. A batch that takes longer than that to send is refused while opposite changes keep coming.
+
+A client that closes its sending side before the answer gets 503, and one that pipelines a
 request behind a change may have its connection closed after the first answer. Queries have both rules too.
 
 ## Tests
 
-`LateRequestsIT` holds changes in a proxy, for `load` and the consumer. `LateCopiesTest` has every kind of change, `FencesTest` the rules, `ReachClientTest` and `SenderTest` the client, and
+`LateRequestsIT` holds changes in a proxy, for `load` and the consumer. `LateCopiesTest` has every kind of change, `FencesTest` the rules, with eight senders in a random order, `ReachClientTest` and `SenderTest` the client, and
 `GatewayViewTest.aBatchWhoseSenderGoesWhileItsBlockIsStoredIsLeftOutOfTheCommit` the last check.

@@ -14,7 +14,7 @@ public record DigestCases(long bits) {
   static final int LOWER = 1;
   static final int UPPER = 2;
 
-  private static final int BOTH = LOWER | UPPER;
+  static final int BOTH = LOWER | UPPER;
   private static final long EACH_LENGTH = 0x5555_5555_5555_5555L;
 
   static long bitsOf(int length, int letterCase) {
@@ -26,8 +26,7 @@ public record DigestCases(long bits) {
     return (bits & other.lengths()) == other.bits;
   }
 
-  /// Adds the lengths that are new, and refuses one that is known in another case. Digests with
-  /// letters of both cases add nothing, since no other sender could be held to that.
+  /// Adds the lengths that are new, and refuses one that is known in another case.
   public DigestCases with(DigestCases later) {
     long differing = (bits ^ later.bits) & lengths() & later.lengths();
     if (differing != 0) {
@@ -40,8 +39,14 @@ public record DigestCases(long bits) {
                   : "put them in upper case, as `reach load --upper-case` does")
               + ", or keep them apart with verbatim_ids=true or --verbatim-ids");
     }
+    return orElse(later);
+  }
+
+  /// Adds the lengths that are new, and refuses nothing. A length that has both cases adds nothing,
+  /// since no other sender could be held to that.
+  public DigestCases orElse(DigestCases later) {
     long mixed = (later.bits & later.bits >>> 1 & EACH_LENGTH) * BOTH;
-    return new DigestCases(bits | (later.bits & ~mixed));
+    return new DigestCases(bits | (later.bits & ~mixed & ~lengths()));
   }
 
   /// Both bits of each length that has a case.

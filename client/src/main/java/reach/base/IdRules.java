@@ -47,8 +47,8 @@ public final class IdRules {
             + "|\\d\\d?-(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)"
             + "|#(?:N/A|[A-Z/0]+[!?]|##+)"),
     RULE_LINE("looks like a line drawn under a header", ":?-[-+]+:?|==+"),
-    /// No one ID shows it.
-    MIXED_CASE("is a digest or UUID in another case than earlier ones", "(?!)");
+    /// [IdRules#inHousehold] finds it, since no one ID need show it.
+    MIXED_CASE("is a digest or UUID in mixed case, or in another case than earlier ones", "(?!)");
 
     private final String description;
     private final Pattern pattern;
@@ -88,6 +88,7 @@ public final class IdRules {
   private final AtomicLong digests = new AtomicLong();
 
   private final boolean allowsPadding;
+  private final boolean allowsAll;
 
   public IdRules() {
     this(false);
@@ -95,13 +96,25 @@ public final class IdRules {
 
   /// @param allowsPadding whether spaces around an ID are meant
   public IdRules(boolean allowsPadding) {
+    this(allowsPadding, false);
+  }
+
+  private IdRules(boolean allowsPadding, boolean allowsAll) {
     this.allowsPadding = allowsPadding;
+    this.allowsAll = allowsAll;
+  }
+
+  /// Finds fault with nothing, and only notes the [#digestCases].
+  public static IdRules verbatim() {
+    return new IdRules(true, true);
   }
 
   /// What is wrong with a segment's ID, which is valid UTF-8 and not empty.
   public @Nullable Artifact inSegment(byte[] bytes, int from, int length) {
     Artifact found =
-        isOrdinary(bytes, from, length) ? null : in(new String(bytes, from, length, UTF_8));
+        allowsAll || isOrdinary(bytes, from, length)
+            ? null
+            : in(new String(bytes, from, length, UTF_8));
     return found == Artifact.PADDING && allowsPadding ? null : found;
   }
 
@@ -111,7 +124,9 @@ public final class IdRules {
     if (letterCase == 0) {
       return inSegment(bytes, from, length);
     }
-    if (letterCase != digestCase && !isFirstCase(letterCase)) {
+    if (!allowsAll
+        && (letterCase == DigestCases.BOTH
+            || (letterCase != digestCase && !isFirstCase(letterCase)))) {
       return Artifact.MIXED_CASE;
     }
     long bits = DigestCases.bitsOf(length, letterCase);

@@ -10,6 +10,8 @@ public enum Reason {
   CONFLICT(409),
   SNAPSHOT_EXPIRED(410),
   LOAD_EXPIRED(410),
+  /// A change may have taken effect so long ago that its key is forgotten.
+  KEY_EXPIRED(410),
   /// A change arrived after one that it could undo, and must be sent again with a new fence.
   OVERTAKEN(412),
   TOO_LARGE(413),

@@ -65,15 +65,19 @@ final class Failover {
   byte[] change(Call call, boolean repeatable) {
     Deadline deadline = Deadline.after(call.timeout());
     Fence unanswered = null;
+    boolean made = false;
     try {
       for (int overtaken = 0; ; overtaken++) {
         Fence fence = null;
         Race race = new Race(Call.bodiless("GET", "/v1/fence", call.timeout()), true, deadline);
         try {
           Answer mark = race.run();
-          fence = sender.fence(WireForm.read(mark.body(), Mark.class).mark(), overtaken);
+          fence =
+              sender.fence(WireForm.read(mark.body(), Mark.class).mark(), unanswered, overtaken);
           race = new Race(call.withFence(fence), repeatable, deadline);
-          return (repeatable ? race : race.startingAt(mark.gateway())).run().body();
+          Answer answer = (repeatable ? race : race.startingAt(mark.gateway())).run();
+          made = true;
+          return answer.body();
         } catch (Refusal refusal) {
           if (fence != null && race.unanswered) {
             unanswered = fence;
@@ -84,11 +88,13 @@ final class Failover {
           if (unanswered == null || race.refusedForGood) {
             throw refusal;
           }
-          sender.gaveUp(unanswered);
           throw refusal.inDoubt() ? refusal : refusal.afterUnansweredAttempt();
         }
       }
     } finally {
+      if (!made) {
+        sender.gaveUp();
+      }
       call.body().close();
     }
   }

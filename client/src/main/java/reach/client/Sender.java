@@ -1,31 +1,27 @@
 package reach.client;
 
-import java.time.Duration;
+import java.security.SecureRandom;
+import org.jspecify.annotations.Nullable;
 import reach.api.Fence;
-import reach.base.Deadline;
 
-/// What a client remembers in order to give each of its changes a [Fence].
+/// Gives a client's changes their [Fence]s, under a number by which they do not bar each other.
 final class Sender {
-  /// A first attempt yields to every other sender's changes. Beside busy ones it would be wasted,
-  /// so it is left out for this long after a refusal.
-  private static final Duration CROWDED_FOR = Duration.ofMinutes(1);
+  private static final long NUMBERS = 1_000_000_000_000_000_000L;
 
-  private long began = -1;
-  private Deadline crowded = Deadline.after(Duration.ZERO);
+  private final SecureRandom random = new SecureRandom();
+  private volatile long number = random.nextLong(NUMBERS);
 
   /// @param seen a mark that was just read. It may be below earlier ones if the cluster was
   ///   rebuilt.
+  /// @param unanswered that of an earlier attempt at this change, if one may have taken effect
   /// @param overtaken how often this change has been refused for its fence
-  synchronized Fence fence(long seen, int overtaken) {
-    began = began < 0 ? seen : Math.min(began, seen);
-    if (overtaken > 0) {
-      crowded = Deadline.after(CROWDED_FOR);
-    }
-    return new Fence(seen, began, crowded.passed() ? 0 : Math.max(1, overtaken));
+  Fence fence(long seen, @Nullable Fence unanswered, int overtaken) {
+    long began = unanswered == null ? seen : Math.min(unanswered.began(), seen);
+    return new Fence(seen, began, overtaken, number);
   }
 
-  /// Makes this client's later changes bar a change that it has given up on.
-  synchronized void gaveUp(Fence fence) {
-    began = Math.max(began, fence.seen());
+  /// Makes this client's later changes bar one that it has given up on.
+  void gaveUp() {
+    number = random.nextLong(NUMBERS);
   }
 }

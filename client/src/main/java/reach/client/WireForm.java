@@ -70,12 +70,13 @@ final class WireForm {
         Objects.requireNonNullElse(problem.badRows(), List.of()));
   }
 
-  /// Whether a final refusal is the cluster's word on a keyed request. One from a proxy, or of the
-  /// token, says nothing of the other attempts.
+  /// Whether a final refusal is the cluster's word on a keyed request. One from a proxy, of the
+  /// token or of the key's age says nothing of the other attempts.
   static boolean refusesEveryAttempt(HttpResponse<byte[]> response) {
     String type = problemIn(response.body()).type();
     return type != null
         && type.startsWith("urn:reach:")
+        && !type.endsWith(":key-expired")
         && response.statusCode() != Reason.UNAUTHENTICATED.status()
         && response.statusCode() != Reason.FORBIDDEN.status();
   }

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import reach.api.BatchOption;
+import reach.api.Fence;
 import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
 import reach.api.Target;
@@ -320,11 +321,11 @@ class ReachClientTest {
 
     List<Request> sent = gateway.requests();
     assertThat(sent)
-        .extracting(Request::fence)
+        .extracting(request -> request.fence().replaceFirst(", sender=.*", ""))
         .containsExactly(
             "seen=1, began=1, overtaken=0",
-            "seen=2, began=1, overtaken=1",
-            "seen=3, began=1, overtaken=1");
+            "seen=2, began=2, overtaken=1",
+            "seen=3, began=3, overtaken=0");
     assertThat(sent.get(1).key()).isEqualTo(sent.get(0).key());
     assertThat(sent.get(1).body()).isEqualTo(sent.get(0).body());
   }
@@ -337,7 +338,19 @@ class ReachClientTest {
     assertThatThrownBy(() -> client.delete("/v1/tokens/a")).isInstanceOf(Refusal.class);
     client.ingest(BATCH);
 
-    assertThat(gateway.requests().getLast().fence()).startsWith("seen=3, began=2,");
+    List<Long> senders =
+        gateway.requests().stream().map(each -> Fence.parse(each.fence()).sender()).toList();
+    assertThat(senders.get(1)).isEqualTo(senders.get(0)).isNotEqualTo(senders.get(2));
+  }
+
+  @Test
+  void aChangeWhoseKeyMayBeForgottenStaysInDoubt() {
+    FakeGateway gateway =
+        inTurn(Reply.HANG_UP, problem(412, "overtaken"), problem(410, "key-expired"));
+    assertThatThrownBy(() -> client(gateway).ingest(BATCH))
+        .isInstanceOfSatisfying(Refusal.class, refusal -> assertThat(refusal.inDoubt()).isTrue());
+
+    assertThat(gateway.requests().getLast().fence()).startsWith("seen=2, began=1,");
   }
 
   @ParameterizedTest

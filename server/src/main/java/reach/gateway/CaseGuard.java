@@ -2,7 +2,6 @@ package reach.gateway;
 
 import reach.base.Deadline;
 import reach.base.DigestCases;
-import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
 import reach.manifest.ManifestClient;
 
@@ -23,19 +22,13 @@ final class CaseGuard {
     this.cluster = cluster;
   }
 
-  /// Refuses a batch in another case than the cluster's, and settles nothing.
+  /// Refuses a batch in another case than the cluster's, before its segments use up names. The
+  /// catalog has the last word as the batch commits.
   void check(DigestCases batch, Deadline deadline) {
     if (!isKnown(batch)) {
-      match(batch, false, deadline);
-    }
-  }
-
-  /// Gives the cluster any case that it lacks, unless the catalog would refuse the request. It
-  /// comes before the commit, so that of two first batches in different cases only one is saved.
-  void settle(DigestCases batch, ChangeRequest request, Deadline deadline) {
-    if (request.bringsHouseholds() && !isKnown(batch)) {
-      var _ = manifest.judge(request, deadline);
-      match(batch, true, deadline);
+      String name = cluster.get();
+      long bits = manifest.submit(new Command.MatchCases(batch.bits(), false), deadline).number();
+      known = new Known(name, new DigestCases(bits));
     }
   }
 
@@ -43,11 +36,5 @@ final class CaseGuard {
     Known last = known;
     return batch.equals(DigestCases.NONE)
         || (last.cluster.equals(cluster.get()) && last.cases.includes(batch));
-  }
-
-  private void match(DigestCases batch, boolean adds, Deadline deadline) {
-    String name = cluster.get();
-    long bits = manifest.submit(new Command.MatchCases(batch.bits(), adds), deadline).number();
-    known = new Known(name, new DigestCases(bits));
   }
 }

@@ -150,6 +150,13 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
     }
   }
 
+  /// Refuses a request that only waits, if others need its room.
+  void yieldRoom() {
+    if (queue.waiting() > 0) {
+      throw queue.overload();
+    }
+  }
+
   /// The deadline of a request that has yet to be parsed. A query states it in its body, so a short
   /// one that has fully arrived is read early. Call this only if the request must wait.
   Deadline statedDeadline() {

@@ -110,7 +110,11 @@ final class Idempotency {
 
   /// Saves the change, unless its sender goes before it can be committed.
   Saved append(BlockParts parts, ChangeRequest request, Deadline deadline) {
-    return backend.blocks().append(parts, request, exchange::senderHasGone, deadline);
+    return new TurnTaking(backend.manifest(), exchange)
+        .commit(
+            request,
+            next -> backend.blocks().append(parts, next, exchange::senderHasGone, deadline),
+            deadline);
   }
 
   /// What changes a setting for this request, on the same terms.

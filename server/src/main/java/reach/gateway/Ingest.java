@@ -116,7 +116,8 @@ final class Ingest {
   private Sliced read(
       Exchange exchange, int expectedRows, Idempotency idempotency, AtomicInteger rows)
       throws IOException {
-    IdRules rules = BatchOptions.idRules(exchange);
+    IdRules checks = BatchOptions.idRules(exchange);
+    IdRules rules = checks == null ? IdRules.verbatim() : checks;
     boolean manySegments = BatchOptions.isOn(BatchOption.MANY_SEGMENTS, exchange);
     var turn = new Turn(exchange.reservation());
     long load = loadOf(exchange);
@@ -143,16 +144,18 @@ final class Ingest {
       if (!manySegments) {
         guard.check(() -> backend.dictionary().sync(deadline));
       }
-      DigestCases digests = rules == null ? DigestCases.NONE : rules.digestCases();
-      cases.check(digests, deadline);
+      var digests =
+          checks == null
+              ? new ChangeRequest.Digests(DigestCases.NONE, rules.digestCases())
+              : new ChangeRequest.Digests(rules.digestCases(), DigestCases.NONE);
+      cases.check(digests.checked(), deadline);
       PairBatch pairs = batch.finish(deadline);
       Sliced sliced =
           load == LIVE
               ? new Sliced(
                   BlockParts.of(pairs.slices(sharding)), idempotency.request(null, batch.kinds()))
               : staged(pairs, load, idempotency);
-      cases.settle(digests, sliced.request, deadline);
-      return sliced;
+      return new Sliced(sliced.parts, sliced.request.with(digests));
     }
   }
 

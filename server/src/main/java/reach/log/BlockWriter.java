@@ -59,9 +59,13 @@ public final class BlockWriter {
       BooleanSupplier senderHasGone,
       Deadline deadline,
       CompletableFuture<Saved> answer) {
-    /// The catalog refuses a whole block for one request of a restore that has ended.
+    /// The catalog refuses a whole block for one request of a restore that has ended. A store would
+    /// apply a deletion, which is in the shared part, before batches that were judged to come
+    /// first.
     boolean goesAlone() {
-      return request.needsOwnBlock() || request.effect() instanceof ChangeRequest.Restored;
+      return request.needsOwnBlock()
+          || request.effect() instanceof ChangeRequest.Restored
+          || (request.effect() == null && parts.shared().length > 0);
     }
   }
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reach.api.Fence;
+import reach.base.DigestCases;
 
 /// What the catalog must know of one request in a block, since it never reads the block itself. The
 /// names of these types and their fields are a stored format.
@@ -12,19 +13,44 @@ import reach.api.Fence;
 /// @param effect absent if the request changes only pairs
 /// @param kinds what it does that another change could undo. Absent before release 0.6.0.
 /// @param noAddsSince a mark of the [FenceTable]. The request is `STALE` if pairs were added since.
+/// @param waitedAt a mark at which its gateway had it already, since it was waiting for a [Turn]
+/// @param digests absent if none of its households is one
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ChangeRequest(
     @Nullable IdempotencyKey key,
     @Nullable Effect effect,
     @Nullable List<Kind> kinds,
     @Nullable Fence fence,
-    @Nullable Long noAddsSince) {
+    @Nullable Long noAddsSince,
+    @Nullable Long waitedAt,
+    @Nullable Digests digests) {
   /// A request with no key that changes only pairs.
   public static final ChangeRequest PLAIN = new ChangeRequest(null, null);
 
   /// A request that no fence bars, and that bars no other.
   public ChangeRequest(@Nullable IdempotencyKey key, @Nullable Effect effect) {
     this(key, effect, null, null, null);
+  }
+
+  public ChangeRequest(
+      @Nullable IdempotencyKey key,
+      @Nullable Effect effect,
+      @Nullable List<Kind> kinds,
+      @Nullable Fence fence,
+      @Nullable Long noAddsSince) {
+    this(key, effect, kinds, fence, noAddsSince, null, null);
+  }
+
+  /// The cases of a change's digests and UUIDs.
+  ///
+  /// @param checked of those that must be in the cluster's case
+  /// @param verbatim of those that are meant as written
+  public record Digests(DigestCases checked, DigestCases verbatim) {
+    static final Digests NONE = new Digests(DigestCases.NONE, DigestCases.NONE);
+
+    Digests with(Digests later) {
+      return new Digests(checked.with(later.checked), verbatim.orElse(later.verbatim));
+    }
   }
 
   /// A way to change the cluster whose order matters.
@@ -44,7 +70,17 @@ public record ChangeRequest(
   }
 
   public ChangeRequest unlessAddedSince(long mark) {
-    return new ChangeRequest(key, effect, kinds, fence, mark);
+    return new ChangeRequest(key, effect, kinds, fence, mark, waitedAt, digests);
+  }
+
+  public ChangeRequest waitingSince(long mark) {
+    return new ChangeRequest(key, effect, kinds, fence, noAddsSince, mark, digests);
+  }
+
+  public ChangeRequest with(Digests cases) {
+    return cases.equals(Digests.NONE)
+        ? this
+        : new ChangeRequest(key, effect, kinds, fence, noAddsSince, waitedAt, cases);
   }
 
   /// What a request changes in the manifest.

@@ -31,9 +31,18 @@ public sealed interface Command {
     }
   }
 
-  /// Changes nothing. The outcome has the verdict that the request would get now, and the contents
-  /// of the open load that it would end. Its number is the fences' mark.
+  /// Changes nothing. The outcome has the verdict that the request would get now, if no other
+  /// change were in its way, and the contents of the open load that it would end. Its number is the
+  /// fences' mark.
   record Judge(ChangeRequest request) implements Command {}
+
+  /// Asks what is next for requests that a commit refused as `OVERTAKEN`. The outcome has a verdict
+  /// for each, as of [FenceTable#queue], and its number is the fences' mark from before.
+  record Queue(List<Waiter> waiters) implements Command {}
+
+  /// @param tookMillis from the request's arrival at its gateway until the refusal
+  /// @param waitedMillis since the refusal
+  record Waiter(ChangeRequest request, long tookMillis, long waitedMillis) {}
 
   /// Refuses every later copy of a keyed request, unless its key has a verdict already. The outcome
   /// has that verdict.

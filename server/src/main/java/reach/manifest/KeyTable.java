@@ -114,11 +114,6 @@ final class KeyTable {
     return forgottenThrough;
   }
 
-  /// Notes that there may have been keys up to this mark that the table lacks.
-  void markForgotten(long mark) {
-    forgottenThrough = Math.max(forgottenThrough, mark);
-  }
-
   private boolean hasRoomFor(int joining, long nowMillis) {
     var oldest = entries.iterator();
     for (int excess = entries.size() + joining - MAX_KEYS; excess > 0; excess--) {
@@ -163,7 +158,7 @@ final class KeyTable {
   private void removeOldest() {
     Entry oldest = entries.removeFirst();
     tableOf(oldest.high()).remove(oldest);
-    markForgotten(oldest.mark());
+    forgottenThrough = oldest.mark();
   }
 
   private ObjectOpenCustomHashSet<Entry> tableOf(long high) {

@@ -5,7 +5,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import reach.base.DigestCases;
 import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -20,7 +19,7 @@ import reach.wire.WireWriter;
 ///     4        CRC32C of the body, plus the version from version 3 on
 ///
 /// Version 1, which release 0.3.0 wrote, lacks the request tables. Version 2, of 0.4.0 and 0.5.0,
-/// lacks the fences and the keys' endings.
+/// lacks the fences, the digests' cases and the keys' endings.
 record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
   private static final int VERSION = 3;
   private static final int VERSION_WITHOUT_FENCES = 2;
@@ -34,8 +33,7 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
       TreeMap<String, Long> boots,
       @JsonInclude(JsonInclude.Include.NON_EMPTY)
           @Nullable TreeMap<String, Command.BootRequest> grantedBoots,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable History history,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCases digestCases) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable History history) {}
 
   /// Returns what encodes the log and the tables as they are now, whatever changes meanwhile.
   Supplier<byte[]> capture() {

@@ -37,6 +37,14 @@ public final class ManifestClient implements ManifestReader {
 
   private static final String UNCHECKED = "the catalog's leader has not yet checked the shards";
 
+  /// How often a gateway asks after the changes that wait for a turn.
+  private static final Duration QUEUE_SPACING = Duration.ofMillis(20);
+
+  private static final int WAITER_BYTES = 512;
+
+  /// A waiter's part of a [Command.Queue], and that command's number.
+  public record Queued(Verdict verdict, long mark) {}
+
   private final AtomicInteger eras = new AtomicInteger();
   private final Catalog catalog;
   private final Transport transport;
@@ -46,6 +54,7 @@ public final class ManifestClient implements ManifestReader {
   private final DeputyCalls deputies;
   private final Coalescer.Read<Head> head;
   private final Coalescer.Read<Long> fenceMark;
+  private final Coalescer<Command.Waiter, Queued> waiters;
   private final Member self;
   private final CommitMarker marker;
   private final Watermark newest = new Watermark(0);
@@ -76,6 +85,7 @@ public final class ManifestClient implements ManifestReader {
     leaderHeardNanos = scheduler.clock().nanos();
     head = Coalescer.sharing(scheduler, "the catalog", this::readHead);
     fenceMark = Coalescer.sharing(scheduler, "the catalog", () -> read().number());
+    waiters = new Coalescer<>(scheduler, "the catalog", QUEUE_SPACING, this::queue);
   }
 
   @Override
@@ -86,6 +96,16 @@ public final class ManifestClient implements ManifestReader {
   /// A linearizable read of the mark by which fences tell time.
   public long fenceMark(Deadline deadline) {
     return retrying(deadline, Reason.UNAVAILABLE, () -> fenceMark.get(deadline));
+  }
+
+  public Queued queue(Command.Waiter waiter, Deadline deadline) {
+    return retrying(
+        deadline, Reason.UNAVAILABLE, () -> waiters.get(waiter, WAITER_BYTES, deadline));
+  }
+
+  private List<Queued> queue(List<Command.Waiter> all) {
+    Outcome outcome = submit(new Command.Queue(all), scheduler.after(Timing.ATTEMPT_TIMEOUT));
+    return outcome.verdicts().stream().map(each -> new Queued(each, outcome.number())).toList();
   }
 
   private Head readHead() {

@@ -51,9 +51,6 @@ public final class ManifestMachine implements StateMachine {
   private TreeMap<String, Command.BootRequest> grantedBoots = new TreeMap<>();
   private long epoch;
 
-  /// Null until a digest or UUID has been added.
-  private @Nullable DigestCases digestCases;
-
   private volatile @Nullable History history;
 
   public ManifestMachine(NodeConfig config) {
@@ -181,16 +178,22 @@ public final class ManifestMachine implements StateMachine {
       case Command.Judge(ChangeRequest request) -> {
         return judge(request);
       }
+      case Command.Queue(var waiters) -> {
+        long mark = requests.fences().mark();
+        return new Result(mark, requests.queue(waiters, timeline.timeMillis()), null);
+      }
       case Command.MarkPurged(long decidedOn, long through) -> {
         expectEpoch(decidedOn);
         require(through <= log.snapshot(), "cannot purge past the newest snapshot");
         requests.erasures().markPurged(through);
       }
       case Command.MatchCases(long bits, boolean adds) -> {
-        DigestCases known = digestCases == null ? DigestCases.NONE : digestCases;
-        DigestCases all = known.with(new DigestCases(bits));
-        digestCases = adds ? all : digestCases;
-        return Result.of((adds ? all : known).bits());
+        var cases = new DigestCases(bits);
+        var _ = requests.cases().settled().with(cases);
+        if (adds) {
+          requests.cases().settle(cases);
+        }
+        return Result.of(requests.cases().settled().bits());
       }
       case Command.ReadPurged() -> {
         return Result.of(requests.erasures().purgedThrough());
@@ -202,7 +205,7 @@ public final class ManifestMachine implements StateMachine {
         if (from == timeline.timeMillis() && to > from) {
           timeline = timeline.tick(to, log.snapshot(), pinSeconds);
           log.advanceTime(to);
-          requests.keys().advanceTime(to);
+          requests.advanceTime(to);
         }
       }
       case Command.Boot(Member member, var request) -> {
@@ -291,8 +294,8 @@ public final class ManifestMachine implements StateMachine {
         request.effect() instanceof ChangeRequest.CloseLoad closing
             ? requests.loads().contents(closing.load()).orElse(null)
             : null;
-    return new Result(
-        requests.fences().mark(), requests.judge(List.of(request), timeline.timeMillis()), load);
+    Verdict verdict = requests.judgeAlone(request, 1, timeline.timeMillis());
+    return new Result(requests.fences().mark(), List.of(verdict), load);
   }
 
   /// The first spec comes from the log, so that a build with other defaults replays it alike.
@@ -356,7 +359,7 @@ public final class ManifestMachine implements StateMachine {
 
   private void barEarlierFences(boolean strict) {
     if (strict) {
-      requests.beginAnew(clusterName().orElse(""));
+      requests.fences().leap(clusterName().orElse(""));
     }
   }
 
@@ -444,8 +447,7 @@ public final class ManifestMachine implements StateMachine {
             epoch,
             new TreeMap<>(boots),
             new TreeMap<>(grantedBoots),
-            history,
-            digestCases);
+            history);
     return new ManifestCheckpoint(fields, log, requests).capture();
   }
 
@@ -460,7 +462,6 @@ public final class ManifestMachine implements StateMachine {
     boots = saved.fields().boots();
     grantedBoots = Objects.requireNonNullElseGet(saved.fields().grantedBoots(), TreeMap::new);
     history = saved.fields().history();
-    digestCases = saved.fields().digestCases();
     checkInvariants();
   }
 }

@@ -11,9 +11,10 @@ import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
 /// What the manifest keeps of the requests in its blocks, by which it judges the next ones.
-record RequestTables(KeyTable keys, LoadTable loads, ErasureTable erasures, FenceTable fences) {
+record RequestTables(
+    KeyTable keys, LoadTable loads, ErasureTable erasures, FenceTable fences, CaseTable cases) {
   RequestTables() {
-    this(new KeyTable(), new LoadTable(), new ErasureTable(), new FenceTable());
+    this(new KeyTable(), new LoadTable(), new ErasureTable(), new FenceTable(), new CaseTable());
   }
 
   /// A verdict for each request of one block. It changes nothing.
@@ -29,29 +30,51 @@ record RequestTables(KeyTable keys, LoadTable loads, ErasureTable erasures, Fenc
         requests.size() == 1 || requests.stream().noneMatch(ChangeRequest::needsOwnBlock),
         "a block opens or ends a load beside other requests");
     // A block's changes take effect in their order, so each may undo those before it.
-    FenceTable soFar = fences.copy();
+    var soFar = new RequestTables(keys, loads, erasures, fences.copy(), cases.copy());
     var verdicts = new ArrayList<Verdict>();
     for (ChangeRequest request : requests) {
-      Verdict verdict = judge(request, soFar, names.size(), nowMillis);
+      Verdict verdict = soFar.judgeAlone(request, names.size(), nowMillis);
+      verdict = verdict.equals(Verdict.NEW) ? soFar.fences.judgeOrder(request) : verdict;
       if (verdict.equals(Verdict.NEW)) {
-        soFar.add(request);
+        soFar.fences.add(request);
+        soFar.cases.add(request);
       }
       verdicts.add(verdict);
     }
     return verdicts;
   }
 
-  /// The key comes first, so a retry gets its first answer even if its load has ended since.
-  private Verdict judge(ChangeRequest request, FenceTable soFar, int joiningKeys, long nowMillis) {
+  /// See [Command.Queue]. Each waiter is known from now on, so all can join one turn.
+  List<Verdict> queue(List<Command.Waiter> waiters, long nowMillis) {
+    long mark = fences.mark();
+    var verdicts = new ArrayList<Verdict>();
+    for (Command.Waiter waiter : waiters) {
+      ChangeRequest request = waiter.request();
+      request = request.waitedAt() == null ? request.waitingSince(mark) : request;
+      Verdict verdict = judgeAlone(request, 1, nowMillis);
+      verdicts.add(
+          verdict.equals(Verdict.NEW)
+              ? fences.queue(request, waiter.tookMillis(), waiter.waitedMillis())
+              : verdict);
+    }
+    return verdicts;
+  }
+
+  /// A verdict that leaves out the order of changes. The key comes first, so a retry gets its first
+  /// answer even if its load has ended since.
+  Verdict judgeAlone(ChangeRequest request, int joiningKeys, long nowMillis) {
     IdempotencyKey key = request.key();
-    Verdict byKey = key == null ? Verdict.NEW : keys.judge(key, joiningKeys, nowMillis);
-    if (!byKey.equals(Verdict.NEW)) {
-      return byKey;
+    Verdict verdict = key == null ? Verdict.NEW : keys.judge(key, joiningKeys, nowMillis);
+    if (verdict.equals(Verdict.NEW)) {
+      verdict = fences.judgeAge(request, keys.forgottenThrough());
     }
-    Verdict byFence = soFar.judge(request, keys.forgottenThrough());
-    if (!byFence.equals(Verdict.NEW)) {
-      return byFence;
+    if (verdict.equals(Verdict.NEW)) {
+      verdict = judgeEffect(request, nowMillis);
     }
+    return verdict.equals(Verdict.NEW) ? cases.judge(request) : verdict;
+  }
+
+  private Verdict judgeEffect(ChangeRequest request, long nowMillis) {
     return switch (request.effect()) {
       case null -> Verdict.NEW;
       case ChangeRequest.Erase _, ChangeRequest.Restored _ -> Verdict.NEW;
@@ -64,6 +87,7 @@ record RequestTables(KeyTable keys, LoadTable loads, ErasureTable erasures, Fenc
   /// Records a request that was judged new, and has been committed.
   void add(ChangeRequest request, long snapshot, long nowMillis) {
     fences.add(request);
+    cases.add(request);
     if (request.key() != null) {
       keys.add(request.key(), moment(snapshot, nowMillis));
     }
@@ -98,11 +122,9 @@ record RequestTables(KeyTable keys, LoadTable loads, ErasureTable erasures, Fenc
     return earlier;
   }
 
-  /// Bars every fence that was not read from here on. Its copies may have ended, and been undone,
-  /// in changes that these tables never saw.
-  void beginAnew(String cluster) {
-    fences.leap(cluster);
-    keys.markForgotten(fences.mark());
+  void advanceTime(long nowMillis) {
+    keys.advanceTime(nowMillis);
+    fences.advanceTime(nowMillis);
   }
 
   private KeyTable.Moment moment(long snapshot, long nowMillis) {
@@ -115,6 +137,7 @@ record RequestTables(KeyTable keys, LoadTable loads, ErasureTable erasures, Fenc
     loads.write(others);
     erasures.write(others);
     fences.write(others);
+    cases.write(others);
     return keys.capture().andThen(out -> out.writeRaw(others.toBytes()));
   }
 
@@ -124,6 +147,7 @@ record RequestTables(KeyTable keys, LoadTable loads, ErasureTable erasures, Fenc
         KeyTable.read(in, hasFences),
         LoadTable.read(in),
         ErasureTable.read(in),
-        hasFences ? FenceTable.read(in) : new FenceTable());
+        hasFences ? FenceTable.read(in) : new FenceTable(),
+        hasFences ? CaseTable.read(in) : new CaseTable());
   }
 }

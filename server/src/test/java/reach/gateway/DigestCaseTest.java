@@ -13,7 +13,6 @@ import java.util.Locale;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Reason;
 import reach.base.Refusal;
 
@@ -60,9 +59,6 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the case is committed before the batch that settles it",
-      withExceptions = AssertionError.class)
   void aBatchThatIsNotSavedSettlesNoCase() {
     server.beforeAppend =
         () -> {
@@ -71,6 +67,38 @@ class DigestCaseTest extends WithGateway {
     problem(add(server, "", upper(DIGEST)), 503);
     server.beforeAppend = () -> {};
     json(add(server, "", DIGEST), 200);
+  }
+
+  @Test
+  void ofTwoFirstBatchesInDifferentCasesOnlyOneIsSaved() {
+    server.beforeAppend =
+        () -> {
+          server.beforeAppend = () -> {};
+          json(add(server, "", DIGEST), 200);
+        };
+    assertThat(problem(add(server, "", upper(DIGEST)), 400)).contains("--fold-case");
+  }
+
+  @Test
+  void aLoadSettlesTheCaseOnlyAsItCommits() {
+    String abandoned = load(upper(DIGEST));
+    problem(add(server, "?load=" + abandoned, DIGEST), 400);
+    json(server.send(server.request("/v1/loads/" + abandoned).DELETE()), 200);
+    String first = load(DIGEST);
+    String second = load(upper(DIGEST));
+    server.machine.restore(server.machine.save());
+
+    json(server.post("/v1/loads/" + first + "/commit", ""), 200);
+    assertThat(problem(server.post("/v1/loads/" + second + "/commit", ""), 400))
+        .contains("--fold-case");
+    problem(add(server, "", upper(DIGEST)), 400);
+  }
+
+  private String load(String household) {
+    String id =
+        json(server.post("/v1/loads", "{\"mode\": \"replace\"}"), 200).get("load").asString();
+    json(add(server, "?load=" + id, household), 200);
+    return id;
   }
 
   private HttpResponse<String> addWithKey(String household) {
@@ -82,15 +110,13 @@ class DigestCaseTest extends WithGateway {
 
   @Test
   void aDigestWithLettersOfBothCasesSettlesNothing() {
-    json(add(server, "", "A" + DIGEST.substring(1)), 200);
+    assertThat(problem(add(server, "", "A" + DIGEST.substring(1)), 400)).contains("mixed case");
+    json(add(server, "?verbatim_ids=true", "A" + DIGEST.substring(1)), 200);
     json(add(server, "", upper(DIGEST)), 200);
-    assertThat(problem(add(server, "", "A" + DIGEST.substring(1)), 400)).contains("--upper-case");
+    problem(add(server, "", "A" + DIGEST.substring(1)), 400);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a digest in mixed case that comes before its length has a case is kept as written",
-      withExceptions = AssertionError.class)
   void anEarlyDigestInMixedCaseIsNotCountedApart() {
     assertThat(List.of(add(server, "", "B" + DIGEST.substring(1)), add(server, "", DIGEST)))
         .anyMatch(answer -> answer.statusCode() == 400);
@@ -106,12 +132,7 @@ class DigestCaseTest extends WithGateway {
     }
   }
 
-  /// Pairs from an earlier release are like these.
   @Test
-  @ExpectedToFail(
-      value =
-          "only fingerprints are stored, so the case of digests that were not checked is unknown",
-      withExceptions = AssertionError.class)
   void digestsThatWereStoredUncheckedSettleTheCaseToo() {
     json(add(server, "?verbatim_ids=true", upper(DIGEST)), 200);
     problem(add(server, "", DIGEST), 400);

@@ -26,6 +26,8 @@ import reach.api.Fence;
 import reach.base.Deadline;
 import reach.change.Change;
 import reach.manifest.ClusterStatus;
+import reach.manifest.Command;
+import reach.manifest.Envelope;
 import reach.names.NameList;
 import reach.runtime.Versioned;
 
@@ -271,15 +273,61 @@ class LateCopiesTest extends WithGateway {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a change that was overtaken once, and is then held, yields only to new senders",
-      withExceptions = AssertionError.class)
   void aHeldSecondAttemptUndoesNothing() {
     Case staged = stage(Kind.ADD);
     long mark = json(server.get("/v1/fence"), 200).get("mark").asLong();
     staged.later.run();
 
     sendChangingNothing(staged.change.header("Reach-Fence", new Fence(mark, mark, 1).header()));
+  }
+
+  /// Each attempt reads its mark just before another sender's change arrives.
+  @ParameterizedTest
+  @EnumSource(from = "ADD", to = "COMMIT")
+  void aBusySenderWaitsForAnOvertakenChange(Kind kind) {
+    Case staged = stage(kind);
+    long mark = json(server.get("/v1/fence"), 200).get("mark").asLong();
+    staged.later.run();
+    // So many refusals give it the longest turn, which a busy machine does not outlast.
+    problem(
+        server.send(staged.change.header("Reach-Fence", new Fence(mark, mark, 9).header())), 412);
+
+    HttpRequest.Builder again = fenced(staged.change);
+    var waits = new CompletableFuture<Void>();
+    server.beforeQueue = () -> waits.complete(null);
+    var other = CompletableFuture.runAsync(staged.later, Thread::startVirtualThread);
+    CompletableFuture.anyOf(waits, other).join();
+    long snapshot = json(server.send(again), 200).get("snapshot").asLong();
+    other.join();
+    assertThat(server.machine.progress().snapshot()).isEqualTo(snapshot + 1);
+  }
+
+  @Test
+  void aSenderThatGoesInItsTurnHoldsNobodyUpForGoodAndUndoesNothing() {
+    Case staged = stage(Kind.ADD);
+    HttpRequest.Builder held = fenced(staged.change);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      staged.later.run();
+      problem(sendChangingNothing(held), 412);
+      held = fenced(held);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aChangeThatOutlivesItsKeyIsNotMadeAgainEvenWithANewFence(Kind kind) {
+    Case staged = stage(kind);
+    HttpRequest.Builder change = staged.change;
+    long first = json(server.get("/v1/fence"), 200).get("mark").asLong();
+    assertThat(server.send(fenced(change)).statusCode()).isLessThan(300);
+    staged.later.run();
+    var twoHours = new Command.Tick(0, Duration.ofHours(2).toMillis(), 60);
+    server.machine.apply(Versioned.write(new Envelope(0, twoHours)));
+
+    problem(sendChangingNothing(change), 412);
+    long mark = json(server.get("/v1/fence"), 200).get("mark").asLong();
+    change.setHeader("Reach-Fence", new Fence(mark, first, 1).header());
+    assertThat(problem(sendChangingNothing(change), 410)).contains("forgotten");
   }
 
   @Test

@@ -95,6 +95,7 @@ final class TestGateway implements AutoCloseable, Queries {
   volatile Runnable beforeCommand = () -> {};
   volatile Runnable beforeSpecChange = () -> {};
   volatile Runnable beforeTokenIsAdded = () -> {};
+  volatile Runnable beforeQueue = () -> {};
   volatile Runnable beforeAnswer = () -> {};
   volatile Runnable beforeAppend = () -> {};
   volatile Runnable beforeTotal = () -> {};
@@ -141,6 +142,7 @@ final class TestGateway implements AutoCloseable, Queries {
               switch (Versioned.read(command, Envelope.class).command()) {
                 case Command.ActivateSpec _ -> beforeSpecChange.run();
                 case Command.AddToken _ -> beforeTokenIsAdded.run();
+                case Command.Queue _ -> beforeQueue.run();
                 default -> {}
               }
               return machine.apply(command);

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static reach.manifest.ChangeRequest.Kind.ADDS;
 import static reach.manifest.ChangeRequest.Kind.REMOVES;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reach.api.Fence;
 import reach.base.Reason;
 import reach.manifest.ChangeRequest.Kind;
@@ -48,7 +52,7 @@ class FencesTest {
   }
 
   @Test
-  void aFirstAttemptYieldsToAnyChangeThatItCouldUndoAndToNoOther() {
+  void aChangeYieldsToAnyChangeThatItCouldUndoAndToNoOther() {
     commit(change(ADDS, null));
     assertThat(isBarred(ADDS, 0, 0)).isFalse();
     assertThat(isBarred(REMOVES, 0, 0)).isTrue();
@@ -56,39 +60,127 @@ class FencesTest {
   }
 
   @Test
-  void aLaterAttemptYieldsOnlyToASenderThatBeganSince() {
-    commit(change(ADDS, null));
-    long seen = mark();
-    commit(change(REMOVES, null));
-    commit(change(REMOVES, new Fence(mark(), seen - 1, 1)));
-    assertThat(isBarred(ADDS, seen, 1)).isFalse();
-
-    commit(change(REMOVES, new Fence(mark(), seen, 1)));
-    assertThat(isBarred(ADDS, seen, FenceTable.MOST_YIELDS - 1)).isTrue();
+  void soDoesEveryLaterAttempt() {
+    for (int overtaken : List.of(1, 4, 5, 1_000)) {
+      commit(change(ADDS, null));
+      long seen = mark();
+      commit(change(REMOVES, new Fence(seen, 0, overtaken)));
+      assertThat(isBarred(ADDS, seen, overtaken)).isTrue();
+    }
   }
 
   @Test
-  void anEndlessLineOfNewSendersCannotStarveAnother() {
-    int overtaken = 0;
-    for (; overtaken < 100; overtaken++) {
-      long seen = mark();
-      commit(change(REMOVES, new Fence(seen, seen, 0)));
-      if (!isBarred(ADDS, seen, overtaken)) {
-        break;
+  void aSenderYieldsToEveryChangeButItsOwn() {
+    commit(change(REMOVES, new Fence(0, 0, 0, 1L)));
+    assertThat(commit(change(ADDS, new Fence(0, 0, 0, 1L)))).isEqualTo(Verdict.NEW);
+    long seen = mark();
+    commit(change(REMOVES, new Fence(seen, seen, 0, 2L)));
+    commit(change(REMOVES, new Fence(seen, seen, 0, 1L)));
+    assertThat(commit(change(ADDS, new Fence(seen, seen, 0, 1L))).refused())
+        .isEqualTo(Reason.OVERTAKEN);
+  }
+
+  /// A sender with the gateway that serves it. Each step is one message to the catalog.
+  private final class Client {
+    private final List<Kind> kinds;
+    private final IdempotencyKey key = new IdempotencyKey(++nonce, 0, 0);
+    private final long beganAt;
+    private @Nullable ChangeRequest attempt;
+    private boolean queues;
+    private int overtaken;
+    private long lastHeardAt;
+
+    Client(List<Kind> kinds, long now) {
+      this.kinds = kinds;
+      beganAt = now;
+    }
+
+    /// Returns whether the change has been made.
+    boolean step(long now, long waitedMillis) {
+      ChangeRequest request = attempt;
+      if (request == null) {
+        attempt = new ChangeRequest(key, null, kinds, new Fence(mark(), 0, overtaken), null);
+        lastHeardAt = now;
+      } else if (queues) {
+        var waiter = new Command.Waiter(request, 0, waitedMillis);
+        Outcome outcome = apply(new Command.Queue(List.of(waiter)));
+        Reason next = outcome.verdicts().getFirst().refused();
+        queues = next == Reason.STALE;
+        attempt = request.waitedAt() == null ? request.waitingSince(outcome.number()) : request;
+        if (next == Reason.OVERTAKEN) {
+          attempt = null;
+          overtaken++;
+        }
+      } else {
+        queues = !commit(request).equals(Verdict.NEW);
+        return !queues;
+      }
+      return false;
+    }
+
+    boolean undoes(Client other) {
+      return kinds.stream().map(Kind::undoes).anyMatch(other.kinds::contains);
+    }
+  }
+
+  /// Eight senders take steps in a random order, and one of them is a fifth as fast as the others.
+  private List<Client> run(int seed, long waitedMillis) {
+    var random = new Random(seed);
+    List<List<Kind>> mixes = List.of(List.of(ADDS), List.of(REMOVES), List.of(ADDS, REMOVES));
+    var senders = new Client[8];
+    List<Client> made = new ArrayList<>();
+    for (int now = 0; now < 3_000; now++) {
+      int at = random.nextInt(5 * senders.length - 4);
+      at = (at + 4) / 5;
+      if (senders[at] == null) {
+        senders[at] = new Client(mixes.get(random.nextInt(mixes.size())), now);
+      } else if (senders[at].step(now, random.nextInt(8) == 0 ? waitedMillis : 0)) {
+        made.add(senders[at]);
+        senders[at] = null;
       }
     }
-    assertThat(overtaken).isEqualTo(FenceTable.MOST_YIELDS);
+    assertThat(made).hasSizeGreaterThan(100);
+    return made;
+  }
+
+  /// Any sender may have gone just after it last read the mark.
+  @ParameterizedTest
+  @ValueSource(longs = {0, Turn.MAX_MILLIS})
+  void noChangeUndoesOneThatBeganAfterItsSenderWasLastHeard(long waitedMillis) {
+    List<Client> made = run(1, waitedMillis);
+    for (int later = 0; later < made.size(); later++) {
+      Client last = made.get(later);
+      assertThat(made.subList(0, later))
+          .noneMatch(earlier -> last.undoes(earlier) && earlier.beganAt > last.lastHeardAt);
+    }
+  }
+
+  @Test
+  void amongBusySendersNoChangeIsOvertakenTwice() {
+    assertThat(run(2, 0)).extracting(client -> client.overtaken).containsOnly(0, 1);
+  }
+
+  @Test
+  void aTurnThatNobodyUsesEndsWithTime() {
+    commit(change(REMOVES, null));
+    var gone = new Command.Waiter(change(ADDS, new Fence(0, 0, 0)), 0, 0);
+    apply(new Command.Queue(List.of(gone)));
+    assertThat(commit(change(ADDS, null))).isEqualTo(Verdict.NEW);
+    apply(new Command.Tick(0, 5_000, 60));
+    assertThat(commit(change(REMOVES, null)).refused()).isEqualTo(Reason.OVERTAKEN);
+    apply(new Command.Tick(5_000, 6_000, 60));
+    assertThat(commit(change(REMOVES, null))).isEqualTo(Verdict.NEW);
   }
 
   @Test
   void aCopyThatOutlivesItsKeyIsBarred() {
-    ChangeRequest add = change(ADDS, new Fence(mark(), 0, FenceTable.MOST_YIELDS));
+    ChangeRequest add = change(ADDS, new Fence(mark(), 0, 5));
     commit(add);
     assertThat(commit(add)).isEqualTo(Verdict.replay(1));
     apply(new Command.Tick(0, KeyTable.USUAL_MILLIS + 1, 60));
 
     assertThat(commit(add).refused()).isEqualTo(Reason.OVERTAKEN);
-    assertThat(isBarred(ADDS, mark(), 0)).isFalse();
+    assertThat(commit(change(ADDS, new Fence(mark(), mark(), 0)))).isEqualTo(Verdict.NEW);
   }
 
   @Test
@@ -172,7 +264,7 @@ class FencesTest {
 
   private void assertBarredForGood(long seen) {
     for (int change = 0; change < 3; change++) {
-      assertThat(isBarred(REMOVES, seen, FenceTable.MOST_YIELDS)).isTrue();
+      assertThat(isBarred(REMOVES, seen, 5)).isTrue();
       assertThat(isBarred(ADDS, mark(), 0)).isFalse();
     }
   }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.change.Change;
 import reach.log.BlockParts;
 import reach.log.BlockWriter;
 import reach.manifest.Administration;
@@ -95,6 +96,29 @@ class GatewayViewTest {
           }
           cluster.await("every outcome", () -> outcomes.size() == 3);
           assertThat(outcomes).containsExactlyInAnyOrder("saved", "saved", Reason.UNAVAILABLE);
+        });
+  }
+
+  /// A store applies it before the block's batches, though the catalog may have judged it after.
+  @Test
+  void aDeletionSharesNoBlock() {
+    play(
+        cluster -> {
+          SimNode gateway = cluster.nodes.getFirst();
+          BlockParts batch = BlockParts.of(new byte[][] {FakeStore.slice(1)});
+          BlockParts deletion = BlockParts.sharing(1, new Change.Delete(new int[] {1}));
+          var snapshots = new ArrayList<Long>();
+          for (BlockParts parts : List.of(batch, deletion, deletion, deletion)) {
+            gateway.process.spawn(
+                () ->
+                    snapshots.add(
+                        gateway
+                            .writer
+                            .append(parts, ChangeRequest.PLAIN, soon(gateway))
+                            .snapshot()));
+          }
+          cluster.await("every outcome", () -> snapshots.size() == 4);
+          assertThat(snapshots).doesNotHaveDuplicates();
         });
   }
 

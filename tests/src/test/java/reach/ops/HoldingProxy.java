@@ -1,5 +1,7 @@
 package reach.ops;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -10,7 +12,10 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -22,6 +27,7 @@ final class HoldingProxy implements AutoCloseable {
       List.of("Authorization", "Content-Type", "Idempotency-Key", "Reach-Fence");
 
   private final URI gateway;
+  private final Queue<Callable<?>> overtakers;
   private final HttpServer server;
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -30,6 +36,12 @@ final class HoldingProxy implements AutoCloseable {
   private final CompletableFuture<Integer> heldStatus = new CompletableFuture<>();
 
   HoldingProxy(URI gateway) throws IOException {
+    this(gateway, List.of());
+  }
+
+  /// @param overtakers one runs before each of the first changes, which are passed on and not held
+  HoldingProxy(URI gateway, List<Callable<?>> overtakers) throws IOException {
+    this.overtakers = new ConcurrentLinkedQueue<>(overtakers);
     this.gateway = gateway;
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
@@ -63,7 +75,12 @@ final class HoldingProxy implements AutoCloseable {
             .getOrDefault(name, List.of())
             .forEach(value -> request.header(name, value));
       }
-      boolean held = !exchange.getRequestMethod().equals("GET") && !holds.getAndSet(true);
+      boolean changes = !exchange.getRequestMethod().equals("GET");
+      Callable<?> overtaker = changes ? overtakers.poll() : null;
+      if (overtaker != null) {
+        assertThatCode(overtaker::call).doesNotThrowAnyException();
+      }
+      boolean held = changes && overtaker == null && !holds.getAndSet(true);
       if (held) {
         released.join();
       }

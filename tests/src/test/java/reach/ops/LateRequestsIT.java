@@ -1,5 +1,6 @@
 package reach.ops;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,12 +16,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import reach.base.Json;
+import reach.client.ReachClient;
 import reach.faults.TestPorts;
 
 /// A proxy holds a change until its sender has gone and a later change is acknowledged. The senders
@@ -70,6 +75,60 @@ class LateRequestsIT extends WithCluster {
   }
 
   @Test
+  void aLoadThatWasOvertakenAndThenKilledUndoesNothingOfARunningSenders() throws Exception {
+    Path pairs = Files.writeString(temp.resolve("pairs.csv"), "segment,household\ns,late\n");
+    try (ReachClient feed = client()) {
+      Callable<?> remove = () -> feed.ingest(rows("s,late,remove"));
+      remove.call();
+      try (var proxy = new HoldingProxy(gateway, List.of(remove))) {
+        Process load =
+            launch(
+                new ProcessBuilder(
+                    Outcome.LAUNCHER.toString(),
+                    "load",
+                    "--url",
+                    proxy.url().toString(),
+                    "--dir",
+                    dir().toString(),
+                    pairs.toString()));
+        await().atMost(WAIT).until(proxy::holds);
+        load.destroyForcibly().waitFor();
+        remove.call();
+
+        assertThat(proxy.release()).isEqualTo(412);
+        assertThat(count("s")).isEqualTo(2);
+      }
+    }
+  }
+
+  @Test
+  void busySendersWhoseChangesCouldUndoEachOtherAllGetThrough() throws Exception {
+    List<Callable<Void>> feeds = new ArrayList<>();
+    for (int feed = 0; feed < 8; feed++) {
+      String household = "s,h" + feed + "-";
+      feeds.add(
+          () -> {
+            try (ReachClient client = client()) {
+              for (int n = 1; n <= 20; n++) {
+                client.ingest(rows(household + n + ",add", household + (n - 1) + ",remove"));
+              }
+            }
+            return null;
+          });
+    }
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Void> feed : threads.invokeAll(feeds)) {
+        feed.get();
+      }
+    }
+    assertThat(count("s")).isEqualTo(2 + 8);
+  }
+
+  private static byte[] rows(String... rows) {
+    return ("segment,household,op\n" + String.join("\n", rows)).getBytes(UTF_8);
+  }
+
+  @Test
   void aConsumerThatLostItsPartitionUndoesNothingOfItsSuccessors() throws Exception {
     try (var proxy = new HoldingProxy(gateway)) {
       publish(Stream.of(message("s", "late", "add")));
@@ -114,7 +173,6 @@ class LateRequestsIT extends WithCluster {
   void theConsumerLeavesEachLengthOfDigestInItsOwnCase() throws Exception {
     String device = "123E4567-E89B-12D3-A456-42661417400";
     String email = "b36a83".repeat(10) + "955";
-    // Like pairs from an earlier release, these settle no case.
     Path earlier =
         Files.writeString(
             temp.resolve("earlier.csv"),

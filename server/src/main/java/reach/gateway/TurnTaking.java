@@ -1,0 +1,60 @@
+package reach.gateway;
+
+import java.time.Duration;
+import java.util.function.Function;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.log.Saved;
+import reach.manifest.ChangeRequest;
+import reach.manifest.Command;
+import reach.manifest.ManifestClient;
+
+/// Sees one change past the catalog's fences. It waits while overtaken changes have their turn, and
+/// gets this one a turn before its sender is told that it was overtaken.
+final class TurnTaking {
+  private final ManifestClient manifest;
+  private final Exchange exchange;
+
+  TurnTaking(ManifestClient manifest, Exchange exchange) {
+    this.manifest = manifest;
+    this.exchange = exchange;
+  }
+
+  Saved commit(ChangeRequest request, Function<ChangeRequest, Saved> append, Deadline deadline) {
+    for (ChangeRequest next = request; ; ) {
+      try {
+        return append.apply(next);
+      } catch (Refusal refusal) {
+        if (refusal.reason() != Reason.OVERTAKEN) {
+          throw refusal;
+        }
+        next = awaitTurn(next, deadline);
+      }
+    }
+  }
+
+  private ChangeRequest awaitTurn(ChangeRequest request, Deadline deadline) {
+    long tookMillis = millisSince(exchange.arrivalNanos());
+    long startNanos = System.nanoTime();
+    for (ChangeRequest next = request; ; ) {
+      deadline.check("the turn of other changes");
+      if (exchange.senderHasGone()) {
+        throw new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
+      }
+      var waiter = new Command.Waiter(next, tookMillis, millisSince(startNanos));
+      ManifestClient.Queued queued = manifest.queue(waiter, deadline);
+      next = next.waitedAt() == null ? next.waitingSince(queued.mark()) : next;
+      if (queued.verdict().refused() != Reason.STALE) {
+        var _ = queued.verdict().orRefuse();
+        return next;
+      }
+      // The change whose turn it is may be among those that wait for this one's room.
+      exchange.yieldRoom();
+    }
+  }
+
+  private static long millisSince(long nanos) {
+    return Duration.ofNanos(System.nanoTime() - nanos).toMillis();
+  }
+}
