@@ -29,4 +29,4 @@ need `verbatim_ids`, and so does a feed in mixed case that earlier releases took
 
 **Failed try.** An independent test of the fix found that a batch refused for a reused key settled the case for good. Settling it later, just before the commit, still left
 a batch that then failed, and a load that was abandoned. So the cases travel in the commit, and the catalog judges and settles them with the batch (`CaseTable`). A load keeps its own until it commits. A batch with
-`verbatim_ids` settles a case too, and is never refused.
+`verbatim_ids` settles a case too, and is never refused. Another test found that a digest which a batch only removed settled the case, if the batch added anything. Only added rows count.

@@ -88,7 +88,6 @@ public final class IdRules {
   private final AtomicLong digests = new AtomicLong();
 
   private final boolean allowsPadding;
-  private final boolean allowsAll;
 
   public IdRules() {
     this(false);
@@ -96,25 +95,13 @@ public final class IdRules {
 
   /// @param allowsPadding whether spaces around an ID are meant
   public IdRules(boolean allowsPadding) {
-    this(allowsPadding, false);
-  }
-
-  private IdRules(boolean allowsPadding, boolean allowsAll) {
     this.allowsPadding = allowsPadding;
-    this.allowsAll = allowsAll;
-  }
-
-  /// Finds fault with nothing, and only notes the [#digestCases].
-  public static IdRules verbatim() {
-    return new IdRules(true, true);
   }
 
   /// What is wrong with a segment's ID, which is valid UTF-8 and not empty.
   public @Nullable Artifact inSegment(byte[] bytes, int from, int length) {
     Artifact found =
-        allowsAll || isOrdinary(bytes, from, length)
-            ? null
-            : in(new String(bytes, from, length, UTF_8));
+        isOrdinary(bytes, from, length) ? null : in(new String(bytes, from, length, UTF_8));
     return found == Artifact.PADDING && allowsPadding ? null : found;
   }
 
@@ -124,9 +111,7 @@ public final class IdRules {
     if (letterCase == 0) {
       return inSegment(bytes, from, length);
     }
-    if (!allowsAll
-        && (letterCase == DigestCases.BOTH
-            || (letterCase != digestCase && !isFirstCase(letterCase)))) {
+    if (letterCase == DigestCases.BOTH || (letterCase != digestCase && !isFirstCase(letterCase))) {
       return Artifact.MIXED_CASE;
     }
     long bits = DigestCases.bitsOf(length, letterCase);
@@ -139,6 +124,12 @@ public final class IdRules {
   /// How the digests and UUIDs were written that have passed [#inHousehold].
   public DigestCases digestCases() {
     return new DigestCases(digests.get());
+  }
+
+  /// The [DigestCases#bits] of one household, which are 0 unless it is a digest or UUID.
+  public static long caseBits(byte[] bytes, int from, int length) {
+    int letterCase = digestCase(bytes, from, length);
+    return letterCase == 0 ? 0 : DigestCases.bitsOf(length, letterCase);
   }
 
   /// A digest or UUID in lower case, and any other ID as it is.

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import reach.base.Deadline;
+import reach.base.DigestCases;
+import reach.base.IdRules;
 import reach.change.PairBatch;
 import reach.manifest.ChangeRequest.Kind;
 import reach.names.Dictionary;
@@ -39,6 +41,7 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
   private int windowStart;
   private boolean hasAdds;
   private boolean hasRemovals;
+  private long addedCases;
 
   /// @param expectedRows a guess, for which the caller has reserved memory
   /// @param charge told, as it grows, how much memory the batch needs
@@ -78,6 +81,7 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
       pairs.remove(fingerprint, windowNames.size() - 1);
     } else {
       hasAdds = true;
+      addedCases |= IdRules.caseBits(bytes, household, householdLength);
       pairs.add(fingerprint, windowNames.size() - 1);
     }
     if (pairs.size() - windowStart == WINDOW_ROWS) {
@@ -90,6 +94,11 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
     return Stream.of(Kind.ADDS, Kind.REMOVES)
         .filter(kind -> kind == Kind.ADDS ? hasAdds : hasRemovals)
         .toArray(Kind[]::new);
+  }
+
+  /// Those of the digests and UUIDs that it adds.
+  DigestCases addedCases() {
+    return new DigestCases(addedCases);
   }
 
   /// Commits the new names, and returns every pair.

@@ -116,8 +116,7 @@ final class Ingest {
   private Sliced read(
       Exchange exchange, int expectedRows, Idempotency idempotency, AtomicInteger rows)
       throws IOException {
-    IdRules checks = BatchOptions.idRules(exchange);
-    IdRules rules = checks == null ? IdRules.verbatim() : checks;
+    IdRules rules = BatchOptions.idRules(exchange);
     boolean manySegments = BatchOptions.isOn(BatchOption.MANY_SEGMENTS, exchange);
     var turn = new Turn(exchange.reservation());
     long load = loadOf(exchange);
@@ -144,17 +143,15 @@ final class Ingest {
       if (!manySegments) {
         guard.check(() -> backend.dictionary().sync(deadline));
       }
-      var digests =
-          checks == null
-              ? new ChangeRequest.Digests(DigestCases.NONE, rules.digestCases())
-              : new ChangeRequest.Digests(rules.digestCases(), DigestCases.NONE);
-      cases.check(digests.checked(), deadline);
+      DigestCases checked = rules == null ? DigestCases.NONE : rules.digestCases();
+      cases.check(checked, deadline);
       PairBatch pairs = batch.finish(deadline);
       Sliced sliced =
           load == LIVE
               ? new Sliced(
                   BlockParts.of(pairs.slices(sharding)), idempotency.request(null, batch.kinds()))
               : staged(pairs, load, idempotency);
+      var digests = new ChangeRequest.Digests(checked, batch.addedCases());
       return new Sliced(sliced.parts, sliced.request.with(digests));
     }
   }

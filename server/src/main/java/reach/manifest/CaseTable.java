@@ -53,9 +53,7 @@ final class CaseTable {
     if (request.effect() instanceof CloseLoad closing) {
       staged.remove(closing.load());
     }
-    if (request.kinds() != null && request.kinds().contains(ChangeRequest.Kind.ADDS)) {
-      settled = settled.with(digests.checked()).orElse(digests.verbatim());
-    }
+    settled = settled.orElse(digests.added());
   }
 
   /// Those of the request, and of the load that it joins or commits.
@@ -76,7 +74,7 @@ final class CaseTable {
         (load, digests) -> {
           out.writeLong(load);
           out.writeLong(digests.checked().bits());
-          out.writeLong(digests.verbatim().bits());
+          out.writeLong(digests.added().bits());
         });
   }
 

@@ -44,12 +44,12 @@ public record ChangeRequest(
   /// The cases of a change's digests and UUIDs.
   ///
   /// @param checked of those that must be in the cluster's case
-  /// @param verbatim of those that are meant as written
-  public record Digests(DigestCases checked, DigestCases verbatim) {
+  /// @param added of those that it adds, which settle the case of a new length
+  public record Digests(DigestCases checked, DigestCases added) {
     static final Digests NONE = new Digests(DigestCases.NONE, DigestCases.NONE);
 
     Digests with(Digests later) {
-      return new Digests(checked.with(later.checked), verbatim.orElse(later.verbatim));
+      return new Digests(checked.with(later.checked), added.orElse(later.added));
     }
   }
 
