@@ -60,10 +60,12 @@ record Call(
     return CHANGE_ID.matcher(query < 0 ? path : path.substring(0, query)).replaceFirst("$1");
   }
 
+  static HttpRequest.Builder at(URI gateway, String path) {
+    return HttpRequest.newBuilder(URI.create(gateway.toString().replaceFirst("/+$", "") + path));
+  }
+
   HttpRequest to(URI gateway, String token) {
-    String base = gateway.toString().replaceFirst("/+$", "");
-    var request =
-        HttpRequest.newBuilder(URI.create(base + path)).header("Authorization", "Bearer " + token);
+    var request = at(gateway, path).header("Authorization", "Bearer " + token);
     if (key != null) {
       request.header(Headers.IDEMPOTENCY_KEY, key);
     }

@@ -10,15 +10,19 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.channels.UnresolvedAddressException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import reach.api.Fence;
@@ -30,22 +34,28 @@ import reach.base.Refusal;
 /// Gets one answer to a call from any gateway.
 ///
 /// A gateway that fails is replaced at once, and rests for its `Retry-After` before this call asks
-/// it again. One that stays silent is joined by another, and the first answer wins.
+/// it again. One that stays silent is joined by another, and the first answer wins. If all stay
+/// silent, the connections may be dead, so one is asked again on a new connection.
 final class Failover {
   private static final Duration REST_AFTER_FAILURE = Duration.ofMillis(250);
   private static final Duration TICK = Duration.ofMillis(50);
 
-  private final HttpClient http;
+  private static final Duration RECONNECT_AFTER = Duration.ofSeconds(10);
+
+  private final Supplier<HttpClient> connect;
+  private final Pulses pulses = new Pulses();
+  private volatile HttpClient http;
   private final Gateways gateways;
   private final String token;
   private final Sender sender = new Sender();
   private final AtomicLong refusalsSeen = new AtomicLong();
   private volatile boolean closed;
 
-  Failover(HttpClient http, Gateways gateways, String token) {
+  Failover(Supplier<HttpClient> connect, Gateways gateways, String token) {
     // The HTTP client would quote a bad header value, and so the token, in its exception.
     require(token.matches("[!-~]+"), "a token is one word of printable ASCII characters");
-    this.http = http;
+    this.connect = connect;
+    http = connect.get();
     this.gateways = gateways;
     this.token = token;
   }
@@ -104,8 +114,18 @@ final class Failover {
   }
 
   /// Ends every call, which would otherwise take the closed connections for dead gateways.
-  void close() {
+  synchronized void close() {
     closed = true;
+    closeSoon(http);
+  }
+
+  /// Takes connections that have proved good in place of those that were silent.
+  private synchronized void adopt(HttpClient fresh) {
+    closeSoon(closed ? fresh : http);
+    http = fresh;
+  }
+
+  private static void closeSoon(HttpClient http) {
     // Before Java 21 an HTTP client cannot be closed, and ends when it is collected.
     if (http instanceof AutoCloseable closeable) {
       // Closing waits for the calls, which end at their next tick.
@@ -124,7 +144,12 @@ final class Failover {
 
   record Mark(long mark) {}
 
-  private record Attempt(CompletableFuture<HttpResponse<byte[]>> response, long startNanos) {}
+  /// @param fresh the HTTP client that was made for it, if any
+  private record Attempt(
+      URI gateway,
+      CompletableFuture<HttpResponse<byte[]>> response,
+      long startNanos,
+      @Nullable HttpClient fresh) {}
 
   private record Answer(URI gateway, HttpResponse<byte[]> response) {
     byte[] body() {
@@ -137,15 +162,16 @@ final class Failover {
     private final Call call;
     private final boolean repeatable;
     private final Deadline deadline;
-    private final Map<URI, Attempt> running = new LinkedHashMap<>();
+    private final List<Attempt> running = new ArrayList<>();
+    private final List<HttpClient> freshClients = new ArrayList<>();
     private final Map<URI, Deadline> resting = new HashMap<>();
     private final Map<URI, Integer> attempts = new HashMap<>();
     private final Set<URI> unreachable = new HashSet<>();
 
-    /// Holds at most one entry for each gateway.
-    private final Arrivals finished = new Arrivals();
+    private final Arrivals<Attempt> finished = new Arrivals<>();
 
     private Deadline askAnother = Deadline.after(Duration.ZERO);
+    private Deadline reconnect = Deadline.after(RECONNECT_AFTER);
     private @Nullable Refusal lastRefusal;
     private @Nullable String lastFailure;
 
@@ -162,7 +188,7 @@ final class Failover {
     }
 
     Race startingAt(URI first) {
-      gateways.take(first::equals, unused -> 0).ifPresent(this::start);
+      gateways.take(first::equals, unused -> 0).ifPresent(gateway -> start(gateway, null));
       return this;
     }
 
@@ -175,8 +201,11 @@ final class Failover {
           if (running.isEmpty() || (repeatable && (askAnother.passed() || isStalled()))) {
             startNext();
           }
-          URI gateway = finished.take(deadline.atMost(TICK).remaining());
-          Answer answer = gateway == null ? null : settle(gateway);
+          if (repeatable && isAllSilent()) {
+            startAfresh();
+          }
+          Attempt ended = finished.take(deadline.atMost(TICK).remaining());
+          Answer answer = ended == null ? null : settle(ended);
           if (answer != null) {
             return answer;
           }
@@ -187,38 +216,77 @@ final class Failover {
         throw new Refusal(Reason.UNAVAILABLE, "interrupted while waiting for a gateway");
       } finally {
         unanswered |= !running.isEmpty();
-        running.values().forEach(attempt -> attempt.response().cancel(true));
-        running.keySet().forEach(gateways::release);
+        for (Attempt attempt : running) {
+          attempt.response().cancel(true);
+          gateways.release(attempt.gateway());
+        }
+        freshClients.forEach(Failover::closeSoon);
       }
     }
 
     private boolean isStalled() {
-      return running.size() == 1
-          && gateways.hasStalled(running.keySet().iterator().next(), call.endpoint());
+      if (running.size() != 1) {
+        return false;
+      }
+      Attempt only = running.get(0);
+      long waitedNanos = deadline.clock().nanos() - only.startNanos();
+      return gateways.hasStalled(only.gateway(), call.endpoint())
+          || (waitedNanos > Gateways.LEAST_PATIENCE.toNanos()
+              && pulses.hasStopped(only.gateway(), gateways.all(), http));
+    }
+
+    /// Whether no gateway was left to ask for long, and none is taking more of the body.
+    private boolean isAllSilent() {
+      return reconnect.passed()
+          && askAnother.passed()
+          && call.body().idleFor().compareTo(RECONNECT_AFTER) > 0
+          && !running.isEmpty();
+    }
+
+    private boolean isAsked(URI gateway) {
+      return running.stream().anyMatch(attempt -> attempt.gateway().equals(gateway));
     }
 
     private void startNext() {
       resting.values().removeIf(Deadline::passed);
-      gateways
-          .take(
-              gateway -> !running.containsKey(gateway) && !resting.containsKey(gateway),
-              gateway -> attempts.getOrDefault(gateway, 0))
-          .ifPresent(this::start);
+      take(gateway -> !isAsked(gateway) && !resting.containsKey(gateway))
+          .ifPresent(gateway -> start(gateway, null));
     }
 
-    private void start(URI gateway) {
-      running.keySet().forEach(gateways::avoid);
+    /// The JDK's client cannot be told to pass over its idle connections, which may be dead too.
+    private void startAfresh() {
+      HttpClient fresh = connect.get();
+      freshClients.add(fresh);
+      take(gateway -> true).ifPresent(gateway -> start(gateway, fresh));
+    }
+
+    private Optional<URI> take(Predicate<URI> allowed) {
+      return gateways.take(allowed, gateway -> attempts.getOrDefault(gateway, 0));
+    }
+
+    private void start(URI gateway, @Nullable HttpClient fresh) {
+      avoidRunning();
       attempts.merge(gateway, 1, Integer::sum);
       long start = deadline.clock().nanos();
-      var response = http.sendAsync(call.to(gateway, token), BodyHandlers.ofByteArray());
-      running.put(gateway, new Attempt(response, start));
-      var unused = response.whenComplete((answer, failure) -> finished.add(gateway));
+      var response =
+          (fresh == null ? http : fresh)
+              .sendAsync(call.to(gateway, token), BodyHandlers.ofByteArray());
+      var attempt = new Attempt(gateway, response, start, fresh);
+      running.add(attempt);
+      var unused = response.whenComplete((answer, failure) -> finished.add(attempt));
       askAnother = Deadline.after(gateways.patience(call.endpoint()).multipliedBy(running.size()));
+      reconnect =
+          Deadline.after(RECONNECT_AFTER.multipliedBy(1L << Math.min(freshClients.size(), 10)));
+    }
+
+    private void avoidRunning() {
+      running.forEach(attempt -> gateways.avoid(attempt.gateway()));
     }
 
     /// Returns the gateway's answer, or null if the call should go on without it.
-    private @Nullable Answer settle(URI gateway) {
-      Attempt attempt = Objects.requireNonNull(running.remove(gateway));
+    private @Nullable Answer settle(Attempt attempt) {
+      URI gateway = attempt.gateway();
+      running.remove(attempt);
       gateways.release(gateway);
       askAnother = Deadline.after(Duration.ZERO);
       HttpResponse<byte[]> response;
@@ -229,6 +297,11 @@ final class Failover {
         return null;
       }
       unreachable.remove(gateway);
+      HttpClient fresh = attempt.fresh();
+      if (fresh != null) {
+        freshClients.remove(fresh);
+        adopt(fresh);
+      }
       if (response.statusCode() / 100 == 2) {
         Duration wait = Duration.ofNanos(deadline.clock().nanos() - attempt.startNanos());
         gateways.answered(gateway, call.endpoint(), wait);
@@ -267,7 +340,7 @@ final class Failover {
     }
 
     private Refusal timedOut() {
-      running.keySet().forEach(gateways::avoid);
+      avoidRunning();
       if (lastRefusal != null) {
         return lastRefusal;
       }

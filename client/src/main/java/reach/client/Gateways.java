@@ -23,7 +23,7 @@ final class Gateways {
   private static final String ADDRESS_RULE =
       "a gateway address looks like http://127.0.0.1:7400, not ";
   private static final Duration AVOID_FOR = Duration.ofSeconds(10);
-  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
+  static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
 
   /// Patience in usual waits. A cluster that is slow for everyone must not be asked twice as much.
   private static final int PATIENCE_FACTOR = 3;
@@ -64,6 +64,10 @@ final class Gateways {
     List<URI> shuffled = new ArrayList<>(urls);
     Collections.shuffle(shuffled);
     shuffled.forEach(url -> inFlight.put(url, 0));
+  }
+
+  synchronized List<URI> all() {
+    return List.copyOf(inFlight.keySet());
   }
 
   synchronized int count() {

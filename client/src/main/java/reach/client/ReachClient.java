@@ -72,7 +72,7 @@ public final class ReachClient implements AutoCloseable {
     if (tls != null) {
       builder.sslContext(tls);
     }
-    this.failover = new Failover(builder.build(), new Gateways(gateways), token);
+    this.failover = new Failover(builder::build, new Gateways(gateways), token);
   }
 
   /// The default pool has a thread for each upload. Until the cipher is compiled each is busy, and

@@ -3,6 +3,8 @@ package reach.client;
 import java.io.InputStream;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
+import reach.base.Clock;
 
 /// The body of one call, which lets go of its bytes when the call ends.
 ///
@@ -13,6 +15,7 @@ final class Upload implements AutoCloseable {
   private static final byte[] NOTHING = {};
 
   private volatile byte[] bytes;
+  private volatile long lastReadNanos = Clock.SYSTEM.nanos();
 
   Upload(byte[] bytes) {
     this.bytes = bytes;
@@ -22,6 +25,11 @@ final class Upload implements AutoCloseable {
     return bytes.length == 0
         ? BodyPublishers.noBody()
         : BodyPublishers.fromPublisher(BodyPublishers.ofInputStream(Reader::new), bytes.length);
+  }
+
+  /// How long it is since any attempt sent more of it.
+  Duration idleFor() {
+    return Duration.ofNanos(Clock.SYSTEM.nanos() - lastReadNanos);
   }
 
   /// An attempt that is still sending then ends short of its stated length, and so fails.
@@ -41,6 +49,7 @@ final class Upload implements AutoCloseable {
 
     @Override
     public int read(byte[] into, int offset, int length) {
+      lastReadNanos = Clock.SYSTEM.nanos();
       byte[] from = bytes;
       if (at >= from.length) {
         return -1;

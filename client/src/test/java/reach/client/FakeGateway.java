@@ -65,6 +65,10 @@ public final class FakeGateway implements AutoCloseable {
     return gateway;
   }
 
+  public void pause() {
+    paused = true;
+  }
+
   public URI url() {
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
   }
@@ -87,6 +91,8 @@ public final class FakeGateway implements AutoCloseable {
       Reply reply;
       if (request.uri().equals("/v1/fence") && !paused) {
         reply = new Reply(200, "{\"mark\": %d}".formatted(marks.incrementAndGet()));
+      } else if (request.uri().equals("/healthz")) {
+        reply = paused ? Reply.SILENCE : new Reply(200, "{}");
       } else {
         requests.add(request);
         reply = behaviour.apply(request);

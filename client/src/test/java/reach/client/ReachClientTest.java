@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.lang.ref.WeakReference;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -229,6 +230,31 @@ class ReachClientTest {
     }
     assertThat(List.of(one.requests().size(), other.requests().size()))
         .containsExactlyInAnyOrder(1, 3);
+  }
+
+  @Test
+  void aCallWhoseOnlyConnectionIsSilentIsSentAgainOnANewOne() {
+    ReachClient client = client(inTurn(Reply.SILENCE, SNAPSHOT, SNAPSHOT));
+    assertThat(client.snapshot()).isEqualTo(7);
+    assertThat(client.snapshot()).isEqualTo(7);
+  }
+
+  @Test
+  void aPausedGatewayIsLeftHoweverLongAnswersUsuallyTake() {
+    var asked = new AtomicInteger();
+    Function<Request, Reply> pausesTheFirst =
+        request -> asked.getAndIncrement() == 0 ? Reply.SILENCE : SNAPSHOT;
+    List<FakeGateway> both = List.of(gateway(pausesTheFirst), gateway(pausesTheFirst));
+    var gateways = new Gateways(both.stream().map(FakeGateway::url).toList());
+    URI next = gateways.all().getFirst();
+    both.stream().filter(each -> each.url().equals(next)).forEach(FakeGateway::pause);
+    gateways.answered(next, "/v1/snapshot", Duration.ofHours(1));
+    var failover = new Failover(HttpClient::newHttpClient, gateways, "token");
+    opened.add(failover::close);
+
+    assertThat(failover.repeatable(Call.bodiless("GET", "/v1/snapshot", Duration.ofSeconds(30))))
+        .asString()
+        .isEqualTo(SNAPSHOT.body());
   }
 
   @Test
