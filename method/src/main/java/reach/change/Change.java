@@ -2,6 +2,7 @@ package reach.change;
 
 import static reach.base.Checks.require;
 
+import org.roaringbitmap.RoaringBitmap;
 import reach.sketch.Households;
 
 /// One record of a slice. A store applies a snapshot's records in order, and all or none of them.
@@ -55,7 +56,14 @@ public sealed interface Change {
   record Abandon(long load) implements Change {}
 
   /// Removes every live pair of these segments. Open loads keep theirs.
-  ///
-  /// @param segments ascending
-  record Delete(int[] segments) implements Change {}
+  record Delete(RoaringBitmap listed) implements Change {
+    public Delete(int[] segments) {
+      this(RoaringBitmap.bitmapOfUnordered(segments));
+    }
+
+    /// Ascending. There can be as many as a cluster has names.
+    public int[] segments() {
+      return listed.toArray();
+    }
+  }
 }

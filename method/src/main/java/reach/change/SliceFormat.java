@@ -5,9 +5,12 @@ import static reach.base.Checks.require;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.sketch.Households;
@@ -26,6 +29,7 @@ import reach.wire.WireWriter;
 ///     6  Delete   segments
 ///     7  Pairs    as 1, but for entries it has the lengths of their runs (packed), and each run's
 ///                 entry. Rows that come segment by segment then take 12 bytes instead of 16.
+///     8  Delete   segments as a RoaringBitmap in its portable format, where that is the shorter
 ///
 /// Release 0.3.0 wrote version 1, which only adds. After the version it has, until the end,
 ///
@@ -44,6 +48,7 @@ public final class SliceFormat {
   private static final int ABANDON = 5;
   private static final int DELETE = 6;
   private static final int PAIRS_IN_RUNS = 7;
+  private static final int DELETE_BY_BITMAP = 8;
 
   private SliceFormat() {}
 
@@ -103,9 +108,16 @@ public final class SliceFormat {
         out.writeVarint(ABANDON);
         out.writeVarint(load);
       }
-      case Change.Delete(int[] segments) -> {
+      case Change.Delete(RoaringBitmap listed)
+          when listed.serializedSizeInBytes() < Integer.BYTES * listed.getLongCardinality() -> {
+        var bytes = ByteBuffer.allocate(listed.serializedSizeInBytes());
+        listed.serialize(bytes);
+        out.writeVarint(DELETE_BY_BITMAP);
+        out.writeBytes(bytes.array());
+      }
+      case Change.Delete delete -> {
         out.writeVarint(DELETE);
-        out.writeInts(segments);
+        out.writeInts(delete.segments());
       }
     }
   }
@@ -185,6 +197,7 @@ public final class SliceFormat {
       case COMMIT -> new Change.Commit(in.readVarint());
       case ABANDON -> new Change.Abandon(in.readVarint());
       case DELETE -> new Change.Delete(in.readInts());
+      case DELETE_BY_BITMAP -> new Change.Delete(bitmapOf(in.readBytes()));
       default -> throw new Refusal(Reason.MALFORMED, "a slice has a record of an unknown kind");
     };
   }
@@ -228,5 +241,16 @@ public final class SliceFormat {
       joined.write(slice, skip, slice.length - skip);
     }
     return joined.toByteArray();
+  }
+
+  private static RoaringBitmap bitmapOf(byte[] bytes) {
+    var bitmap = new RoaringBitmap();
+    try {
+      bitmap.deserialize(ByteBuffer.wrap(bytes));
+    } catch (IOException | RuntimeException _) {
+      // The library reports a garbled bitmap with all kinds of exceptions.
+      throw new Refusal(Reason.DAMAGED, "a deletion's segments are garbled");
+    }
+    return bitmap;
   }
 }

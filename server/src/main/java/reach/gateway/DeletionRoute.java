@@ -6,7 +6,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
-import reach.api.ChangeLimits;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -27,9 +26,6 @@ record DeletionRoute(Backend backend, Sharding sharding) {
   /// A prefix may not be empty, as it would delete everything.
   static final Fields DELETION =
       new Fields(Map.of("segments", new Ids(1, 0), "prefixes", new Ids(1, 0)));
-
-  /// The most segments that a deletion lists, with pairs or without.
-  private static final int MAX_LISTED = 4 * ChangeLimits.SEGMENTS;
 
   Reply delete(Exchange exchange) {
     var idempotency = new Idempotency(exchange, backend);
@@ -94,10 +90,7 @@ record DeletionRoute(Backend backend, Sharding sharding) {
     SizeQuery.Total total = backend.queries().total(matches, deadline);
     new ChangeSize(total.present().getLongCardinality(), total.pairs(), sharding)
         .check("the deletion");
-    RoaringBitmap listed =
-        matches.getLongCardinality() <= MAX_LISTED
-            ? matches
-            : RoaringBitmap.or(named, total.present());
-    return BlockParts.sharing(sharding.groups(), new Change.Delete(listed.toArray()));
+    matches.runOptimize();
+    return BlockParts.sharing(sharding.groups(), new Change.Delete(matches));
   }
 }

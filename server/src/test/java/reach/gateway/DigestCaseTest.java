@@ -72,7 +72,9 @@ class DigestCaseTest extends WithGateway {
   @Test
   void aDigestThatIsRemovedBesideAnAddSettlesNothing() {
     String csv = "segment,household,op\ns,h,add\ns," + upper(DIGEST) + ",remove\n";
-    json(server.send(server.batch(BodyPublishers.ofString(csv)).header("Idempotency-Key", "k")), 200);
+    json(
+        server.send(server.batch(BodyPublishers.ofString(csv)).header("Idempotency-Key", "k")),
+        200);
     json(add(server, "", DIGEST), 200);
   }
 

@@ -352,9 +352,6 @@ class LateCopiesTest extends WithGateway {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a deletion whose prefix matches over two million names leaves the empty ones out",
-      withExceptions = AssertionError.class)
   void aDeletionTakesEmptySegmentsHoweverManyThereAre() {
     int names = 4 * ChangeLimits.SEGMENTS + 1;
     for (int next = 0; next < names; ) {

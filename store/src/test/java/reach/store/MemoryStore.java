@@ -96,8 +96,8 @@ public final class MemoryStore implements Store {
         loads.remove(load);
       }
       case Change.Abandon(long load) -> loads.remove(load);
-      case Change.Delete(int[] segments) ->
-          replace(new Load(Set.copyOf(IntStream.of(segments).boxed().toList()), Set.of()));
+      case Change.Delete delete ->
+          replace(new Load(Set.copyOf(IntStream.of(delete.segments()).boxed().toList()), Set.of()));
     }
   }
 

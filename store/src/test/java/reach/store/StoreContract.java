@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.roaringbitmap.RoaringBitmap;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.change.Change;
@@ -93,6 +94,18 @@ public abstract class StoreContract {
 
       assertThat(rowsAt(store, 2)).isEqualTo(Map.of(C, Set.of(2)));
       assertThat(rowsAt(store, 3)).isEqualTo(Map.of(B, Set.of(1), C, Set.of(2)));
+    }
+  }
+
+  @Test
+  void deletionMayListMillionsOfEmptySegments() throws IOException {
+    var deletion = new Change.Delete(RoaringBitmap.bitmapOfRange(2, 3_000_000));
+    assertThat(SliceFormat.write(deletion)).hasSizeLessThan(1_000);
+    try (Store store = open(dir, IDENTITY)) {
+      apply(store, pairs(LIVE, A, 1, 2), pairs(LIVE, B, 2_999_999));
+      apply(store, deletion);
+
+      assertThat(rowsAt(store, 2)).isEqualTo(Map.of(A, Set.of(1)));
     }
   }
 

@@ -88,7 +88,10 @@ final class Draft implements AutoCloseable {
           entries.add(new LogEntry.Staged(load, declarations(segments)));
       case Change.Commit(long load) -> commit(load);
       case Change.Abandon _ -> {}
-      case Change.Delete(int[] segments) -> replace(RecordSource.of(declarations(segments)));
+      case Change.Delete delete -> {
+        int[] present = delete.listed().stream().filter(at -> tables.sizes().of(at) > 0).toArray();
+        replace(RecordSource.of(declarations(present)));
+      }
     }
     closeLoadOf(change);
   }
