@@ -13,6 +13,9 @@ turned `acme/auto/1` into `acme/auto/3`, whose 5,000 households were replaced. B
 Parquet's text and signed integers must lie within the footer's least and greatest value, unless `--ignore-statistics` is given. Its row counts must
 agree between the footer, each row group and each column. JSON Lines, gzip, zstd and Parquet show a cut by themselves.
 
+A second look at the argument below found one sign that was unused. Digests and most other IDs have one length. So any load refuses a last line that has no line end, if it ends in a household that is
+shorter than the 100 or more before it, which all agree (`anyLoadRefusesALastIdThatIsUnendedAndShorterThanAllOthers`). The row is withheld even from a large load.
+
 **What cannot be closed.** Text that is cut at a line's end is byte for byte a valid shorter export. A flip that stays within the bounds, in Parquet without
 checksums, gives a file that its writer could have written. No reader can refuse these without refusing valid files. Three ways were weighed and dropped:
 

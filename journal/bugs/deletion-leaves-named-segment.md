@@ -12,9 +12,9 @@ The gateway logged only the segments that had pairs when it measured the deletio
 The deletion lists every segment that it matches. A name with no number cannot be listed, and numbering each would use up a name for every misspelling. So
 such a deletion first commits on the condition that no pairs were added since it looked (`ChangeRequest.noAddsSince`). If some were, it numbers the names and tries again.
 
-Prefixes match the names that are known when the request arrives, as documented. If they match over 2,000,000, which takes at least 1,500,000 empty ones, the empty
-ones under the prefixes are left out, to bound the block. One of those that gets pairs during the deletion keeps them.
-`aDeletionTakesEmptySegmentsHoweverManyThereAre` shows that, and is expected to fail. A fix needs a compact list of segments in blocks and in the stores.
+Prefixes match the names that are known when the request arrives, as documented. At first the empty ones were left out if there were over 2,000,000 matches, to bound
+the block, and one that got pairs meanwhile kept them. A long list is now a bitmap, of 12.5 MB at most for 100M names, and a store takes from it only the segments that have pairs.
+That is one more kind of record in a slice. `aDeletionTakesEmptySegmentsHoweverManyThereAre` and `StoreContract.deletionMayListMillionsOfEmptySegments` show it.
 
 A load's commit was checked for the same mistake. Its segments come from its batches, and the sizes decide only whether it fits.
 

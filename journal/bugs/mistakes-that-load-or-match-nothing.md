@@ -1,6 +1,6 @@
 # Mistakes that load, or match nothing
 
-Open, except for folders.
+Fixed where the input shows the mistake, and open where it is also a valid request.
 
 **Found by** the project's own records.
 
@@ -10,7 +10,8 @@ Open, except for folders.
 | Swapped columns with none of the guard's signs load. | Open. Such a batch is byte for byte a launch of many small segments. Its pairs harm no other segment, and `delete` removes them, though their names stay taken. |
 | An exclusion that matches nothing bars nothing, and is only listed in `unmatched`. | Open. Lists of exclusions outlive their segments, so a refusal would fail good plans. |
 | A deletion that matches nothing succeeds, with a note from the command. | Open. Repeating a deletion that was cut short must succeed, and looks the same. |
-| `--replace` leaves a segment whose file has no rows, with a note. | Open. An export that failed looks the same, and emptying the segment would lose data. |
+| `--replace` leaves a segment whose file has no rows, with a note. | Fixed: the command replaces the others, and exits with 1. Emptying the segment would lose data after a failed export, and refusing the whole load would stop a nightly refresh for one file. Test: `CommandsTest`. |
+| `--segment-from-name` merges files of one name. | Fixed: they are refused without `--merge-files`. Test: `LoaderTest.filesOfOneNameAreOneSegmentOnlyIfThatIsMeant`. |
 | A stream or a large load keeps the rows before a bad one, and a large replacement or deletion is split. | Open. Each says exactly what it did, and a repeat finishes it. One snapshot for any size would need commits without a bound. |
 
-The open ones were judged from the code and the manual, which states each. None loses acknowledged data.
+The manual states each open one, and none loses acknowledged data. `MistakesTest` has the first three, expected to fail.

@@ -13,5 +13,7 @@
 **Test.** `ParquetTest.removalAmongLongerWordsIsRefused`.
 
 **Failed try.** An independent test of the fix found that reading every column exhausted the heap, as fastparquet writes a gigabyte of text as one page, and that a Brotli column refused the file.
-A column that averages over 64 bytes a value is passed over with a note in those cases, so a removal in it goes unseen. A shorter one is read, or refused by name. A Snappy page cannot be
-unpacked in parts with our library. Test: `ParquetTest.longTextInPagesTooLargeForTheHeapIsPassedOverWithANote`. Expected to fail: `removalInLongTextIsRefusedWhateverThePageSize`.
+Such a column of long text was then passed over with a note, so its removals were added after all.
+
+A Snappy page cannot be unpacked in parts with our library, but it can be unpacked outside the heap. `PageMemory` keeps large pages there, two at a time and a dictionary, and Brotli has Google's decoder. A column
+that still cannot be read, as with LZO, refuses the file by name. That costs memory outside the heap of a few times the largest page, and one more library. Test: `ParquetTest.removalInLongTextIsRefusedWhateverThePageSize`, with every codec.

@@ -13,7 +13,8 @@ line passed its test.
 if a line of names is above it. Any line above the header whose household looks like those below refuses the file. A later row that says `household` beside an ID is a row.
 Refusing every title with two cells was dropped, since `Report date,2027-01-06` is common.
 
-**Cost.** A title such as `Rows,100000` above households of six digits is refused. These are still guesses: a lone row above the header whose household is a plain word passes for a title, with a note.
+**Cost.** A title such as `Rows,100000` above households of six digits is refused. These are still guesses: a row above the header is known by a segment, or a provider, that the rows below have too
+(`rowAboveTheHeaderIsKnownByItsSegment`). One with neither ID like theirs is byte for byte a title such as `Made by,Ann`, and passes with a note (`rowAboveTheHeaderIsNoTitleWhateverItsIds`, expected to fail).
 
 **Tests.** `TextTest.rowThatSaysHouseholdIsNotTakenForTheHeader`, `anotherColumnMaySayHousehold`, `rowsAboveTheHeaderAreNoTitle` and `titleInTwoCellsIsStillSkipped`.
 

@@ -100,6 +100,13 @@ public final class LoadCommand implements Callable<Integer> {
       noteFilesWithoutPairs(report);
     }
     outcome.summary().apply(amount(report, seconds)).forEach(Terminal::result);
+    if (!outcome.left().isEmpty()) {
+      Terminal.error(
+          "left %s with no rows unchanged, such as %s. Mend the export, or empty each with `reach delete` and leave its file out."
+              .formatted(
+                  AnswerText.count(outcome.left().size(), "segment"), outcome.left().getFirst()));
+      return Terminal.FAILED;
+    }
     return 0;
   }
 
@@ -114,7 +121,13 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   /// @param summary says what was done, given how much was read
-  private record Outcome(LoadReport report, Function<String, List<String>> summary) {}
+  /// @param left the segments that were to be replaced, and were not
+  private record Outcome(
+      LoadReport report, Function<String, List<String>> summary, List<String> left) {
+    Outcome(LoadReport report, Function<String, List<String>> summary) {
+      this(report, summary, List.of());
+    }
+  }
 
   private Outcome load() {
     try (var bar = new LoadBar(progress == null ? onTerminal() : progress)) {
@@ -131,7 +144,8 @@ public final class LoadCommand implements Callable<Integer> {
         if (replace) {
           var cluster = Replacer.Cluster.of(client, timeout, meant);
           Replacer.Result result = new Replacer(loader(), cluster, parallel, bar).run();
-          return new Outcome(result.read(), amount -> List.of(replaced(result, amount)));
+          return new Outcome(
+              result.read(), amount -> List.of(replaced(result, amount)), result.left());
         }
         LoadReport report =
             loader().load(csv -> client.ingest(csv, timeout, meant).snapshot(), parallel, bar);

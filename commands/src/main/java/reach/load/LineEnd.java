@@ -7,9 +7,15 @@ import java.io.InputStream;
 /// Notes whether the text that has been read stops inside a line, as a file that is cut short does.
 final class LineEnd extends FilterInputStream {
   private boolean inLine;
+  private boolean ended;
 
   LineEnd(InputStream in) {
     super(in);
+  }
+
+  /// Whether all has been read, and it stopped inside a line.
+  boolean isMissing() {
+    return ended && inLine;
   }
 
   /// Call it once all has been read.
@@ -24,6 +30,7 @@ final class LineEnd extends FilterInputStream {
   @Override
   public int read() throws IOException {
     int next = in.read();
+    ended = next < 0;
     if (next >= 0) {
       var _ = note((byte) next);
     }
@@ -33,6 +40,7 @@ final class LineEnd extends FilterInputStream {
   @Override
   public int read(byte[] into, int offset, int length) throws IOException {
     int count = in.read(into, offset, length);
+    ended = count < 0;
     int at = offset + count - 1;
     while (at >= offset && !note(into[at])) {
       at--;

@@ -5,9 +5,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,6 +40,45 @@ public final class Loader {
     this.options = options;
     this.ids = new Ids(options);
     this.inputs = Inputs.of(lastOfEach(paths), stdin, options, notes::add);
+    if (options.segmentFromName && !options.mergeFiles) {
+      refuseNamesakes();
+    }
+  }
+
+  private void refuseNamesakes() {
+    Map<String, Input.Stored> bySegment = new HashMap<>();
+    for (Input input : inputs) {
+      if (input instanceof Input.Stored file && file.size() > 0) {
+        String segment = segmentOf(file).orElseThrow();
+        Input.Stored other = bySegment.putIfAbsent(segment, file);
+        if (other != null && !absolute(other).equals(absolute(file))) {
+          throw Inputs.refusal(
+              "%s and %s would both be the segment %s; rename one, or pass --merge-files if that is meant"
+                  .formatted(other.name(), file.name(), BadInput.quote(segment)));
+        }
+      }
+    }
+  }
+
+  private static Path absolute(Input.Stored file) {
+    return file.path().toAbsolutePath().normalize();
+  }
+
+  /// The segments that an option or a path gives only to inputs with no pairs.
+  ///
+  /// @param pass over every input, which succeeded
+  List<String> segmentsWithoutPairs(LoadReport pass) {
+    Map<String, Long> pairs = new TreeMap<>();
+    for (int at = 0; at < inputs.size(); at++) {
+      long count = pass.inputs().get(at).pairs();
+      segmentOf(inputs.get(at)).ifPresent(segment -> pairs.merge(segment, count, Long::sum));
+    }
+    pairs.values().removeIf(count -> count > 0);
+    return List.copyOf(pairs.keySet());
+  }
+
+  private Optional<String> segmentOf(Input input) {
+    return new Schema(input, options).suppliedSegment();
   }
 
   /// A path that is named twice is read in its last place, which gives the same result.

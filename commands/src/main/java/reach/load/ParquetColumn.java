@@ -24,7 +24,7 @@ final class ParquetColumn {
   private final ParquetField leaf;
   private final ParquetType.Spelling spelling;
   private final boolean checksBounds;
-  private final long largestPage;
+  private final PageMemory memory;
   private final Iterator<RowGroup> groups;
   private @Nullable Chunk chunk;
 
@@ -34,8 +34,8 @@ final class ParquetColumn {
       ParquetField leaf,
       ParquetType.Spelling spelling,
       boolean checksBounds,
-      long largestPage) {
-    this.largestPage = largestPage;
+      PageMemory memory) {
+    this.memory = memory;
     this.file = file;
     this.name = name;
     this.leaf = leaf;
@@ -49,15 +49,14 @@ final class ParquetColumn {
     String name = field.name();
     ParquetField leaf = field.values().orElseThrow(() -> BadInput.notIds(name, "nested values"));
     var spelling = ParquetType.spelling(name, leaf.element(), options.verbatimIds);
-    return new ParquetColumn(file, name, leaf, spelling, !options.ignoreStatistics, Long.MAX_VALUE);
+    return new ParquetColumn(
+        file, name, leaf, spelling, !options.ignoreStatistics, new PageMemory(Long.MAX_VALUE));
   }
 
   /// For a leaf of byte arrays at any depth, whose values are looked at and not saved.
-  ///
-  /// @param largestPage in bytes; a larger one throws [ParquetPages.TooLarge]
-  static ParquetColumn ofText(ParquetFile file, ParquetField leaf, long largestPage) {
+  static ParquetColumn ofText(ParquetFile file, ParquetField leaf, PageMemory memory) {
     ParquetType.Spelling text = reader -> ParquetType.text(reader.getBinary().getBytesUnsafe());
-    return new ParquetColumn(file, leaf.name(), leaf, text, false, largestPage);
+    return new ParquetColumn(file, leaf.name(), leaf, text, false, memory);
   }
 
   boolean isList() {
@@ -108,7 +107,7 @@ final class ParquetColumn {
           checksBounds
               ? ParquetBounds.of(leaf.element(), stored.meta_data.statistics)
               : ParquetBounds.NONE;
-      var pages = new ParquetPages(file, stored.meta_data, largestPage);
+      var pages = new ParquetPages(file, stored.meta_data, memory);
       reader = new ColumnReaderImpl(descriptor(), pages, new PrimitiveConverter() {}, null);
     }
 

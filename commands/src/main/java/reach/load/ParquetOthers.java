@@ -4,30 +4,16 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Type;
 
 /// Shows [OtherColumns] the names and text in a Parquet file's other columns, at any depth. It
 /// reads one leaf at a time, so a wide file needs no more memory than a narrow one.
 ///
-/// A leaf of long text that cannot be unpacked is passed over with a note. One of short text is
-/// where removals are marked, so it is read or refused.
-///
-/// @param largestPage the most bytes of long text to unpack at once
+/// @param largestPage the most bytes to unpack on the heap
 /// @param atRow is told each row's number before its values are checked
-record ParquetOthers(
-    ParquetFile file,
-    OtherColumns others,
-    long largestPage,
-    LongConsumer atRow,
-    Consumer<String> notes) {
-  private static final int LONG_TEXT_BYTES = 64;
-  private static final Set<CompressionCodec> UNREAD =
-      Set.of(CompressionCodec.BROTLI, CompressionCodec.LZO);
-
+record ParquetOthers(ParquetFile file, OtherColumns others, long largestPage, LongConsumer atRow) {
   private static final Set<ParquetType> TEXTS =
       Set.of(ParquetType.BARE, ParquetType.TEXT, ParquetType.JSON);
 
@@ -68,33 +54,23 @@ record ParquetOthers(
         || isEncrypted(leaf)) {
       return;
     }
-    List<ColumnMetaData> chunks =
-        file.groups().stream().map(group -> group.columns.get(leaf.column()).meta_data).toList();
-    boolean isLong =
-        chunks.stream().mapToLong(chunk -> chunk.total_uncompressed_size).sum()
-            > LONG_TEXT_BYTES * chunks.stream().mapToLong(chunk -> chunk.num_values).sum();
-    if (chunks.stream().anyMatch(chunk -> UNREAD.contains(chunk.codec))) {
-      passOver(path, isLong, "it is compressed with Brotli or LZO");
-      return;
+    if (file.groups().stream()
+        .anyMatch(
+            group -> group.columns.get(leaf.column()).meta_data.codec == CompressionCodec.LZO)) {
+      throw unsearched(path, "it is compressed with LZO");
     }
-    try {
-      scan(
-          ParquetColumn.ofText(file, leaf, isLong ? largestPage : Long.MAX_VALUE),
-          path,
-          holdsNames);
-    } catch (ParquetPages.TooLarge | OutOfMemoryError _) {
-      passOver(path, isLong, "a page of it needs more heap, as from REACH_JAVA_OPTIONS=-Xmx16g");
+    try (var memory = new PageMemory(largestPage)) {
+      scan(ParquetColumn.ofText(file, leaf, memory), path, holdsNames);
+    } catch (OutOfMemoryError _) {
+      throw unsearched(path, "it needs more memory, as from REACH_JAVA_OPTIONS=-Xmx16g");
     }
   }
 
-  private void passOver(String path, boolean isLong, String cause) {
+  private static BadInput unsearched(String path, String cause) {
     String name = BadInput.quote(path);
-    String finding =
-        "the column %s cannot be searched for removals, since %s".formatted(name, cause);
-    if (!isLong) {
-      throw new BadInput(finding + "; if it marks none, pass --ignore-column " + name);
-    }
-    notes.accept(finding);
+    return new BadInput(
+        "the column %s cannot be searched for removals, since %s; if it marks none, pass --ignore-column %s"
+            .formatted(name, cause, name));
   }
 
   private void scan(ParquetColumn column, String path, boolean holdsNames) throws IOException {

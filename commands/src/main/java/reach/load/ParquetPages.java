@@ -6,7 +6,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
 import java.util.zip.CRC32;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.Encoding;
@@ -31,19 +32,15 @@ final class ParquetPages implements PageReader {
   private final InputStream in;
   private final CompressionCodec codec;
   private final long values;
-  private final long largestPage;
+  private final PageMemory memory;
+  private final long mostBytes;
   private final @Nullable DictionaryPage dictionary;
   private @Nullable PageHeader peeked;
   private long valuesLeft;
 
-  /// A page is larger than its reader allows.
-  static final class TooLarge extends RuntimeException {
-    private static final long serialVersionUID = 1;
-  }
-
-  /// @param largestPage in bytes, unpacked
-  ParquetPages(ParquetFile file, ColumnMetaData chunk, long largestPage) throws IOException {
-    this.largestPage = largestPage;
+  ParquetPages(ParquetFile file, ColumnMetaData chunk, PageMemory memory) throws IOException {
+    this.memory = memory;
+    mostBytes = file.footerStart() - file.start();
     this.in = file.pagesOf(chunk);
     codec = requireNonNull(chunk.codec);
     values = chunk.num_values;
@@ -119,41 +116,46 @@ final class ParquetPages implements PageReader {
   /// Its levels come first, and are never compressed.
   private DataPage secondVersion(PageHeader header) throws IOException {
     DataPageHeaderV2 page = requireNonNull(header.data_page_header_v2);
-    byte[] stored = stored(header);
+    IntFunction<ByteBuffer> allocate = memory.forPage(header);
+    ByteBuffer stored = stored(header, allocate);
     int repetitions = page.repetition_levels_byte_length;
     int levels = repetitions + page.definition_levels_byte_length;
-    byte[] encoded =
+    ByteBuffer encoded =
         ParquetCodecs.unpack(
             page.is_compressed ? codec : CompressionCodec.UNCOMPRESSED,
-            Arrays.copyOfRange(stored, levels, stored.length),
-            header.uncompressed_page_size - levels);
+            stored.slice(levels, stored.limit() - levels),
+            header.uncompressed_page_size - levels,
+            allocate);
     return DataPageV2.uncompressed(
         page.num_rows,
         page.num_nulls,
         page.num_values,
-        BytesInput.from(stored, 0, repetitions),
-        BytesInput.from(stored, repetitions, levels - repetitions),
+        BytesInput.from(stored.slice(0, repetitions)),
+        BytesInput.from(stored.slice(repetitions, levels - repetitions)),
         encoding(page.encoding),
         BytesInput.from(encoded),
         null);
   }
 
   private BytesInput unpacked(PageHeader header) throws IOException {
+    IntFunction<ByteBuffer> allocate = memory.forPage(header);
+    ByteBuffer stored = stored(header, allocate);
     return BytesInput.from(
-        ParquetCodecs.unpack(codec, stored(header), header.uncompressed_page_size));
+        ParquetCodecs.unpack(codec, stored, header.uncompressed_page_size, allocate));
   }
 
-  private byte[] stored(PageHeader header) throws IOException {
-    if (header.uncompressed_page_size > largestPage) {
-      throw new TooLarge();
+  private ByteBuffer stored(PageHeader header, IntFunction<ByteBuffer> allocate)
+      throws IOException {
+    if (header.compressed_page_size > mostBytes) {
+      throw new EOFException();
     }
-    byte[] bytes = in.readNBytes(header.compressed_page_size);
-    if (bytes.length < header.compressed_page_size) {
+    ByteBuffer bytes = ParquetCodecs.filled(allocate.apply(header.compressed_page_size), in);
+    if (bytes.limit() < header.compressed_page_size) {
       throw new EOFException();
     }
     if (header.isSetCrc()) {
       var checksum = new CRC32();
-      checksum.update(bytes);
+      checksum.update(bytes.duplicate());
       if ((int) checksum.getValue() != header.crc) {
         throw ParquetFile.damaged("a page does not match its checksum");
       }

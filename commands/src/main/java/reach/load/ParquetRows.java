@@ -55,8 +55,7 @@ final class ParquetRows {
             file,
             columns.others(),
             LARGEST_OTHER_PAGE,
-            row -> sink.atRow(rowsBefore + row),
-            sink::note)
+            row -> sink.atRow(rowsBefore + row))
         .check(fields);
     var lists = new SegmentLists(options);
     long rows = file.rows();

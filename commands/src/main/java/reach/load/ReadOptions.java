@@ -55,6 +55,11 @@ public final class ReadOptions {
   boolean segmentFromName;
 
   @Option(
+      names = "--merge-files",
+      description = "With --segment-from-name, files of one name are meant as one segment.")
+  boolean mergeFiles;
+
+  @Option(
       names = "--ignore-column",
       paramLabel = "NAME",
       description = "Load every row, though this column seems to remove or end some.",
@@ -115,8 +120,8 @@ public final class ReadOptions {
 
   @Option(
       names = "--unended-line",
-      description = "With --replace, take a last line with no line end. It may be cut short.")
-  private boolean unendedLine;
+      description = "Take a last line with no line end, though it may be cut short.")
+  boolean unendedLine;
 
   private boolean replacing;
 

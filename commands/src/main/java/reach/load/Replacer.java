@@ -77,7 +77,9 @@ public final class Replacer {
 
   /// @param read the first pass. If it did not succeed, nothing was sent.
   /// @param snapshot holds every new segment
-  public record Result(LoadReport read, int segments, int commits, long snapshot) {}
+  /// @param left the segments that were not replaced, since their files have no rows
+  public record Result(
+      LoadReport read, int segments, int commits, long snapshot, List<String> left) {}
 
   private record Part(String load, List<String> segments) {}
 
@@ -107,8 +109,9 @@ public final class Replacer {
     loader.spoolPipes();
     var counting = new Lanes(1, false, (segment, _) -> count(segment));
     LoadReport read = loader.send(new Uploader((_, _) -> 0, counting, parallel), Progress.NONE);
+    List<String> left = read.succeeded() ? loader.segmentsWithoutPairs(read) : List.of();
     if (!read.succeeded() || rows.isEmpty()) {
-      return new Result(read, 0, 0, 0);
+      return new Result(read, 0, 0, 0, left);
     }
     List<Part> parts = List.of();
     try {
@@ -120,7 +123,7 @@ public final class Replacer {
         open.remove(part.load());
         commits++;
       }
-      return new Result(read, rows.size(), commits, snapshot);
+      return new Result(read, rows.size(), commits, snapshot, left);
     } catch (Refusal refusal) {
       throw new Refusal(refusal.reason(), refusal.detail() + ". " + changed(refusal, parts.size()));
     } finally {

@@ -44,6 +44,13 @@ final class RowLikeness {
             .anyMatch(other -> areAlike(cell, other) || form(cell).equals(form(other)));
   }
 
+  /// Whether the rows have this segment in a column, or another of its provider, as in `acme/`.
+  static boolean isSegment(String cell, int column, List<CsvRecord> rows) {
+    String provider = cell.substring(0, cell.indexOf('/') + 1);
+    return cells(column, rows).stream()
+        .anyMatch(other -> provider.isEmpty() ? other.equals(cell) : other.startsWith(provider));
+  }
+
   /// Whether a column's values are many and not words, unlike those that name a kind of ID.
   static boolean holdsIds(int column, List<CsvRecord> rows) {
     List<String> cells = cells(column, rows);

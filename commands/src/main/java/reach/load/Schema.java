@@ -113,6 +113,13 @@ final class Schema {
     return !households(names).isEmpty() && (suppliesSegment() || !segments(names).isEmpty());
   }
 
+  /// The segment that the path or an option gives to households alone.
+  Optional<String> suppliedSegment() {
+    return segments(List.copyOf(constants.keySet())).stream()
+        .findFirst()
+        .map(List.copyOf(constants.values())::get);
+  }
+
   /// Whether a file of households alone is enough.
   boolean suppliesSegment() {
     return !segments(List.copyOf(constants.keySet())).isEmpty();

@@ -252,7 +252,7 @@ record TextHeader(
       }
     }
 
-    /// A line above the header is a row if its household is like those below. So it is if two more
+    /// A line above the header is a row if either ID is like those below. So it is if two more
     /// lines have the like, or one with the same segment. With no row below, any ID counts.
     private static boolean isLikeOtherRows(
         TextHeader header, CsvRecord row, List<CsvRecord> above) {
@@ -269,6 +269,9 @@ record TextHeader(
               .toList();
       int segment = header.columns.segment();
       boolean hasSegment = header.columns.isStored(segment);
+      if (hasSegment && RowLikeness.isSegment(row.getField(segment), segment, header.sample)) {
+        return true;
+      }
       boolean setApart = above.getLast().getStartingLineNumber() < header.line - 1;
       if ((!setApart && alike.stream().filter(above::contains).count() >= 2)
           || (hasSegment

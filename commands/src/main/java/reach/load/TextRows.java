@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -22,6 +23,8 @@ final class TextRows {
 
   /// Small, so that a quote that is never closed is found before it has filled the heap.
   private static final int LONGEST_PAIR_ROW = 1024 * 1024;
+
+  private static final int IDS_THAT_SHOW_A_LENGTH = 100;
 
   private static final String OR_NO_QUOTES =
       "; if quotes are ordinary text in this file, pass --no-quotes";
@@ -46,6 +49,10 @@ final class TextRows {
 
   private record Doubt(CsvRecord row, int column) {}
 
+  /// How many households there have been, or -1 once their lengths have differed.
+  private long idsOfOneLength;
+
+  private int idLength;
   private boolean ranOn;
   private @Nullable String quotedList;
   private boolean paddingNeedsNote = true;
@@ -62,14 +69,13 @@ final class TextRows {
     this.padded = options.trim == null && header.padded();
   }
 
-  static void read(InputStream in, int sampleBytes, Schema schema, RowSink sink)
-      throws IOException {
+  static void read(LineEnd in, int sampleBytes, Schema schema, RowSink sink) throws IOException {
     byte[] start = in.readNBytes(Math.min(TextHeader.SAMPLE_BYTES, sampleBytes));
     new TextRows(TextHeader.find(start, schema, sink), schema, sink)
-        .readRows(new SequenceInputStream(new ByteArrayInputStream(start), in));
+        .readRows(new SequenceInputStream(new ByteArrayInputStream(start), in), in);
   }
 
-  private void readRows(InputStream in) throws IOException {
+  private void readRows(InputStream in, LineEnd end) throws IOException {
     if (header.line() > 1) {
       sink.note("took line %d as the header and skipped what is above it".formatted(header.line()));
     }
@@ -83,15 +89,33 @@ final class TextRows {
             .maxBufferSize(longest)
             .build(TextHeader.handler(longest), in)) {
       rows.skipLines(Math.max(0, header.line() - 1));
-      for (CsvRecord row : rows) {
+      for (Iterator<CsvRecord> each = rows.iterator(); each.hasNext(); ) {
+        CsvRecord row = each.next();
         if (row.getStartingLineNumber() > header.line()) {
           sink.atLine(row.getStartingLineNumber());
+          if (endsInShortId(row) && end.isMissing() && !each.hasNext() && !options.unendedLine) {
+            throw new BadInput(
+                "the last line has no line end, and its household is shorter than all the others, so"
+                    + " the file may be cut short; if it is whole, end that line");
+          }
           readRow(row);
         }
       }
     } catch (CsvParseException e) {
       throw explain(e, longest);
     }
+  }
+
+  /// Whether a row ends in a household that is the first to fall short of one length.
+  private boolean endsInShortId(CsvRecord row) {
+    if (columns.household() != row.getFieldCount() - 1 || idsOfOneLength < 0) {
+      return false;
+    }
+    int length = row.getField(columns.household()).length();
+    boolean isShort = length < idLength && idsOfOneLength >= IDS_THAT_SHOW_A_LENGTH;
+    idsOfOneLength = idsOfOneLength == 0 || length == idLength ? idsOfOneLength + 1 : -1;
+    idLength = length;
+    return isShort;
   }
 
   /// The first rows are looked at together, as one of them can settle how to read another.

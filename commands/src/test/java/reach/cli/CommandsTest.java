@@ -238,6 +238,8 @@ class CommandsTest {
 
     assertThat(run.out()).startsWith("Replaced 1 segment");
     assertThat(run.err()).contains("boats.csv", "stays as it was").doesNotContain("cars.csv");
+    assertThat(run.err()).contains("left 1 segment with no rows unchanged, such as boats");
+    assertThat(run.code()).isEqualTo(1);
   }
 
   @Test

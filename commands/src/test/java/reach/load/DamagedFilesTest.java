@@ -78,6 +78,20 @@ class DamagedFilesTest {
   }
 
   @Test
+  void anyLoadRefusesALastIdThatIsUnendedAndShorterThanAllOthers() {
+    var text = new StringBuilder("segment,household");
+    for (int id = 10_000; id < 30_000; id++) {
+      text.append("\na,h").append(id);
+    }
+    String cut = text.substring(0, text.length() - 1);
+    assertThat(Loaded.text(cut).refusal()).contains("line 20001", "may be cut short");
+    for (String whole : List.of(text.toString(), cut + "\n", cut + "\na,h30000")) {
+      assertThat(Loaded.text(whole).saved()).hasSizeGreaterThanOrEqualTo(20_000);
+    }
+    assertThat(Loaded.text(cut, "--unended-line").saved()).hasSize(20_000);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "text that is cut at a line's end is a valid, shorter file",
       withExceptions = AssertionError.class)

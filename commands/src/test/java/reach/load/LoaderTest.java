@@ -154,6 +154,18 @@ class LoaderTest {
   }
 
   @Test
+  void filesOfOneNameAreOneSegmentOnlyIfThatIsMeant() throws IOException {
+    for (String provider : List.of("1", "2")) {
+      Files.writeString(
+          Files.createDirectory(folder.resolve(provider)).resolve("cars.csv"), provider);
+    }
+    assertThatThrownBy(() -> Loaded.file(folder, "--segment-from-name"))
+        .hasMessageContainingAll("1/cars.csv", "2/cars.csv", "--merge-files");
+    assertThat(Loaded.file(folder, "--segment-from-name", "--merge-files").saved())
+        .containsExactlyInAnyOrder("cars>1", "cars>2");
+  }
+
+  @Test
   void changesWhoseNamesHaveTwoOrdersAreRefused() throws IOException {
     for (String name : List.of("1799000000.csv", "1798000000000.csv")) {
       Files.writeString(folder.resolve(name), "segment,household,op\na,1,add\n");

@@ -13,13 +13,13 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ParquetTest {
   private static final String MANY =
@@ -122,9 +122,9 @@ class ParquetTest {
   }
 
   @Test
-  void codecThatIsNotShippedIsNamed() throws Exception {
-    assertThat(Loaded.files(write(MANY, ", COMPRESSION brotli")).refusal())
-        .containsIgnoringCase("brotli");
+  void brotliIsRead() throws Exception {
+    assertThat(Loaded.files(write(MANY, ", COMPRESSION brotli")).saved())
+        .isEqualTo(Loaded.files(write(MANY, "")).saved());
   }
 
   @Test
@@ -282,36 +282,23 @@ class ParquetTest {
     assertThat(Loaded.files(file).refusal()).contains("row 4001", "--ignore-column \"status\"");
   }
 
-  @Test
-  void longTextInPagesTooLargeForTheHeapIsPassedOverWithANote() throws Exception {
-    String query =
-        "SELECT repeat('text ', 40) || i AS payload, if(i = 400, 'removed', 'ok' || i) AS status"
-            + " FROM range(500) t(i)";
-    Path path = write(query, "");
-    try (Ranges bytes = Ranges.of(path)) {
-      ParquetFile file = ParquetFile.allIn(bytes, Files.size(path)).getFirst();
-      var columns = new OtherColumns(List.of("payload", "status"), List.of(), Loaded.options());
-      List<String> notes = new ArrayList<>();
-      var others = new ParquetOthers(file, columns, 1000, _ -> {}, notes::add);
-      assertThatThrownBy(() -> others.check(ParquetField.allIn(file.footer().schema)))
-          .hasMessageContaining("\"status\" says \"removed\"");
-      assertThat(notes).singleElement().asString().contains("\"payload\"", "heap");
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "long text in a page too large for the heap is not searched for removals",
-      withExceptions = AssertionError.class)
-  void removalInLongTextIsRefusedWhateverThePageSize() throws Exception {
-    String meta = "'{op=remove, note=' || repeat('text ', 40) || i || '}' AS meta";
-    Path path = write("SELECT " + meta + " FROM range(500) t(i)", "");
-    try (Ranges bytes = Ranges.of(path)) {
-      ParquetFile file = ParquetFile.allIn(bytes, Files.size(path)).getFirst();
-      var columns = new OtherColumns(List.of("meta"), List.of(), Loaded.options());
-      var others = new ParquetOthers(file, columns, 1000, _ -> {}, _ -> {});
-      assertThatThrownBy(() -> others.check(ParquetField.allIn(file.footer().schema)))
-          .hasMessageContaining("meta.op");
+  @ParameterizedTest
+  @ValueSource(strings = {"snappy", "zstd", "gzip", "brotli", "lz4", "uncompressed"})
+  void removalInLongTextIsRefusedWhateverThePageSize(String codec) throws Exception {
+    // The first has a dictionary, and the second has none.
+    for (String varying : List.of("i % 20", "i")) {
+      String query =
+          "SELECT '{kind=' || if(i = 4999, 'remove', 'add') || ', note=' || repeat('text ', 40) || (%s) || '}' AS meta FROM range(5000) t(i)";
+      Path path = write(query.formatted(varying), ", ROW_GROUP_SIZE 2048, COMPRESSION " + codec);
+      try (Ranges bytes = Ranges.of(path)) {
+        ParquetFile file = ParquetFile.allIn(bytes, Files.size(path)).getFirst();
+        var columns = new OtherColumns(List.of("meta"), List.of(), Loaded.options());
+        var row = new AtomicLong();
+        var others = new ParquetOthers(file, columns, 1000, row::set);
+        assertThatThrownBy(() -> others.check(ParquetField.allIn(file.footer().schema)))
+            .hasMessageContaining("\"meta.kind\" says \"remove\"");
+        assertThat(row).hasValue(5000);
+      }
     }
   }
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextTest {
   private static final List<String> PAIRS = List.of("a>007", "é>007", "a>7");
@@ -296,6 +297,21 @@ class TextTest {
       })
   void rowsAboveTheHeaderAreNoTitle(String text) {
     assertThat(Loaded.text(text).refusal()).contains("looks like a row");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Summer sale,smith", "acme/boats,smith jr"})
+  void rowAboveTheHeaderIsKnownByItsSegment(String row) {
+    String text = row + "\n\nsegment,household\nSummer sale,h-1\nacme/cars,h-2\n";
+    assertThat(Loaded.text(text).refusal()).contains("looks like a row");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a row whose IDs are both unlike the others is a valid title",
+      withExceptions = AssertionError.class)
+  void rowAboveTheHeaderIsNoTitleWhateverItsIds() {
+    assertThat(Loaded.text("Made by,Ann\n" + PLAIN).report().succeeded()).isFalse();
   }
 
   @Test
