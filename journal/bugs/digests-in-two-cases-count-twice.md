@@ -1,6 +1,6 @@
 # Digests in two cases counted twice, and an erasure missed half
 
-Fixed for digests that this release checks. The case of others is unknown.
+Fixed, unless the first batch after an upgrade shares no household with what is stored.
 
 **Found by** the project's own records, and shown on real nodes by an independent test of the known losses.
 
@@ -19,8 +19,11 @@ households that were erased in upper case. One case for all lengths would refuse
 every good one for good, and the Kafka consumer stopped. Such a digest settles nothing (`DigestCaseTest.aDigestWithLettersOfBothCasesSettlesNothing`). It was then stored as written
 if it came first, and counted apart from its folded form. Folding it needs a case that is not yet known, so it is refused, with the remedy, unless it is meant as written (`anEarlyDigestInMixedCaseIsNotCountedApart`). The consumer folds it.
 
-**Open.** Only fingerprints are stored, and they do not show a case. So digests from an earlier release or its backups settle nothing, and the
-first checked batch after them does. Households that are already stored in both cases count twice until one is removed.
+**Digests from earlier releases.** Only fingerprints are stored, and they do not show a case. But a batch has its IDs. So while a length has no case, `CaseGuard` asks the shards for up to 256 KiB of the batch's digests in
+both cases, and settles the one of which they hold more. That first batch takes two rounds, and gets 503 while a group is missing.
+
+**Open.** If the shards hold none of them, the batch settles its own case, which may be the wrong one. Asking with every later batch would make all ingest wait for the shards, and for good, since a hit may be
+a household that came since. Households that are already stored in both cases count twice until one is removed. `aFirstBatchOfOtherHouseholdsDoesNotSettleAnotherCaseThanIsStored` is expected to fail.
 
 **Cost.** One more command in the catalog for a gateway's first batch of each length. An erased digest takes two fingerprints. Two feeds of one length in different cases
 need `verbatim_ids`, and so does a feed in mixed case that earlier releases took. The manifest's checkpoint and a backup's list each have one more field.

@@ -14,4 +14,5 @@ Fixed where the input shows the mistake, and open where it is also a valid reque
 | `--segment-from-name` merges files of one name. | Fixed: they are refused without `--merge-files`. Test: `LoaderTest.filesOfOneNameAreOneSegmentOnlyIfThatIsMeant`. |
 | A stream or a large load keeps the rows before a bad one, and a large replacement or deletion is split. | Open. Each says exactly what it did, and a repeat finishes it. One snapshot for any size would need commits without a bound. |
 
-The manual states each open one, and none loses acknowledged data. `MistakesTest` has the first three, expected to fail.
+The manual states each open one, and none loses acknowledged data. `MistakesTest` has swapped columns and the deletion, expected to fail.
+An exclusion that matches nothing has its documented answer, which names it.

@@ -49,6 +49,11 @@ public record DigestCases(long bits) {
     return new DigestCases(bits | (later.bits & ~mixed & ~lengths()));
   }
 
+  /// Whether it has a case for each of the other's lengths.
+  public boolean hasLengthsOf(DigestCases other) {
+    return (other.bits & ~lengths()) == 0;
+  }
+
   /// Both bits of each length that has a case.
   private long lengths() {
     return ((bits | bits >>> 1) & EACH_LENGTH) * BOTH;

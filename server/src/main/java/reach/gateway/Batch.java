@@ -6,8 +6,6 @@ import java.nio.file.Path;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import reach.base.Deadline;
-import reach.base.DigestCases;
-import reach.base.IdRules;
 import reach.change.PairBatch;
 import reach.manifest.ChangeRequest.Kind;
 import reach.names.Dictionary;
@@ -33,6 +31,7 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
   private final Dictionary dictionary;
   private final Runnable checkOpColumn;
   private final LongConsumer charge;
+  private final DigestSample digests;
   private final PairBatch pairs;
   private final NameList windowNames = new NameList();
   private final NameList waitingNames = new NameList();
@@ -41,7 +40,6 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
   private int windowStart;
   private boolean hasAdds;
   private boolean hasRemovals;
-  private long addedCases;
 
   /// @param expectedRows a guess, for which the caller has reserved memory
   /// @param charge told, as it grows, how much memory the batch needs
@@ -51,7 +49,9 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
       Path scratch,
       int expectedRows,
       LongConsumer charge,
-      Runnable checkOpColumn) {
+      Runnable checkOpColumn,
+      DigestSample digests) {
+    this.digests = digests;
     this.checkOpColumn = checkOpColumn;
     this.dictionary = dictionary;
     this.charge = charge;
@@ -76,12 +76,12 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
       windowNames.add(bytes, segment, segmentLength);
     }
     Household fingerprint = Household.of(bytes, household, householdLength);
+    digests.add(bytes, household, householdLength, removes);
     if (removes) {
       hasRemovals = true;
       pairs.remove(fingerprint, windowNames.size() - 1);
     } else {
       hasAdds = true;
-      addedCases |= IdRules.caseBits(bytes, household, householdLength);
       pairs.add(fingerprint, windowNames.size() - 1);
     }
     if (pairs.size() - windowStart == WINDOW_ROWS) {
@@ -94,11 +94,6 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
     return Stream.of(Kind.ADDS, Kind.REMOVES)
         .filter(kind -> kind == Kind.ADDS ? hasAdds : hasRemovals)
         .toArray(Kind[]::new);
-  }
-
-  /// Those of the digests and UUIDs that it adds.
-  DigestCases addedCases() {
-    return new DigestCases(addedCases);
   }
 
   /// Commits the new names, and returns every pair.

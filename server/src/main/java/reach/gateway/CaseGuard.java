@@ -1,9 +1,17 @@
 package reach.gateway;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
 import reach.base.Deadline;
 import reach.base.DigestCases;
+import reach.base.IdRules;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.manifest.Command;
-import reach.manifest.ManifestClient;
+import reach.sketch.Household;
 
 /// Holds each batch's digests and UUIDs to the case in which the cluster first got such IDs.
 ///
@@ -13,28 +21,74 @@ final class CaseGuard {
   /// A case never changes while the cluster keeps its name.
   private record Known(String cluster, DigestCases cases) {}
 
-  private final ManifestClient manifest;
+  private final Backend backend;
   private final ClusterName cluster;
   private volatile Known known = new Known("", DigestCases.NONE);
 
-  CaseGuard(ManifestClient manifest, ClusterName cluster) {
-    this.manifest = manifest;
+  CaseGuard(Backend backend, ClusterName cluster) {
+    this.backend = backend;
     this.cluster = cluster;
+  }
+
+  DigestSample newSample() {
+    return new DigestSample(known.cases);
   }
 
   /// Refuses a batch in another case than the cluster's, before its segments use up names. The
   /// catalog has the last word as the batch commits.
-  void check(DigestCases batch, Deadline deadline) {
-    if (!isKnown(batch)) {
-      String name = cluster.get();
-      long bits = manifest.submit(new Command.MatchCases(batch.bits(), false), deadline).number();
-      known = new Known(name, new DigestCases(bits));
+  void check(DigestCases checked, DigestSample sample, Deadline deadline) {
+    Known last = known;
+    if (sample.unsettled().isEmpty()
+        && (checked.equals(DigestCases.NONE)
+            || (last.cluster.equals(cluster.get()) && last.cases.includes(checked)))) {
+      return;
+    }
+    DigestCases settled = match(DigestCases.NONE, false, deadline);
+    var byLength =
+        sample.unsettled().stream()
+            .filter(id -> !settled.hasLengthsOf(caseOf(id)))
+            .collect(groupingBy(String::length));
+    byLength.values().forEach(ids -> settleByWhatIsStored(ids, deadline));
+    var _ = (byLength.isEmpty() ? settled : match(DigestCases.NONE, false, deadline)).with(checked);
+  }
+
+  /// Releases before 0.6.0 noted no case, but the shards show in which they hold these households.
+  private void settleByWhatIsStored(List<String> ids, Deadline deadline) {
+    int lower = held(ids, IdRules::foldDigest, deadline);
+    int upper = held(ids, IdRules::raiseDigest, deadline);
+    if (lower == upper) {
+      return;
+    }
+    String id = ids.getFirst();
+    try {
+      var _ =
+          match(
+              caseOf(lower > upper ? IdRules.foldDigest(id) : IdRules.raiseDigest(id)),
+              true,
+              deadline);
+    } catch (Refusal refusal) {
+      // Another batch may have settled it meanwhile.
+      if (refusal.reason() != Reason.MALFORMED) {
+        throw refusal;
+      }
     }
   }
 
-  private boolean isKnown(DigestCases batch) {
-    Known last = known;
-    return batch.equals(DigestCases.NONE)
-        || (last.cluster.equals(cluster.get()) && last.cases.includes(batch));
+  private int held(List<String> ids, UnaryOperator<String> spelling, Deadline deadline) {
+    return backend
+        .queries()
+        .held(ids.stream().map(spelling).distinct().map(Household::of).toList(), deadline);
+  }
+
+  private static DigestCases caseOf(String id) {
+    return new DigestCases(IdRules.caseBits(id.getBytes(US_ASCII), 0, id.length()));
+  }
+
+  private DigestCases match(DigestCases cases, boolean settles, Deadline deadline) {
+    String name = cluster.get();
+    var command = new Command.MatchCases(cases.bits(), settles);
+    var all = new DigestCases(backend.manifest().submit(command, deadline).number());
+    known = new Known(name, all);
+    return all;
   }
 }

@@ -75,7 +75,7 @@ final class Ingest {
     this.backend = backend;
     sharding = config.sharding();
     loads = ChangeIds.ofLoads(cluster);
-    cases = new CaseGuard(backend.manifest(), cluster);
+    cases = new CaseGuard(backend, cluster);
     scratch = config.scratch();
     acknowledged = meters.counter("reach.ingest.pairs");
   }
@@ -127,8 +127,9 @@ final class Ingest {
               idempotency.hasKey(),
               "a batch with an op column needs an Idempotency-Key header, such as a random UUID, so that a retry cannot undo a later change");
         };
+    DigestSample sample = cases.newSample();
     try (var batch =
-        new Batch(backend.dictionary(), scratch, expectedRows, turn::charge, checkOpColumn)) {
+        new Batch(backend.dictionary(), scratch, expectedRows, turn::charge, checkOpColumn, sample)) {
       var guard = new SwapGuard(backend.dictionary().names(), batch);
       try {
         rows.set(
@@ -144,14 +145,14 @@ final class Ingest {
         guard.check(() -> backend.dictionary().sync(deadline));
       }
       DigestCases checked = rules == null ? DigestCases.NONE : rules.digestCases();
-      cases.check(checked, deadline);
+      cases.check(checked, sample, deadline);
       PairBatch pairs = batch.finish(deadline);
       Sliced sliced =
           load == LIVE
               ? new Sliced(
                   BlockParts.of(pairs.slices(sharding)), idempotency.request(null, batch.kinds()))
               : staged(pairs, load, idempotency);
-      var digests = new ChangeRequest.Digests(checked, batch.addedCases());
+      var digests = new ChangeRequest.Digests(checked, sample.added());
       return new Sliced(sliced.parts, sliced.request.with(digests));
     }
   }

@@ -1,6 +1,8 @@
 package reach.solver;
 
 import java.time.Duration;
+import java.util.List;
+import reach.sketch.Household;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
@@ -25,6 +27,9 @@ public interface Queries {
 
   /// The sizes of segments at the newest snapshot.
   SizeQuery.Total total(RoaringBitmap segments, Deadline deadline);
+
+  /// How many of a few thousand distinct households have a pair at the newest snapshot.
+  int held(List<Household> households, Deadline deadline);
 
   default PlanAnswer plan(PlanRequest request) {
     return plan(request, deadlineOf(request.when()));

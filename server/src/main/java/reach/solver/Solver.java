@@ -7,6 +7,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import java.util.List;
+import reach.sketch.Household;
 import reach.admission.AdmissionQueue;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
@@ -106,6 +108,11 @@ public final class Solver implements Queries, AutoCloseable {
   @Override
   public SizeQuery.Total total(RoaringBitmap segments, Deadline deadline) {
     return answer(scheduler.searches, When.NOW, deadline, _ -> new SizeQuery(segments));
+  }
+
+  @Override
+  public int held(List<Household> households, Deadline deadline) {
+    return answer(scheduler.searches, When.NOW, deadline, _ -> new HeldQuery(households));
   }
 
   /// A query that pinned nothing starts over if its snapshot expires under it.

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.sketch.Household;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DigestCaseTest extends WithGateway {
   private static final String DIGEST = "b36a83".repeat(10) + "9551";
@@ -144,6 +146,27 @@ class DigestCaseTest extends WithGateway {
   @Test
   void digestsThatWereStoredUncheckedSettleTheCaseToo() {
     json(add(server, "?verbatim_ids=true", upper(DIGEST)), 200);
+    problem(add(server, "", DIGEST), 400);
+  }
+
+  @Test
+  void digestsThatAnEarlierReleaseStoredSettleTheCaseOnceABatchNamesOne() {
+    server.storedEarlier.add(Household.of(upper(DIGEST)));
+    server.storedEarlier.add(Household.of(DEVICE));
+    assertThat(problem(add(server, "", "a".repeat(64) + "\ns," + DIGEST), 400))
+        .contains("--upper-case");
+    problem(add(server, "", "a".repeat(64)), 400);
+    json(add(server, "", upper(DIGEST)), 200);
+    assertThat(problem(remove(upper(DEVICE)), 400)).contains("--fold-case");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "fingerprints show an earlier release's case only for households that a batch names",
+      withExceptions = AssertionError.class)
+  void aFirstBatchOfOtherHouseholdsDoesNotSettleAnotherCaseThanIsStored() {
+    server.storedEarlier.add(Household.of(upper(DIGEST)));
+    add(server, "", "a".repeat(64));
     problem(add(server, "", DIGEST), 400);
   }
 

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import reach.base.DigestCases;
 import reach.base.Deadline;
 import reach.base.IdRules;
 import reach.names.Dictionary;
@@ -35,7 +36,7 @@ final class IngestBenchmark {
         }
         long parsed = System.nanoTime();
         for (byte[] csv : batches) {
-          try (var batch = new Batch(dictionary, dir, 0, _ -> {}, () -> {})) {
+          try (var batch = new Batch(dictionary, dir, 0, _ -> {}, () -> {}, new DigestSample(DigestCases.NONE))) {
             BatchCsv.read(
                 new ByteArrayInputStream(csv),
                 new IdRules(),

@@ -99,6 +99,7 @@ final class TestGateway implements AutoCloseable, Queries {
   volatile Runnable beforeAnswer = () -> {};
   volatile Runnable beforeAppend = () -> {};
   volatile Runnable beforeTotal = () -> {};
+  final List<Household> storedEarlier = new CopyOnWriteArrayList<>();
   final RoaringBitmap empty = new RoaringBitmap();
 
   private final AtomicLong nonces = new AtomicLong();
@@ -294,6 +295,11 @@ final class TestGateway implements AutoCloseable, Queries {
     beforeTotal.run();
     RoaringBitmap present = RoaringBitmap.andNot(segments, empty);
     return new SizeQuery.Total(present, present.getLongCardinality() * segmentSize);
+  }
+
+  @Override
+  public int held(List<Household> households, Deadline deadline) {
+    return (int) households.stream().filter(storedEarlier::contains).count();
   }
 
   @Override

@@ -9,6 +9,20 @@ import reach.faults.TestPorts;
 import reach.io.SafeFiles;
 
 class DigestCaseIT extends WithCluster {
+  /// A batch in both cases settles neither, which leaves them as an earlier release did.
+  @Test
+  void theShardsShowTheCaseOfDigestsThatSettledNone() throws Exception {
+    String digest = "9551F6AB".repeat(8);
+    Path both = Files.writeString(temp.resolve("both.txt"), digest + "\n" + "1a".repeat(32) + "\n");
+    Path lower = Files.writeString(temp.resolve("lower.txt"), "9551f6ab".repeat(8) + "\n");
+    up("--nodes", 1, "--port", TestPorts.reserve()).succeeded();
+    run("load", "--segment", "a", "--verbatim-ids", both).succeeded();
+
+    assertThat(launch("load", "--segment", "b", lower).err()).contains("--upper-case");
+    run("load", "--segment", "b", "--upper-case", lower).succeeded();
+    assertThat(count("a", "b")).isEqualTo(2);
+  }
+
   @Test
   void theCaseOfDigestsOutlastsABackupAndRestore() throws Exception {
     Path upper = Files.writeString(temp.resolve("upper.txt"), "9551F6AB".repeat(8) + "\n");

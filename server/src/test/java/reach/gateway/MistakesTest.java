@@ -1,0 +1,28 @@
+package reach.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reach.gateway.TestGateway.json;
+
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/// Mistakes that are byte for byte a request that somebody may mean.
+class MistakesTest extends WithGateway {
+  @Test
+  @ExpectedToFail(
+      value = "swapped columns with none of the guard's signs look like new segments",
+      withExceptions = AssertionError.class)
+  void swappedColumnsAreRefused() {
+    assertThat(server.upload("segment,household\nh-1,cars\nh-2,cars\n").statusCode()).isEqualTo(400);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a deletion that matches nothing looks like the repeat of one that was made",
+      withExceptions = AssertionError.class)
+  void aMisspelledDeletionIsRefused() {
+    json(server.upload("segment,household\ncars,h\n"), 200);
+    assertThat(server.post("/v1/deletions", "{\"segments\": [\"crs\"]}").statusCode())
+        .isNotEqualTo(200);
+  }
+}
