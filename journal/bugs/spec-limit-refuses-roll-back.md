@@ -7,4 +7,5 @@ so at 2,000 a roll-back expires the pins of the oldest spec. That is the cost: s
 
 `TimelineTest.aRollBackIsTakenHoweverManySpecsAreKept` shows it.
 
-**Still open.** An independent test of the fix found that a spec which 2,000 later ones have pushed out is no longer known for a roll-back. `TimelineTest.aRollBackIsTakenEvenToASpecThatWasPushedOut` is expected to fail.
+**Failed try.** An independent test of the fix found that a spec which 2,000 later ones had pushed out was no longer known for a roll-back. Its settings are now remembered until a later spec expires.
+They are at most 1,000, since no new settings are taken meanwhile. `TimelineTest.aRollBackIsTakenEvenToASpecThatWasPushedOut` shows it.

@@ -52,10 +52,7 @@ final class ParquetRows {
       throw BadInput.opNotText();
     }
     new ParquetOthers(
-            file,
-            columns.others(),
-            LARGEST_OTHER_PAGE,
-            row -> sink.atRow(rowsBefore + row))
+            file, columns.others(), LARGEST_OTHER_PAGE, row -> sink.atRow(rowsBefore + row))
         .check(fields);
     var lists = new SegmentLists(options);
     long rows = file.rows();

@@ -129,7 +129,8 @@ final class Ingest {
         };
     DigestSample sample = cases.newSample();
     try (var batch =
-        new Batch(backend.dictionary(), scratch, expectedRows, turn::charge, checkOpColumn, sample)) {
+        new Batch(
+            backend.dictionary(), scratch, expectedRows, turn::charge, checkOpColumn, sample)) {
       var guard = new SwapGuard(backend.dictionary().names(), batch);
       try {
         rows.set(

@@ -1,7 +1,10 @@
 package reach.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.manifest.ManifestReader.ActiveSpec;
@@ -10,7 +13,14 @@ import reach.sketch.SketchSpec;
 /// The catalog's time, and the snapshots and specs that can still be pinned. Immutable.
 ///
 /// @param marks which snapshot was the newest at moments within the pin period, oldest first
-record Timeline(long timeMillis, long horizon, List<Sample> marks, List<ActiveSpec> specs) {
+/// @param pushedOut the settings of specs that were dropped before their time. No new settings are
+///   taken while there are any, so they are no more than [#MAX_SPECS].
+record Timeline(
+    long timeMillis,
+    long horizon,
+    List<Sample> marks,
+    List<ActiveSpec> specs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<SketchSpec> pushedOut) {
   /// The first spec of every cluster whose log does not name one. It is part of the stored format.
   static final SketchSpec FIRST_RELEASED_SPEC = new SketchSpec(0, 40_000, 12, 600_000, 1);
 
@@ -22,6 +32,10 @@ record Timeline(long timeMillis, long horizon, List<Sample> marks, List<ActiveSp
   private static final int MARKS_PER_PERIOD = 256;
 
   record Sample(long timeMillis, long snapshot) {}
+
+  Timeline(long timeMillis, long horizon, List<Sample> marks, List<ActiveSpec> specs) {
+    this(timeMillis, horizon, marks, specs, null);
+  }
 
   Timeline tick(long toMillis, long snapshot, int pinSeconds) {
     long pinMillis = 1_000L * pinSeconds;
@@ -37,7 +51,9 @@ record Timeline(long timeMillis, long horizon, List<Sample> marks, List<ActiveSp
     while (first + 1 < specs.size() && specs.get(first + 1).sinceSnapshot() <= oldest) {
       first++;
     }
-    return new Timeline(toMillis, oldest, kept, List.copyOf(specs.subList(first, specs.size())));
+    // Once a kept spec has expired, so would those before it have.
+    var left = List.copyOf(specs.subList(first, specs.size()));
+    return new Timeline(toMillis, oldest, kept, left, first == 0 ? pushedOut : null);
   }
 
   Timeline begunWith(SketchSpec spec) {
@@ -54,7 +70,11 @@ record Timeline(long timeMillis, long horizon, List<Sample> marks, List<ActiveSp
   /// @param mayRollBack whether a spec that is kept already may come back past [#MAX_SPECS]. At
   ///   twice that many, the oldest spec's pins expire to make room.
   Timeline with(ActiveSpec spec, boolean mayRollBack) {
-    boolean rollsBack = mayRollBack && specs.stream().anyMatch(s -> s.spec().equals(spec.spec()));
+    List<SketchSpec> gone = pushedOut == null ? List.of() : pushedOut;
+    boolean rollsBack =
+        mayRollBack
+            && (gone.contains(spec.spec())
+                || specs.stream().anyMatch(s -> s.spec().equals(spec.spec())));
     if (specs.size() >= MAX_SPECS && !rollsBack) {
       throw new Refusal(
           Reason.OVERLOADED,
@@ -64,11 +84,12 @@ record Timeline(long timeMillis, long horizon, List<Sample> marks, List<ActiveSp
     var more = new ArrayList<>(specs);
     more.add(spec);
     if (more.size() <= 2 * MAX_SPECS) {
-      return new Timeline(timeMillis, horizon, marks, List.copyOf(more));
+      return new Timeline(timeMillis, horizon, marks, List.copyOf(more), pushedOut);
     }
-    more.removeFirst();
+    var allGone =
+        Stream.concat(gone.stream(), Stream.of(more.removeFirst().spec())).distinct().toList();
     long oldest = Math.max(horizon, more.getFirst().sinceSnapshot());
     var later = marks.stream().filter(mark -> mark.snapshot() >= oldest).toList();
-    return new Timeline(timeMillis, oldest, later, List.copyOf(more));
+    return new Timeline(timeMillis, oldest, later, List.copyOf(more), allGone);
   }
 }

@@ -2,7 +2,6 @@ package reach.solver;
 
 import java.time.Duration;
 import java.util.List;
-import reach.sketch.Household;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
@@ -12,6 +11,7 @@ import reach.api.SegmentList;
 import reach.api.When;
 import reach.base.Deadline;
 import reach.plan.SizeQuery;
+import reach.sketch.Household;
 
 /// Answers requests whose shape and limits the caller has checked. Each method blocks, bounds its
 /// own concurrency and memory, and refuses with a [reach.base.Refusal].

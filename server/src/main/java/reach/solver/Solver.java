@@ -3,12 +3,11 @@ package reach.solver;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
-import java.util.List;
-import reach.sketch.Household;
 import reach.admission.AdmissionQueue;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
@@ -29,6 +28,7 @@ import reach.plan.Shards;
 import reach.plan.SizeQuery;
 import reach.plan.WorkLimit;
 import reach.runtime.Timing;
+import reach.sketch.Household;
 import reach.sketch.SketchSpec;
 
 /// Answers queries from the shards, a few at a time, as [QueryScheduler] admits them.

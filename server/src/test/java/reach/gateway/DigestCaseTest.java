@@ -13,10 +13,10 @@ import java.util.Locale;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.sketch.Household;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DigestCaseTest extends WithGateway {
   private static final String DIGEST = "b36a83".repeat(10) + "9551";

@@ -10,8 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import reach.base.DigestCases;
 import reach.base.Deadline;
+import reach.base.DigestCases;
 import reach.base.IdRules;
 import reach.names.Dictionary;
 import reach.names.MemoryCatalog;
@@ -36,7 +36,9 @@ final class IngestBenchmark {
         }
         long parsed = System.nanoTime();
         for (byte[] csv : batches) {
-          try (var batch = new Batch(dictionary, dir, 0, _ -> {}, () -> {}, new DigestSample(DigestCases.NONE))) {
+          try (var batch =
+              new Batch(
+                  dictionary, dir, 0, _ -> {}, () -> {}, new DigestSample(DigestCases.NONE))) {
             BatchCsv.read(
                 new ByteArrayInputStream(csv),
                 new IdRules(),

@@ -13,7 +13,8 @@ class MistakesTest extends WithGateway {
       value = "swapped columns with none of the guard's signs look like new segments",
       withExceptions = AssertionError.class)
   void swappedColumnsAreRefused() {
-    assertThat(server.upload("segment,household\nh-1,cars\nh-2,cars\n").statusCode()).isEqualTo(400);
+    assertThat(server.upload("segment,household\nh-1,cars\nh-2,cars\n").statusCode())
+        .isEqualTo(400);
   }
 
   @Test

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import reach.base.Json;
 import reach.manifest.ManifestReader.ActiveSpec;
 import reach.sketch.SketchSpec;
 
@@ -16,15 +16,12 @@ class TimelineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a roll-back is known only by a spec that is still kept",
-      withExceptions = AssertionError.class)
   void aRollBackIsTakenEvenToASpecThatWasPushedOut() {
     Timeline timeline = new Timeline(0, 1, List.of(), List.of(spec(1, 1))).tick(1, 1, 60);
     for (int number = 2; number <= 2 * Timeline.MAX_SPECS + 1; number++) {
       timeline = timeline.with(spec(number, 2 + number % 2), true);
     }
-    Timeline full = timeline;
+    Timeline full = Json.read(Json.write(timeline.tick(2, 2_001, 60)), Timeline.class);
     assertThatCode(() -> full.with(spec(2_002, 1), true)).doesNotThrowAnyException();
   }
 
