@@ -24,6 +24,7 @@ final class PageMemory implements AutoCloseable {
   }
 
   /// What gives the buffers for the next page. Older pages become unreadable.
+  @SuppressWarnings("MustBeClosedChecker") // By a later call, or by close.
   IntFunction<ByteBuffer> forPage(PageHeader header) {
     if (header.uncompressed_page_size <= largestOnHeap) {
       return ByteBuffer::allocate;
