@@ -15,6 +15,7 @@ agree between the footer, each row group and each column. JSON Lines, gzip, zstd
 
 A second look at the argument below found one sign that was unused. Digests and most other IDs have one length. So any load refuses a last line that has no line end, if it ends in a household that is
 shorter than the 100 or more before it, which all agree (`anyLoadRefusesALastIdThatIsUnendedAndShorterThanAllOthers`). The row is withheld even from a large load.
+An independent test of the loader found another: a gzip, zstd or Parquet part of no bytes was skipped as empty. A replacement refuses it (`replacementPassesOverNoFileThatHasNoBytes`).
 
 **What cannot be closed.** Text that is cut at a line's end is byte for byte a valid shorter export. A flip that stays within the bounds, in Parquet without
 checksums, gives a file that its writer could have written. No reader can refuse these without refusing valid files. Three ways were weighed and dropped:

@@ -24,6 +24,9 @@ final class Folder {
   static final String FORMAT = "\\.(?:csv|tsv|tab|psv|txt|parquet|parq|pq|jsonl|ndjson|json)";
   static final String PACKING = "\\.(?:gz|gzip|zst|zstd)";
 
+  private static final Pattern NEVER_EMPTY =
+      Pattern.compile("(?i).*(" + PACKING + "|\\.(parquet|parq|pq))");
+
   /// A known extension, or none as in `part-00000` and Spark's `part-00000-….c000`. Text that is
   /// packed in an unknown way counts, so that it is refused and not left out. Plain `.json` is more
   /// often a description than data.
@@ -73,7 +76,12 @@ final class Folder {
     checkCounts(parts);
     List<Input> inputs = new ArrayList<>();
     for (Path part : options.isOrdered() ? FileOrder.of(parts) : parts) {
-      if (Files.size(part) == 0) {
+      if (Files.size(part) == 0 && options.replacing && NEVER_EMPTY.matcher(name(part)).matches()) {
+        throw Inputs.refusal(
+            part
+                + " has no bytes, which no whole file of its kind has, and --replace would drop the"
+                + " households that it lacks; fetch it again, or delete it");
+      } else if (Files.size(part) == 0 && !options.replacing) {
         notes.accept(part + ": skipped, as it is empty");
       } else {
         inputs.add(new Input.Stored(part.toString(), part, Files.size(part), true));

@@ -123,7 +123,7 @@ public final class ReadOptions {
       description = "Take a last line with no line end, though it may be cut short.")
   boolean unendedLine;
 
-  private boolean replacing;
+  boolean replacing;
 
   /// Says that what the inputs lack will be dropped, so that a sign of a cut is refused.
   public void setReplacing(boolean replacing) {

@@ -3,11 +3,13 @@ package reach.load;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.ZstdOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -75,6 +77,21 @@ class DamagedFilesTest {
     assertThat(replacing(cut).refusal()).contains("line 3", "may be cut short");
     assertThat(replacing(cut, "--unended-line").saved()).containsExactly("a>h-10", "a>h-2");
     assertThat(Loaded.bytes(cut).saved()).containsExactly("a>h-10", "a>h-2");
+  }
+
+  @Test
+  void replacementPassesOverNoFileThatHasNoBytes() throws IOException {
+    Files.writeString(folder.resolve("cars.csv"), "h1\n");
+    Files.createFile(folder.resolve("boats.csv"));
+    ReadOptions options = Loaded.options("--segment-from-name");
+    options.setReplacing(true);
+    var loader = new Loader(List.of(folder), InputStream.nullInputStream(), options);
+    assertThat(loader.segmentsWithoutPairs(loader.check(new Census(), Progress.NONE)))
+        .containsExactly("boats");
+
+    Files.createFile(folder.resolve("cars.csv.gz"));
+    assertThatThrownBy(() -> new Loader(List.of(folder), InputStream.nullInputStream(), options))
+        .hasMessageContaining("cars.csv.gz has no bytes");
   }
 
   @Test

@@ -288,8 +288,9 @@ class ParquetTest {
     // The first has a dictionary, and the second has none.
     for (String varying : List.of("i % 20", "i")) {
       String query =
-          "SELECT '{kind=' || if(i = 4999, 'remove', 'add') || ', note=' || repeat('text ', 40) || (%s) || '}' AS meta FROM range(5000) t(i)";
-      Path path = write(query.formatted(varying), ", ROW_GROUP_SIZE 2048, COMPRESSION " + codec);
+          "SELECT '{kind=' || if(i = 4999, 'remove', 'add') || ', note=' || repeat('text ', 40) || (%s) || '}' AS meta FROM range(5000) t(i)"
+              .formatted(varying);
+      Path path = write(query, ", ROW_GROUP_SIZE 2048, COMPRESSION " + codec);
       try (Ranges bytes = Ranges.of(path)) {
         ParquetFile file = ParquetFile.allIn(bytes, Files.size(path)).getFirst();
         var columns = new OtherColumns(List.of("meta"), List.of(), Loaded.options());
