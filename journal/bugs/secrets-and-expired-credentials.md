@@ -13,3 +13,5 @@
 voters stopped is whole, but needs every node to watch the voters. It also blinds monitoring when voters hang before they die.
 
 **Cost.** All certificates from one `configure` end together, so a cluster whose alert was ignored stops at that moment, and not at its next restart.
+
+A later test of the operator's tools sent a secret to the mistyped `/v1/token/`, and found it in the access log. That path is masked too, as `AccessLogTest` shows.

@@ -3,6 +3,7 @@ package reach.backup;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -62,15 +63,24 @@ final class ClusterRestore {
   private Result run() {
     // Damage that is cheap to find should leave the cluster untouched.
     backup.groups().forEach(group -> SavedStore.load(archive, group.store()));
-    later.check(job::check);
+    Set<String> erasures = later.check(job::check);
     Restore restore = begin();
+    if (restore.whole()
+        && !erasures.isEmpty()
+        && !restore.loadedGroups().contains(note(erasures))) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          "the cluster is not empty: it was restored from this backup, but with other erasures than the"
+              + " place's later backups list now. Restore into a new cluster, or send those erasures again.");
+    }
     try {
       if (!restore.whole()) {
         if (!restore.counted()) {
           addGroups(restore, addNames());
           checkPairs(restore.origin());
         }
-        later.forEach(newer -> addErasures(newer, restore.origin()));
+        Set<String> taken = later.forEach(newer -> addErasures(newer, restore.origin()));
+        submit(() -> new Command.AdvanceRestore(restore.origin(), note(taken)));
         settleCases();
         submit(() -> new Command.FinishRestore(restore.origin()));
         LOG.info("Restored {} from {}", backup.id(), location.place());
@@ -84,6 +94,10 @@ final class ClusterRestore {
     }
     long pairs = later.mayExist() ? countPairs() : backup.pairs();
     return new Result(state().wholeAt(), backup.snapshot(), pairs);
+  }
+
+  private static int note(Set<String> erasures) {
+    return Restore.erasuresNote(erasures.hashCode());
   }
 
   /// A batch or a restore that failed at its last step may have settled another case. The pairs

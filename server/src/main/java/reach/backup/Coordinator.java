@@ -55,11 +55,13 @@ public final class Coordinator {
         .serveWatched(
             METHOD,
             Order.class,
-            (order, job) ->
-                switch (order.kind()) {
-                  case BACKUP -> ClusterBackup.run(node, order, job);
-                  case RESTORE -> ClusterRestore.run(node, order, job);
-                });
+            (order, job) -> {
+              job.awaitLiveCaller();
+              return switch (order.kind()) {
+                case BACKUP -> ClusterBackup.run(node, order, job);
+                case RESTORE -> ClusterRestore.run(node, order, job);
+              };
+            });
     ReadBack.serve(node.jobs(), Role.GATEWAY);
     return new Coordinator(node);
   }

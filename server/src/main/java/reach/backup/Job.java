@@ -22,6 +22,8 @@ final class Job {
   static final Duration STALL = Duration.ofMinutes(3);
 
   private final Scheduler scheduler;
+  private final CompletableFuture<Void> confirmed = new CompletableFuture<>();
+  private volatile boolean answered;
   private volatile Deadline nextStep;
   private volatile Deadline lease;
   private volatile boolean leftPlace;
@@ -93,6 +95,22 @@ final class Job {
 
   void renew() {
     lease = scheduler.after(LEASE);
+    if (answered) {
+      confirmed.complete(null);
+    }
+  }
+
+  /// Notes that a poll has waited its time, and is about to be answered.
+  void noteAnswer() {
+    answered = true;
+  }
+
+  /// Waits for a poll that comes after another was answered. Polls that were held up on their way
+  /// come together, and their caller may have given up long ago.
+  void awaitLiveCaller() {
+    while (!scheduler.await(confirmed, Timing.CHECK_PERIOD)) {
+      check();
+    }
   }
 
   void stop() {

@@ -79,9 +79,11 @@ public final class Jobs implements AutoCloseable {
       known.job().stop();
       return new JobStatus(STALLED, null, Reason.UNAVAILABLE);
     }
-    return host.scheduler().await(known.end(), HOLD)
-        ? known.end().resultNow()
-        : new JobStatus(known.job().progress(), null, null);
+    if (host.scheduler().await(known.end(), HOLD)) {
+      return known.end().resultNow();
+    }
+    known.job().noteAnswer();
+    return new JobStatus(known.job().progress(), null, null);
   }
 
   private <I> Started start(String key, String method, I input, Work<I> work) {

@@ -28,7 +28,7 @@ final class AccessLog implements AutoCloseable {
 
   /// Unless the request succeeded, what it gave as a token's name may be a secret.
   private static final Pattern UNCONFIRMED_TOKEN_NAME =
-      Pattern.compile("/v1/tokens/[^\"]*(?=\" (?!200 ))");
+      Pattern.compile("(?i)/tokens?/[^\"]*(?=\" (?!200 ))");
 
   private static final int FILE_BYTES = 16 << 20;
   private static final int FILES = 8;
@@ -67,7 +67,7 @@ final class AccessLog implements AutoCloseable {
   }
 
   private static String masked(String line) {
-    return UNCONFIRMED_TOKEN_NAME.matcher(line).replaceFirst("/v1/tokens/-");
+    return UNCONFIRMED_TOKEN_NAME.matcher(line).replaceFirst("/tokens/-");
   }
 
   @Override

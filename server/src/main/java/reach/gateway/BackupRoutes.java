@@ -63,6 +63,9 @@ record BackupRoutes(Backend.Backups backups) {
     var location = new Location(body.text("place"), access(body));
     boolean insist = body.flag(kind == Order.Kind.BACKUP ? TAKE_OVER : SKIP_ERASURES);
     var order = new Order(kind, body.text("id"), location, body.whole("snapshot"), insist);
+    if (exchange.senderHasGone()) {
+      throw new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
+    }
     JobStatus status = backups.poll(order, exchange.deadline());
     if (status.refused() != null) {
       // The work has ended, so a 503 would have the client repeat this request in vain.

@@ -15,7 +15,8 @@ import reach.base.Refusal;
 /// empty at an origin, just as it is at snapshot 0, which is the first.
 ///
 /// @param backup describes the backup, and tells it from others
-/// @param loadedGroups the backup's groups whose pairs are all committed, and then [#COUNTED]
+/// @param loadedGroups the backup's groups whose pairs are all committed, and then [#COUNTED] and
+///   its [#erasuresNote]. Only that note outlasts the restore.
 /// @param wholeAt the snapshot at which it finished, or 0
 public record Restore(String backup, long origin, List<Integer> loadedGroups, long wholeAt) {
   /// Noted like a group, once the cluster's count of pairs has matched the backup's.
@@ -53,7 +54,12 @@ public record Restore(String backup, long origin, List<Integer> loadedGroups, lo
   }
 
   public int loadedCount() {
-    return loadedGroups.size() - (counted() ? 1 : 0);
+    return (int) loadedGroups.stream().filter(group -> group >= 0).count();
+  }
+
+  /// Noted like a group, once the erasures of later backups with this hash are committed.
+  public static int erasuresNote(int hash) {
+    return COUNTED - 1 - (hash >>> 2);
   }
 
   public boolean whole() {
@@ -100,6 +106,7 @@ public record Restore(String backup, long origin, List<Integer> loadedGroups, lo
   }
 
   Restore finishedAt(long snapshot) {
-    return new Restore(backup, origin, List.of(), snapshot);
+    var notes = loadedGroups.stream().filter(group -> group < COUNTED).toList();
+    return new Restore(backup, origin, notes, snapshot);
   }
 }

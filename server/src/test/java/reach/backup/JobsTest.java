@@ -10,6 +10,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -129,6 +130,20 @@ class JobsTest {
         .hasMessageContaining("given up")
         .isInstanceOfSatisfying(
             Refusal.class, late -> assertThat(late.reason().retryable()).isTrue());
+  }
+
+  @Test
+  void aJobThatAwaitsALiveCallerBeginsOnlyAfterASecondPoll() {
+    jobs.serve(
+        "work",
+        Integer.class,
+        (input, job) -> {
+          job.awaitLiveCaller();
+          return input + running.incrementAndGet();
+        });
+    List<Integer> begunByPoll = new ArrayList<>();
+    assertThat(call(() -> begunByPoll.add(running.get()))).isEqualTo(22);
+    assertThat(begunByPoll).startsWith(0);
   }
 
   @Test

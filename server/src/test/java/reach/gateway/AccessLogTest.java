@@ -21,13 +21,14 @@ class AccessLogTest extends WithGateway {
     get("/v1/tokens", secret);
     get("/v1/snapshot", "wrong");
     server.send(server.request("/v1/tokens/" + secret).DELETE());
+    server.send(server.request("/v1/token/" + secret).DELETE());
     server.send(server.request("/v1/tokens/ana").DELETE());
 
     await()
         .untilAsserted(
             () ->
                 assertThat(Files.readString(dir.resolve("access/0.log")))
-                    .hasLineCount(6)
+                    .hasLineCount(7)
                     .contains(
                         "127.0.0.1 (founding) \"POST /v1/tokens\" 201 ",
                         " ana \"GET /v1/segments\" 200 ",

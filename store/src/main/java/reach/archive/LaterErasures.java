@@ -59,8 +59,9 @@ public final class LaterErasures {
   /// Refuses for the damage that is cheap to find.
   ///
   /// @param step runs before each chunk is read
-  public void check(Runnable step) {
-    forEach(
+  /// @return as [#forEach]
+  public Set<String> check(Runnable step) {
+    return forEach(
         part -> {
           for (Chunk chunk : part.chunks()) {
             step.run();
@@ -72,7 +73,8 @@ public final class LaterErasures {
   /// Hands over each later backup's part, newest first.
   ///
   /// @param use refuses as `CONFLICT` if it cannot read one
-  public void forEach(Consumer<Part> use) {
+  /// @return the checksums of the chunks that were used
+  public Set<String> forEach(Consumer<Part> use) {
     var _ = listAgain();
     Set<String> taken = new HashSet<>();
     for (ListName list : later.reversed()) {
@@ -91,6 +93,7 @@ public final class LaterErasures {
         skipOrRefuse(list, cause);
       }
     }
+    return taken;
   }
 
   private static Part partOf(Backup backup, Set<String> taken) {

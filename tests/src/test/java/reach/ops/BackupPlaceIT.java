@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -19,6 +20,7 @@ import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.faults.TestPorts;
 import reach.io.SafeFiles;
+import tools.jackson.databind.JsonNode;
 
 /// What a place must never do: take a backup that is not in it, or undo what its backups hold.
 class BackupPlaceIT extends WithCluster {
@@ -71,7 +73,13 @@ class BackupPlaceIT extends WithCluster {
     Path aside = Files.move(erased, temp.resolve("aside"));
     assertThat(run("restore", "--from", place, "--snapshot", older).err())
         .contains("the erasures of the later backup");
+    run("restore", "--from", place, "--snapshot", older, "--skip-unreadable-erasures").succeeded();
     Files.move(aside, erased);
+    assertThat(run("restore", "--from", place, "--snapshot", older).err())
+        .contains("with other erasures");
+
+    startAfresh();
+    run("restore", "--from", place, "--snapshot", older).succeeded();
     assertThat(run("restore", "--from", place, "--snapshot", older).succeeded())
         .contains("the 1 pairs");
     ingest("a");
@@ -124,6 +132,26 @@ class BackupPlaceIT extends WithCluster {
     try (Stream<Path> paths = Files.walk(data(0))) {
       return paths.anyMatch(path -> path.getFileName().toString().startsWith("pin-"));
     }
+  }
+
+  /// A proxy or a paused gateway can deliver a request long after its command has stopped.
+  @Test
+  void aRestoreWhoseSenderHasGoneNeverBegins() throws Exception {
+    Path place = temp.resolve("place");
+    up("--port", TestPorts.reserve(), "--nodes", 1).succeeded();
+    ingest("a");
+    long older = Long.parseLong(run("backup", "--to", place).succeeded().split("[ :]", -1)[2]);
+    ingest("b");
+    run("backup", "--to", place).succeeded();
+
+    startAfresh();
+    try (ReachClient client = client()) {
+      var order = Map.of("id", "held", "place", place.toString(), "snapshot", older);
+      assertThat(client.poll("/v1/restores", order, JsonNode.class, WAIT).has("progress")).isTrue();
+    }
+    assertThat(run("restore", "--from", place).succeeded()).contains("the 4 pairs");
+    assertThat(count("a", "b")).isEqualTo(4);
+    assertThat(node(0).resolve("node.log")).content().doesNotContain("snapshot " + older + " of");
   }
 
   @Test
