@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
 import reach.base.Reason;
 import reach.base.Refusal;
 
@@ -43,7 +44,7 @@ public final class AdmissionQueue {
   }
 
   private final String name;
-  private final int maxAdmitted;
+  private final IntUnaryOperator places;
   private final int maxWaiting;
   private final long budgetBytes;
   private final MemoryPool pool;
@@ -57,9 +58,16 @@ public final class AdmissionQueue {
   /// @param name of the class, in the plural
   public AdmissionQueue(
       String name, int maxAdmitted, int maxWaiting, long budgetBytes, MemoryPool pool) {
+    this(name, _ -> maxAdmitted, maxWaiting, budgetBytes, pool);
+  }
+
+  /// @param places how many it admits while a given number wait. Once half of the budget is held,
+  ///   it admits only as many as if none waited.
+  public AdmissionQueue(
+      String name, IntUnaryOperator places, int maxWaiting, long budgetBytes, MemoryPool pool) {
     this.pool = pool;
     this.name = name;
-    this.maxAdmitted = maxAdmitted;
+    this.places = places;
     this.maxWaiting = maxWaiting;
     this.budgetBytes = budgetBytes;
   }
@@ -132,7 +140,7 @@ public final class AdmissionQueue {
 
   private boolean admits(long bytes) {
     return growing.isEmpty()
-        && admitted.size() < maxAdmitted
+        && admitted.size() < places.applyAsInt(heldBytes <= budgetBytes / 2 ? waiting.size() : 0)
         && (admitted.isEmpty() || heldBytes + bytes <= budgetBytes)
         && pool.fits(0, bytes);
   }

@@ -11,13 +11,20 @@ import reach.cluster.Role;
 /// Their snapshots also age, and the shards must undo every later change for them. A plan that
 /// waits in the queue costs nothing. See journal/plans-at-once.md.
 public final class Concurrency {
-  /// A plan leaves its core idle during each round, so even one core needs several. And a gateway
-  /// must be able to take over the planners of a neighbour that fails.
+  /// A plan leaves its core idle during each round, so even one core needs several.
   private static final int LEAST = 4;
 
   private static final int MOST = 16;
 
+  private static final int WAITING_PER_PLAN = 4;
+
   private Concurrency() {}
+
+  /// A long queue means that planners have come over from a gateway that is dead, paused or idle.
+  /// So it also gets that one's places.
+  static int withQueue(int plansAtOnce, int waiting) {
+    return Math.max(plansAtOnce, Math.min(waiting / WAITING_PER_PLAN, 2 * LEAST));
+  }
 
   /// Gateways on one host divide its cores, and leave half of them to any shard nodes there.
   ///

@@ -59,7 +59,13 @@ final class QueryScheduler {
     MemoryPool pool = HeapShares.REQUESTS;
     searches = new AdmissionQueue("searches", 4, ANY_NUMBER, heapBytes / 16, pool);
     counts = new AdmissionQueue("counts", 6, ANY_NUMBER, heapBytes / 16, pool);
-    plans = new AdmissionQueue("plans", plansAtOnce, ANY_NUMBER, heapBytes / 16 * 6, pool);
+    plans =
+        new AdmissionQueue(
+            "plans",
+            waiting -> Concurrency.withQueue(plansAtOnce, waiting),
+            ANY_NUMBER,
+            heapBytes / 16 * 6,
+            pool);
     large = new AdmissionQueue("large queries", 8, ANY_NUMBER, heapBytes / 16 * 4, pool);
     for (AdmissionQueue queue : List.of(searches, counts, plans, large)) {
       queue.report(meters, "reach.solver", "queue");

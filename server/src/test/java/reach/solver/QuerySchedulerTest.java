@@ -123,6 +123,26 @@ class QuerySchedulerTest {
     assertThat(plans).noneMatch(Future::isDone);
   }
 
+  /// Or it would work through them with half of the cores, while the other half are idle.
+  @Test
+  void aGatewayThatGetsItsNeighboursPlannersRunsTheirPlansToo() {
+    var small = new QueryScheduler(4, HEAP_BYTES, new SimpleMeterRegistry());
+    startAndHold(small, 20, 0);
+    assertThat(small.plans.admitted()).isEqualTo(4);
+    startAndHold(small, 60, 0);
+    assertThat(small.plans.admitted()).isEqualTo(8);
+  }
+
+  /// Plans that run out of memory start again.
+  @Test
+  void aLongQueueAddsNoPlansWhileMemoryIsShort() {
+    var small = new QueryScheduler(4, HEAP_BYTES, new SimpleMeterRegistry());
+    startAndHold(small, 4, 100 * MIB);
+    await().until(() -> small.plans.heldBytes() == 400 * MIB);
+    startAndHold(small, 76, 0);
+    assertThat(small.plans.admitted()).isEqualTo(4);
+  }
+
   @Test
   void aLongQueueRefusesPlansBeforeTheirDeadline() {
     List<CompletableFuture<Boolean>> running = start(PLANS_AT_ONCE, _ -> released.join());
@@ -167,6 +187,14 @@ class QuerySchedulerTest {
     released.join();
   }
 
+  private void startAndHold(QueryScheduler at, int count, long bytes) {
+    int before = at.plans.admitted() + at.plans.waiting();
+    for (int i = 0; i < count; i++) {
+      var _ = start(at, limit -> holdUntilReleased(limit, bytes));
+    }
+    await().until(() -> at.plans.admitted() + at.plans.waiting() == before + count);
+  }
+
   private static void assertRefused(CompletableFuture<?> plan, Reason reason) {
     assertThatThrownBy(plan::join).cause().hasFieldOrPropertyWithValue("reason", reason);
   }
@@ -176,10 +204,14 @@ class QuerySchedulerTest {
   }
 
   private CompletableFuture<Boolean> start(Consumer<WorkLimit> work) {
+    return start(scheduler, work);
+  }
+
+  private CompletableFuture<Boolean> start(QueryScheduler at, Consumer<WorkLimit> work) {
     return CompletableFuture.supplyAsync(
         () ->
-            scheduler.run(
-                scheduler.plans,
+            at.run(
+                at.plans,
                 deadline,
                 limit -> {
                   work.accept(limit);
