@@ -37,7 +37,7 @@ final class Switchboard implements AutoCloseable {
     RESET
   }
 
-  private final Supplier<Map<String, Long>> pids;
+  private final SocketOwners owners;
   private final Map<Dial, Block> blocks = new ConcurrentHashMap<>();
   private final Map<Link, Throttle> throttles = new ConcurrentHashMap<>();
   private final Set<Link> cut = ConcurrentHashMap.newKeySet();
@@ -47,7 +47,7 @@ final class Switchboard implements AutoCloseable {
 
   /// @param pids each node's current process
   Switchboard(Supplier<Map<String, Long>> pids) {
-    this.pids = pids;
+    owners = new SocketOwners(pids);
   }
 
   /// @param clients whether this is the HTTP port, whose callers are never cut off
@@ -120,6 +120,7 @@ final class Switchboard implements AutoCloseable {
     private final Socket caller;
     private final Socket callee = new Socket();
     private final String node;
+    private final long openAtNanos = System.nanoTime();
     private volatile String callerName;
 
     Line(Socket caller, String node, boolean client) {
@@ -183,7 +184,7 @@ final class Switchboard implements AutoCloseable {
     /// Finding the caller reads `/proc`, so it waits until a cut makes it matter.
     private synchronized Link link(Socket from) throws IOException {
       if (callerName == null) {
-        callerName = SocketOwners.find(caller.getPort(), caller.getLocalPort(), pids.get());
+        callerName = owners.find(caller.getPort(), caller.getLocalPort(), openAtNanos);
       }
       return from.equals(caller) ? new Link(callerName, node) : new Link(node, callerName);
     }
