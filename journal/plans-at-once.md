@@ -30,7 +30,7 @@ Later, on 32 idle cores with 80 planners, 2M changes a second and the memory tha
 
 ## The choice
 
-Gateways on one host divide its cores, which gives 5 on 32. None runs fewer than 4. The least was 3 at first, until [a fault run](fault-tests.md#the-long-waits) had planners pile up at one gateway. Few plans at once seldom run out of memory, so the waiting was left out. It and the head start were switches in a scratch copy, and were never committed. An adaptive limit was not built. A solver sees only its own
+Gateways on one host divide its cores, which gives 5 on 32. None runs fewer than 4. The least was 3 at first, until [a fault run](fault-tests.md#the-long-waits) had planners pile up at one gateway. A long queue now [raises it to 8](bugs/one-failure-costs-over-three-seconds.md). Few plans at once seldom run out of memory, so the waiting was left out. It and the head start were switches in a scratch copy, and were never committed. An adaptive limit was not built. A solver sees only its own
 run queue, and one that is starved by its own ingest looks the same as one that runs too many plans.
 
 ## Wrong guesses
