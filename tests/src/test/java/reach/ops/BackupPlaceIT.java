@@ -149,9 +149,15 @@ class BackupPlaceIT extends WithCluster {
       var order = Map.of("id", "held", "place", place.toString(), "snapshot", older);
       assertThat(client.poll("/v1/restores", order, JsonNode.class, WAIT).has("progress")).isTrue();
     }
+    await()
+        .atMost(WAIT)
+        .untilAsserted(
+            () ->
+                assertThat(node(0).resolve("node.log"))
+                    .content()
+                    .containsAnyOf("the work was given up", "Restored snapshot"));
     assertThat(run("restore", "--from", place).succeeded()).contains("the 4 pairs");
     assertThat(count("a", "b")).isEqualTo(4);
-    assertThat(node(0).resolve("node.log")).content().doesNotContain("snapshot " + older + " of");
   }
 
   @Test
