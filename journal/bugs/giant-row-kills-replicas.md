@@ -10,9 +10,12 @@ A row that has become long since the snapshot counts as long, since it is read a
 
 **Elsewhere.** The scrub and a restore read a long row whole too, and get it in pieces by the same method. Erasing, and long lists, went by ranges already.
 
-**Left.** Rows are chosen over lists by a sample of degrees, which can miss a giant. That costs time, and no memory. A query that opens just before
-a giant is erased judges its row by the newest degree, and can still read it whole.
+**Left.** Rows are chosen over lists by a sample of degrees, which can miss a giant. That costs time, and no memory.
+
+**A race that this left,** found by reading. A query cuts its reads by the newest degrees, which change in place. If a giant was erased just after the query
+opened, its row looked empty and was read whole. A list that was deleted then had the same fault. `ViewReader` now checks, after each look at the
+tables, how much they have changed since it opened. Past 262,144 records it takes exact counts, which cost a little more.
 
 **Cost.** Long rows are not cached, and not read ahead.
 
-**Test.** `BoundedHeapTest`, in the case `HOUSEHOLD_IN_EVERY_SEGMENT`.
+**Test.** `BoundedHeapTest`, in the case `HOUSEHOLD_IN_EVERY_SEGMENT`. `OvertakenQueryTest` erases and deletes just after a query has opened.

@@ -1,5 +1,6 @@
 package reach.store.engine;
 
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -93,19 +94,42 @@ final class ViewReader implements SnapshotReader {
 
   @Override
   public int[] approximateSizes(int[] segments) {
-    return nearNewest ? newest(segments, tables.sizes()::of) : sizes(segments);
+    if (nearNewest) {
+      int[] sizes = newest(segments, tables.sizes()::of);
+      if (tablesStayedNear()) {
+        return sizes;
+      }
+    }
+    return sizes(segments);
   }
 
   @Override
   public int[] approximateDegrees(int[] households) {
     int[] degrees = newest(households, tables.households()::degree);
-    if (!nearNewest) {
-      // A row is read as it is now, and then taken back to the snapshot.
-      int[] exact = degrees(households);
-      Arrays.setAll(
-          degrees, i -> degrees[i] > LONG_ROW ? Math.max(degrees[i], exact[i]) : exact[i]);
+    if (nearNewest && tablesStayedNear()) {
+      return degrees;
     }
-    return degrees;
+    // A row is read as the view has it, and then taken back to the snapshot.
+    int[] inView =
+        layers.isBehind() && !view.memory().isUnfinished() && !tablesStayedNear()
+            ? layers.newestCounts(TreeName.ROWS).of(households)
+            : degrees;
+    int[] exact = degrees(households);
+    Arrays.setAll(exact, i -> inView[i] > LONG_ROW ? Math.max(inView[i], exact[i]) : exact[i]);
+    return exact;
+  }
+
+  /// Whether what was just read from the tables is close to the view's counts. They change in
+  /// place, so an erasure or a deletion that came after the view makes a long row or list look
+  /// short.
+  private boolean tablesStayedNear() {
+    VarHandle.acquireFence();
+    Tables.Update first = view.memory().update();
+    long records = 0;
+    for (var next = first.next(); next != null && records <= LONG_ROW; next = next.next()) {
+      records += next.records(TreeName.ROWS).length;
+    }
+    return first.next() == null || (records <= LONG_ROW && tables.remembersAfter(first.serial()));
   }
 
   private static int[] newest(int[] majors, IntUnaryOperator table) {
