@@ -345,8 +345,8 @@ A second reading compared every test that changed after `4be2910` with its earli
 |---|---|
 | `CatalogFaultTest`, `RollbackIT` | Split, with every assertion kept. |
 | `ScenarioTest` | An exact count of polls became an upper bound. It now also wants no hedge, idle or busy, which is what the count stood for. |
-| `QuerySchedulerTest` | **Its bound on memory is looser,** by an eighth of the heap. The plans' share grew by just that much. |
-| `WarmAnswersTest` | It starts half as many queries inside others as the test that it replaced. |
+| `QuerySchedulerTest` | Its bound on memory became looser by an eighth of the heap, as the plans' share grew. It now also runs with a share below the old one, and fills each share to the byte. |
+| `WarmAnswersTest` | It started half as many queries inside others as the test that it replaced. It now starts as many, and checks that it does. |
 | `AnswersTest` | Nothing read ahead while the store changed. A new case does, and fails if the other threads read the newest snapshot. |
 
 ## The check of 0.5.0

@@ -15,6 +15,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reach.admission.AdmissionQueue;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.plan.WorkLimit;
@@ -25,7 +28,7 @@ class QuerySchedulerTest {
   private static final long SEED = 11;
   private static final int PLANS_AT_ONCE = 8;
 
-  private final QueryScheduler scheduler =
+  private QueryScheduler scheduler =
       new QueryScheduler(PLANS_AT_ONCE, HEAP_BYTES, new SimpleMeterRegistry());
   private final CompletableFuture<Void> released = new CompletableFuture<>();
   private final AtomicLong nanos = new AtomicLong();
@@ -36,8 +39,11 @@ class QuerySchedulerTest {
     released.complete(null);
   }
 
-  @Test
-  void aThousandPlansOfAnySizeAllEndWithinTheBudgets() {
+  /// @param share the MiB that small plans may hold together, which is three eighths of the heap
+  @ParameterizedTest
+  @ValueSource(ints = {300, 600})
+  void aThousandPlansOfAnySizeAllEndWithinTheBudgets(int share) {
+    scheduler = new QueryScheduler(PLANS_AT_ONCE, share * MIB / 3 * 8, new SimpleMeterRegistry());
     var random = new SplittableRandom(SEED);
     var held = new AtomicLong();
     var peak = new AtomicLong();
@@ -48,9 +54,33 @@ class QuerySchedulerTest {
             .mapToObj(bytes -> start(limit -> growInSteps(limit, bytes, held, peak)))
             .toList();
     assertThat(plans).as("seed %d", SEED).allMatch(CompletableFuture::join);
-    assertThat(peak.get())
-        .isBetween(WorkLimit.MAX_BYTES, WorkLimit.MAX_BYTES + HEAP_BYTES / 16 * 6);
+    assertThat(peak.get()).isBetween(WorkLimit.MAX_BYTES, WorkLimit.MAX_BYTES + share * MIB);
     assertThat(scheduler.plans.heldBytes() + scheduler.large.heldBytes()).isZero();
+  }
+
+  @Test
+  void smallPlansGetTheirShareOfTheHeapAndNoMore() {
+    expectRoomFor(6, 100 * MIB, scheduler.plans);
+  }
+
+  @Test
+  void largePlansGetTheirShareOfTheHeapAndNoMore() {
+    expectRoomFor(2, 200 * MIB, scheduler.large);
+  }
+
+  /// Starts plans one at a time, so that the queue is filled to the byte before the last comes.
+  private void expectRoomFor(int count, long bytes, AdmissionQueue queue) {
+    for (int started = 1; started <= count; started++) {
+      long held = started * bytes;
+      var _ = start(limit -> holdUntilReleased(limit, bytes));
+      await().until(() -> queue.heldBytes() == held);
+    }
+    CompletableFuture<Boolean> last = start(limit -> limit.holdBytes(bytes));
+    await().until(() -> queue.waiting() == 1 || last.isDone());
+    assertThat(last).isNotDone();
+    assertThat(queue.heldBytes()).isEqualTo(count * bytes);
+    release();
+    assertThat(last.join()).isTrue();
   }
 
   @Test

@@ -49,6 +49,7 @@ class WarmAnswersTest {
   private Path dir;
 
   private int nested;
+  private int overtaking;
 
   @AfterEach
   void stop() {
@@ -67,8 +68,9 @@ class WarmAnswersTest {
           if (random.nextInt(8) == 0) {
             event();
           }
-          if (nested < 2 && random.nextInt(80) == 0) {
+          if (nested < 2 && random.nextInt(40) == 0) {
             nested++;
+            overtaking++;
             check(plan());
             nested--;
           }
@@ -81,6 +83,7 @@ class WarmAnswersTest {
       check(count());
     }
     assertThat(warmTurns).isGreaterThan(TURNS / 2);
+    assertThat(overtaking).as("plans that started inside other queries").isGreaterThan(TURNS / 4);
   }
 
   private void event() {
