@@ -99,9 +99,12 @@ final class PlanCosts {
   private final Names names;
   private final SizeTable sizes;
   private final long sizesSnapshot;
+  private final long loaded;
   private int refused;
 
-  PlanCosts(Store store, Sharding sharding, Names names, SizeTable sizes) {
+  /// @param loaded the snapshot that ended the load
+  PlanCosts(Store store, Sharding sharding, Names names, SizeTable sizes, long loaded) {
+    this.loaded = loaded;
     this.store = store;
     this.sharding = sharding;
     this.names = names;
@@ -125,12 +128,14 @@ final class PlanCosts {
   }
 
   /// Once the store changes, the sizes and each answer of the [Copies] are of different snapshots,
-  /// which a cluster never allows. The planner may then rightly find that they do not add up.
+  /// which a cluster never allows. The planner may then rightly find that they do not add up. And
+  /// any change since the load may have emptied a segment that a question names.
   private Optional<Cost> unlessOvertaken(Question question, Executor workers) {
     try {
       return Optional.of(of(question, workers));
     } catch (Refusal refusal) {
-      if (store.applied() == sizesSnapshot || refusal.reason() == Reason.DAMAGED) {
+      long unchanged = refusal.reason() == Reason.UNKNOWN_SEGMENTS ? loaded : sizesSnapshot;
+      if (store.applied() == unchanged || refusal.reason() == Reason.DAMAGED) {
         throw refusal;
       }
       refused++;

@@ -65,7 +65,7 @@ final class Study {
   /// Takes scattered changes, while another thread plans back to back.
   void live(Duration length) throws IOException, InterruptedException, ExecutionException {
     try (Store store = openLoaded()) {
-      PlanCosts costs = new PlanCosts(store, sharding, names, sizes(store));
+      PlanCosts costs = new PlanCosts(store, sharding, names, sizes(store), batches.loadCount());
       report(costs, whileChanging(store, length, more -> costs.ofMix(workload, 0, more)));
     }
   }
@@ -114,7 +114,7 @@ final class Study {
     try (Store store = openLoaded()) {
       SizeTable sizes = sizes(store);
       countLargest(store, sizes);
-      PlanCosts costs = new PlanCosts(store, sharding, names, sizes);
+      PlanCosts costs = new PlanCosts(store, sharding, names, sizes, batches.loadCount());
       costs.ofMix(workload, count, n -> n < count + Math.min(count, WARM_UP_PLANS));
       report(costs, costs.ofMix(workload, 0, n -> n < count));
     }

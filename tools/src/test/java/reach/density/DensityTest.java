@@ -79,6 +79,7 @@ class DensityTest {
     assertThat(output.toString())
         .contains("ns a pair", "all sizes", "most MB held", "columns", "in all: ", "blocks read")
         .containsPattern("[0-9] plans a second");
+    assertThat(run("plans")).as(output::toString).isZero();
   }
 
   @Test
@@ -86,7 +87,8 @@ class DensityTest {
     Generator data = new Recipe(Shape.DEEP, 1, 1_000_000).generator();
     var workload = new Workload(data, Mix.STANDARD);
     try (Store store = LsmStore.open(folder, "test/0")) {
-      var costs = new PlanCosts(store, new Sharding(3, 1), new SourceNames(data), new SizeTable());
+      var costs =
+          new PlanCosts(store, new Sharding(3, 1), new SourceNames(data), new SizeTable(), 0);
       assertThatThrownBy(() -> costs.ofMix(workload, 0, n -> n < 20)).isInstanceOf(Refusal.class);
 
       store.apply(List.of(new byte[0]));
