@@ -13,7 +13,7 @@ among the largest. Trying everyone costs a run of greedy on the whole list for e
 
 **Wrong guess.** The first test passed without the fix. Its halves were the two largest candidates, so the last comparison took them.
 
-**Still open.** A screen keeps 200 unlisted racers, by their sampled lead, so a larger crowd can hide the better side if that is not among the
+**Not enough,** so [exact counts](small-ties-add-up.md) now follow. A screen keeps 200 unlisted racers, by their sampled lead, so a larger crowd can hide the better side if that is not among the
 200 largest either. The score looks one pick ahead. A race whose bitmaps would pass 32 MiB, or 2^29 compared words, is ordered by gain alone.
 
 **Cost.** None unless there are more racers than tries. Then two passes over their columns, and a comparison of each pair's bitmaps.

@@ -13,13 +13,12 @@ among the listed segments and the 200 largest. Screens name the unlisted segment
 **Weighed and left.** Measuring every race would pass this case only because 64 times its sample is everyone. It would fail with more
 households, and cost most small plans a round.
 
-**Still open.** Ties at small steps and paths that pay only after two ties are not tried, and a path that pays only through small, unlisted
-segments looks worse than it is.
-Following exact greedy through all of them takes exact gains at every step, which is exact greedy on all pairs.
+**Not enough.** Ties at small steps and paths that pay only after two ties are not tried, and a path that pays only through small, unlisted
+segments looks worse than it is. [Exact counts](small-ties-add-up.md) now settle those.
 
 **Cost.** Up to 200 more runs of greedy, over at most 48M pairs unless the list is very long, and one more round, for a plan that has such a race.
 
 **Wrong guess.** The first version tried only listed segments. But a shortlist drops those that the plan's own path has no use for, and a
 screen lists only those that beat a pick.
 
-**Test.** `NearTieTest`, whose last case is expected to fail.
+**Test.** `NearTieTest`.

@@ -1,11 +1,14 @@
-# A small pool of many tiny segments is dear
+# A small pool of many tiny segments was too dear for 80 planners
 
-This bug is open.
+**Found by** an independent test of the fixes to the planner. Over 590,000 segments of one household, about a quarter of 80 planners got 429.
+0.5.0 answered all in 2.3 s.
 
-**Found by** an independent test of the fixes to the planner.
+**Cause.** Such a pool [gets exact greedy](small-inputs-not-exact.md), and that fix read every pair.
 
-**How it showed.** Over 590,000 segments of one household, about a quarter of 80 planners got 429. 0.5.0 answered all in 2.3 s.
+**Fix.** Greedy first runs on the 8`k` first segments by size and name. A pick is exact greedy's if its gain and name come before the size and
+name of the last of those. If some step is not certain, the rows are read as before, but only of the households that the certain picks leave open.
 
-**Cause,** from reading. Such a pool [gets exact greedy](small-inputs-not-exact.md), which reads every pair.
+**Cost.** A plan of 300 on that pool reads 2,464 pairs and not 590,000. One that sizes do not settle takes two more rounds. It must read the open
+rows, as a screen of 0.5.0 did.
 
-**Test.** None, as it is a matter of speed.
+**Tests.** `ExactGreedyTest.tinySegmentsThatSizesAndNamesRuleOutAreNotRead` counts the pairs and bytes. `tinySegmentsAreReadOnceTheyMayWin` guards the picks.

@@ -1,13 +1,43 @@
-# Many small ties add up to 88% of greedy (open)
+# Near ties that no sample can call gave 75% to 88% of greedy
 
-**Found by** an independent test of the planner's fixes. Each of 30 regions had two halves and four models that were 0.5% smaller. Fifteen of 16
-plans of 60 were under 95% of greedy.
+**Found by** independent tests of the planner, in four forms.
 
-**Cause.** A model taken first costs a quarter of its region, which is under 1% of the reach. `Detours` tries only steps of 3%, and takes only
-a path that gains 1.5%.
+| catalog | worst plan |
+|---|---|
+| 30 regions, each with two halves and four models that are 0.5% smaller | 88% |
+| One large tie whose better side goes on with small, unlisted segments | 88% |
+| A race of over 200 segments | 75% |
+| 50 states crossed by 37 bands that are 1% smaller, after one small pick | 80% |
 
-**Weighed, and not built.** Lower thresholds would take one tie for each screen and count, of the 40 that a plan may have, and would let noise
-choose paths. A swap of one pick gains nothing where a region has two models. Measuring every listed segment more closely fails once the gap is a few households.
-The likeliest fix is to swap two picks at once, for pairs like those that `Lookahead` finds.
+**Cause.** Exact greedy turns on differences that are far below a sample's noise. The planner guessed where each choice leads, but only at
+steps of 3%, one tie at a time, and among listed segments. It never found out which side greedy takes.
 
-**Test.** `NearTieTest.manySmallTiesDoNotAddUp`, which is expected to fail.
+**Fix.** It now finds out. `Replay` drafts the plan, has the shards count the draft exactly, and then counts the racers of every step that is in
+doubt. A count stays good until a pick takes some of that segment, so any number of separate ties cost two more rounds. The path is screened for
+unlisted segments, and kept if it reaches more. `Ties` does this only if the ties could matter, by either of two signs.
+
+- `Stakes`: racers overlap picks without being their copies. This also sees a tie whose better side goes on off the list.
+- `Ceiling`: a Lagrangian bound cannot show that the plan is within 2.5% of the best choice from its list. This sees states and bands, whose
+  overlaps are those of unrelated segments. On the benchmark's wide data the bound is usually under 1%. If it holds for unlisted
+  segments too, by their sizes, nothing is at stake.
+
+**The same mistake elsewhere.** Screens ruled segments out whose size was below a pick's sampled gain, and `Unrivalled` skipped such steps.
+Chance raises that gain, so both dropped the segment that truly leads. Both now allow for the noise.
+
+**Tried and left.**
+
+| idea | why not |
+|---|---|
+| Count every race | Nearly every late step is one, so each plan would read its whole list exactly. |
+| Count any overlap as a stake | Ordinary plans then have 3% to 7% at stake. |
+| Stakes alone | They missed the states and bands. |
+| Screen the path in the sample's own greedy order | That puts the loser of the tie first again, and hides the rivals. |
+| Follow further ties for as long as a screen shows any | Dense data always has more. It nearly doubled the mean plan on flat data, for under 0.3% of reach. |
+| Follow them only once a replay has paid | The first may pay nothing until the screen adds the better side. One random catalog got 93%. |
+
+**Still open.** The counts have an allowance, and stop after 24 turns. No fix can do without one: exact greedy depends on every pair of every racer,
+and 30 s do not suffice to read them all at each step. A screen that goes by rows also shows an unlisted racer at a small step only about half the time.
+
+**Cost.** On 100M wide pairs in one process, one plan in ten settles ties, and the mean plan takes 14% more CPU.
+
+**Tests.** `NearTieTest`, whose `norDoTiesWhoseRacersAreTooLargeToCount` is expected to fail, and `ScaledBoundsTest.catalogOfNearTies`.

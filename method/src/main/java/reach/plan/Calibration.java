@@ -15,9 +15,6 @@ import reach.sketch.Greedy;
 /// model and not on a slightly larger age band, it never takes the other bands, and no later step
 /// shows the loss. With no target, exact sizes prevent that. This measures their stand-in.
 final class Calibration {
-  /// A segment is in the race if it is within this many deviations of the leader.
-  private static final double DEVIATIONS = 3;
-
   /// A segment that shares this much with the leader would start the plan the same way.
   private static final double SAME_START = 0.8;
 
@@ -103,7 +100,7 @@ final class Calibration {
   /// A segment is in the race at a step if its gain there is over this.
   static double leastInRace(Plan plan, int step) {
     double gain = plan.steps().get(step).gain();
-    return Math.max(0, gain - DEVIATIONS * Math.sqrt(2 * gain * (1 - plan.sample().rate())));
+    return Math.max(0, gain - Stakes.DEVIATIONS * Math.sqrt(2 * gain * (1 - plan.sample().rate())));
   }
 
   /// Whether a segment is no copy of a pick that took some of its `open` households.

@@ -92,6 +92,10 @@ final class Candidates {
         : -1;
   }
 
+  long count() {
+    return pool.getLongCardinality();
+  }
+
   int[] largest() {
     return largest;
   }

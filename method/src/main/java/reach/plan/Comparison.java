@@ -23,13 +23,15 @@ final class Comparison implements Sample.Reader {
   /// @param rivals those that did beat one, in no order
   /// @param excess the sum of the largest leads that the plan has room for, as a share of its reach
   /// @param racers those that [Detours] should try
-  record Result(Ranking near, IntList rivals, double excess, Ranking racers) {}
+  /// @param contesting those that put something at stake, at any step
+  record Result(Ranking near, IntList rivals, double excess, Ranking racers, Ranking contesting) {}
 
   private final Context context;
   private final Sample sample;
   private final Steps steps;
   private final Ranking near;
   private final Ranking racers;
+  private final Ranking contesting;
   private final FloatArrayList excesses = new FloatArrayList();
   private final IntArrayList rivals = new IntArrayList();
   private final IntArrayList tooLong = new IntArrayList();
@@ -48,6 +50,7 @@ final class Comparison implements Sample.Reader {
     this.steps = steps;
     near = context.ranking();
     racers = context.ranking();
+    contesting = context.ranking();
     Budgets budgets = context.budgets;
     holdUpTo = sample.heldPairs() + Math.min(2L * budgets.cheapPairs(), budgets.heldPairs() / 12);
   }
@@ -77,7 +80,11 @@ final class Comparison implements Sample.Reader {
       excess += Math.ceil(leads[i]);
     }
     return new Result(
-        comparison.near, comparison.rivals, excess / Math.max(1, plan.value()), comparison.racers);
+        comparison.near,
+        comparison.rivals,
+        excess / Math.max(1, plan.value()),
+        comparison.racers,
+        comparison.contesting);
   }
 
   /// In a target, sizes say little of lengths. If the columns are long and the picks leave most
@@ -109,7 +116,7 @@ final class Comparison implements Sample.Reader {
     if (page != current) {
       page = current;
       labels = steps.labelsOf(current);
-      long most = near.size() + racers.size() + 2L * columns.size();
+      long most = near.size() + racers.size() + contesting.size() + 3L * columns.size();
       context.memory.hold(Memory.Use.SCREEN, 2L * Ranking.BYTES_EACH * most);
     }
     Steps.Lead lead =
@@ -123,6 +130,9 @@ final class Comparison implements Sample.Reader {
     }
     if (lead.races()) {
       racers.add(segment, lead.deviations(), 0);
+    }
+    if (lead.contests()) {
+      contesting.add(segment, lead.deviations(), 0);
     }
     if (lead.excess() > 0) {
       excesses.add(lead.excess());

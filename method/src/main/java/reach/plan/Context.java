@@ -14,9 +14,18 @@ final class Context {
   /// The whole circle, starting where the spec's seed puts it.
   final Arc circle;
 
+  /// Whether this plan only fills the spare slots of another.
+  final boolean filling;
+
   private final Int2LongOpenHashMap otherSizes = new Int2LongOpenHashMap();
 
   Context(Problem problem, Budgets budgets, Source source, Memory memory, Arc circle) {
+    this(problem, budgets, source, memory, circle, false);
+  }
+
+  private Context(
+      Problem problem, Budgets budgets, Source source, Memory memory, Arc circle, boolean filling) {
+    this.filling = filling;
     this.problem = problem;
     this.budgets = budgets;
     this.source = source;
@@ -27,6 +36,15 @@ final class Context {
         otherSizes.put(problem.include()[i], problem.includeSizes()[i]);
       }
     }
+  }
+
+  /// For the rest of a plan that starts with these picks.
+  Context startingWith(int[] picks) {
+    int[] sizes =
+        Arrays.stream(sizes(picks))
+            .mapToInt(size -> (int) Math.min(size, Integer.MAX_VALUE))
+            .toArray();
+    return new Context(problem.startingWith(picks, sizes), budgets, source, memory, circle, true);
   }
 
   /// Exact sizes. It asks the source for any that the size table did not give.

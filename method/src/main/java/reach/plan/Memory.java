@@ -44,15 +44,16 @@ final class Memory {
       return;
     }
     limit.checkpoint();
-    held[use.ordinal()] = rounded;
-    long total = Arrays.stream(held).sum();
+    long[] next = held.clone();
+    next[use.ordinal()] = rounded;
+    long total = Arrays.stream(next).sum();
     // Replies depend on the sharding, and the pool's sets on the segments' numbers. So both are
-    // kept
-    // from deciding whether a plan is refused.
-    if (total - held[Use.REPLIES.ordinal()] - held[Use.POOL.ordinal()]
+    // kept from deciding whether a plan is refused.
+    if (total - next[Use.REPLIES.ordinal()] - next[Use.POOL.ordinal()]
         > WorkLimit.MAX_BYTES - MAX_REPLY_BYTES) {
       throw Unchecked.because("it would need over %d MiB".formatted(WorkLimit.MAX_BYTES >> 20));
     }
+    held[use.ordinal()] = rounded;
     limit.holdBytes(Math.min(total, WorkLimit.MAX_BYTES));
   }
 }

@@ -2,6 +2,7 @@ package reach.plan;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reach.sketch.Greedy;
 
@@ -20,6 +21,9 @@ final class Picker {
   private static final double NEAR_EQUAL = 0.5;
 
   private static final double WORTH_SWAPPING = 0.002;
+
+  /// By how much a sample may shrink to hold a whole list.
+  private static final int MAX_SHRINKING = 16;
 
   private final Context context;
   private final Problem problem;
@@ -181,9 +185,37 @@ final class Picker {
         plan.sample(),
         plan.slots(),
         plan.picks(),
-        rivals.choose(width, 2 * problem.k()).segments(),
+        mostPromising(rivals),
         Detours.racers(context, plan),
         contenders(plan, closeDeviations + (plan.hasSpareSlots() ? 0.5 : 0), width));
+  }
+
+  /// As many rivals as may join a shortlist at once.
+  int[] mostPromising(Ranking rivals) {
+    return rivals.choose(width, 2 * problem.k()).segments();
+  }
+
+  /// A list of all these segments with only the included ones fixed, on a plan's sample or on a
+  /// smaller one. Empty if they do not fit even on a far smaller one.
+  @SuppressWarnings("ReferenceEquality") // Samples are told apart, not compared.
+  Optional<Shortlist> listOfAll(Plan plan, int[] segments) {
+    Sample last = plan.sample();
+    for (int shrunk = 1; shrunk <= MAX_SHRINKING; shrunk *= 4) {
+      Sample sample =
+          shrunk == 1 && last == current && last.fixed.length == problem.include().length
+              ? last
+              : sampleAfter(plan, Threshold.atLeast(last.rate() / shrunk), problem.include());
+      makeRoomFor(sample);
+      try {
+        Shortlist list = Shortlist.read(sample, segments, context.budgets.heldPairs());
+        if (!list.isCutShort()) {
+          return Optional.of(list);
+        }
+      } catch (ColumnTooLong _) {
+        // It is shorter on the next sample.
+      }
+    }
+    return Optional.empty();
   }
 
   /// Picks again on a larger sample, among the listed segments that chance may have held back.

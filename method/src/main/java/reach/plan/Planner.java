@@ -14,8 +14,8 @@ import reach.sketch.Arc;
 /// The screen bounds what was lost by leaving segments off the shortlist. The count shows the
 /// *overfit*, the share by which the picking sample overstates the picks' reach. A segment that
 /// chance made look better than the best one adds that much overfit, so this bounds what the steps
-/// themselves lost. [Calibration], [Detours] and [Picker#polish] guard against what a wrong step
-/// costs later.
+/// themselves lost. [Calibration], [Detours], [Picker#polish] and [Ties] guard against what a wrong
+/// step costs later.
 final class Planner {
   /// The pilot, which sets the threshold, has this share of the picking sample.
   private static final double PILOT_SHARE = 1 / 16.0;
@@ -54,6 +54,7 @@ final class Planner {
   private final ReachCounter counter;
   private final Picker picker;
   private final Baseline baseline;
+  private final Ties ties;
 
   /// The sampled households that the picks should cover.
   private double aim;
@@ -73,6 +74,7 @@ final class Planner {
     problem = context.problem;
     picker = new Picker(context, maxRate);
     baseline = new Baseline(context, counter);
+    ties = new Ties(context, picker);
     double wanted = context.budgets.coveredPerPick() * problem.k();
     aim =
         Math.min(
@@ -195,7 +197,10 @@ final class Planner {
         continue;
       }
       if (rough || picker.isStage(plan)) {
-        plan = settled ? picker.nextStage(plan) : plan;
+        if (settled) {
+          ties.staged();
+          plan = picker.nextStage(plan);
+        }
         continue;
       }
       if (isThin(plan) && picker.canDeepen(plan)) {
@@ -228,6 +233,7 @@ final class Planner {
         grown = true;
         plan = picker.fill(plan);
       } else if (settled) {
+        ties.passed();
         if (passed == null || counted.counts.reach() > passed.counts.reach()) {
           passed = counted;
         } else if (plan.sample().threshold.equals(triedAt)) {
@@ -270,8 +276,10 @@ final class Planner {
       rough = false;
       return screenOnce(screen, next);
     }
-    Screen.Found found = screen.run(before);
+    Steps steps = new Steps(before);
+    Screen.Found found = screen.run(before, steps);
     Comparison.Result result = found.result();
+    ties.screened(before, steps, result);
     int[] racing = SegmentLists.join(result.racers().best(Detours.MAX_TRIES), racers);
     racers = SegmentLists.first(racing, Detours.MAX_TRIES);
     Plan plan = before;
@@ -388,6 +396,29 @@ final class Planner {
     int households = (int) Math.min(Integer.MAX_VALUE, plan.sample().households());
     Outcome outcome =
         new Outcome(plan.picks(), counted.counts, households, (int) plan.list().pairs());
-    return baseline.better(outcome, plan.sample().arc);
+    return baseline.better(withTiesSettled(plan, outcome), plan.sample().arc);
+  }
+
+  /// Exact greedy's path through a plan's near ties, if they could matter and it reaches more.
+  private Outcome withTiesSettled(Plan plan, Outcome outcome) {
+    if (context.filling) {
+      return outcome;
+    }
+    long reach = outcome.counts().reach();
+    double most = Math.min(mostReach(), plan.sample().householdsAtMost() / plan.sample().rate());
+    return ties.settle(plan, reach, most)
+        .map(this::filled)
+        .filter(path -> path.counts().reach() > outcome.counts().high())
+        .orElse(outcome);
+  }
+
+  /// A path with the plan for any slots that it left spare.
+  private Outcome filled(Outcome path) {
+    if (path.picks().length == problem.k()) {
+      return path;
+    }
+    int[] picks = plan(context.startingWith(path.picks()), counter).picks();
+    Counts counts = counter.exactly(new Segments.Ranked(picks));
+    return new Outcome(picks, counts, path.households(), path.pairs());
   }
 }

@@ -30,7 +30,14 @@ record Problem(
 
   /// What the plan would be if it were filled with the largest segments.
   int[] largest() {
-    return SegmentLists.join(include, SegmentLists.first(pool.largest(), slots()));
+    return SegmentLists.first(SegmentLists.join(include, SegmentLists.first(pool.largest(), k)), k);
+  }
+
+  /// The same request, for a plan that starts with more picks. They stay in the pool, where they
+  /// add nothing.
+  Problem startingWith(int[] picks, int[] sizes) {
+    return new Problem(
+        k, picks, sizes, pool, audience, population, targetBound, targetGuess, byName);
   }
 
   /// The length of the mean household's row, once it is cut to [Candidates#filter].

@@ -25,20 +25,26 @@ final class RowSample {
 
   private static final double DEVIATIONS = 2.5;
 
+  /// At a step with this share of the reach, one tie can decide a plan, so all that may be in the
+  /// race are suspects.
+  private static final double DECISIVE = 0.08;
+
   /// What a row costs besides its pairs, in pairs.
   private static final double ROW_COST = 80;
 
   /// @param arc the hashes that are kept
   /// @param weight the sampled households that one kept household stands for
   /// @param urgent the estimated gain from which a segment must be read
-  /// @param leastSize a rival must be larger than this
+  /// @param cut the estimated gain from which a segment is a suspect
+  /// @param leastSize a suspect must be larger than this
   record Step(
-      Arc arc, float bar, float weight, float urgent, float perDeviation, double leastSize) {
-    /// The estimated gain from which a segment is a suspect.
-    float cut() {
-      return Math.min(bar, urgent);
-    }
-
+      Arc arc,
+      float bar,
+      float weight,
+      float urgent,
+      float cut,
+      float perDeviation,
+      double leastSize) {
     /// The deviations by which an estimated gain passes the bar.
     double score(float gain) {
       return (gain - bar) * perDeviation + (gain >= urgent ? URGENT : 0);
@@ -83,15 +89,25 @@ final class RowSample {
       double material = bar + MATERIAL * value;
       double urgent =
           weight == 1 ? bar : material - DEVIATIONS * Math.sqrt(material * (weight - 1));
+      urgent = checking ? urgent : Double.POSITIVE_INFINITY;
+      // Chance may have raised the pick's gain above the size of the segment that truly leads.
+      boolean races = checking && step < bars.length - 1;
+      double least =
+          races ? Math.max(bars[bars.length - 1], Calibration.leastInRace(plan, step)) : bar;
+      double racing =
+          races && bar >= DECISIVE * value
+              ? least - DEVIATIONS * Math.sqrt(bar * (weight - 1))
+              : bar;
       double deviation = Math.sqrt(bar * (checking && weight > 1 ? weight - 1 : weight));
       steps[step - firstStep] =
           new Step(
               arc,
               bar,
               (float) weight,
-              checking ? (float) urgent : Float.POSITIVE_INFINITY,
+              (float) urgent,
+              (float) Math.min(racing, urgent),
               (float) (1 / deviation),
-              bar / sample.rate());
+              least / sample.rate());
       rows += step < plan.steps().size() ? plan.steps().get(step).households().length / weight : 0;
     }
     cost = (rows + keptUncovered()) * (ROW_COST + meanDegree);

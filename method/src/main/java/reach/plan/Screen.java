@@ -77,12 +77,12 @@ final class Screen {
     return Optional.of(count(rows, new Steps(plan)).suspects());
   }
 
-  Found run(Plan plan) {
+  /// @param steps of the plan, which note what the columns that are read put at stake
+  Found run(Plan plan, Steps steps) {
     if (coversNearlyAll(plan)) {
-      return new Found(
-          new Comparison.Result(context.ranking(), IntList.of(), 0, context.ranking()), 1);
+      Ranking none = context.ranking();
+      return new Found(new Comparison.Result(none, IntList.of(), 0, none, none), 1);
     }
-    Steps steps = new Steps(plan);
     for (turn++; ; lookFurther()) {
       RowSample rows = rowSample(plan, power, turn, true);
       Optional<int[]> all = readable(rows, Math.max(cheapColumns / 2, 1.5 * rows.cost));

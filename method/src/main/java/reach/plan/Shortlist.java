@@ -151,6 +151,11 @@ final class Shortlist {
     return Greedy.pick(copy, weights, households, chosen.length, tieOrder(byName));
   }
 
+  /// For each of the sample's households, the places of the columns that hold it.
+  Lists rows() {
+    return copy().transposed(sample.index.size());
+  }
+
   private Lists copy() {
     Lists copy = Lists.ofLengths(columns.stream().mapToInt(c -> c.households().length).toArray());
     for (int i = 0; i < size(); i++) {
@@ -167,7 +172,7 @@ final class Shortlist {
     return weights;
   }
 
-  private IntComparator tieOrder(IntComparator byName) {
+  IntComparator tieOrder(IntComparator byName) {
     return (a, b) -> byName.compare(wanted[a], wanted[b]);
   }
 

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.Optional;
 
 /// Exact greedy for a pool of up to [Budgets#cheapPairs] pairs. Nothing screens it, so it must see
-/// every pair.
+/// every pair that could change a pick.
 final class SmallPool {
   private SmallPool() {}
 
@@ -18,25 +18,70 @@ final class SmallPool {
     Baseline baseline = new Baseline(context, counter);
     long pairs = pool.pairsIfFew() + Arrays.stream(problem.includeSizes()).asLongStream().sum();
     // Columns are quicker, but take more room than rows where few segments overlap.
-    boolean columnsFit =
-        !pool.isHuge()
-            && pairs <= context.budgets.maxColumn()
-            && (1 + Shortlist.HOUSEHOLD_WEIGHT) * pairs <= context.budgets.heldPairs();
+    if (!pool.isHuge() && fits(context, pairs)) {
+      int[] all = SegmentLists.join(pool.largest(), pool.largerThan(0).orElseThrow());
+      return Optional.of(
+          baseline.betterThanExact(outcome(greedy(context, wholeSample(context), all, baseline))));
+    }
     Optional<Outcome> outcome =
-        columnsFit ? Optional.of(byColumns(context, baseline)) : WholeTarget.ofSmallPool(context);
+        pool.isHuge() ? fromTheLargest(context, baseline) : WholeTarget.ofSmallPool(context);
     return outcome.map(baseline::betterThanExact);
   }
 
-  private static Outcome byColumns(Context context, Baseline baseline) {
+  /// A small pool that is huge has tiny segments, and their sizes and names often rule out all but
+  /// the first few. If not, only the households that the certain picks leave open are read.
+  private static Optional<Outcome> fromTheLargest(Context context, Baseline baseline) {
     Problem problem = context.problem;
     Candidates pool = problem.pool();
-    Sample sample =
-        new Sample(context, Threshold.WHOLE, problem.include(), problem.guessHouseholds());
-    int[] all = SegmentLists.join(pool.largest(), pool.largerThan(0).orElseThrow());
-    Shortlist list = Shortlist.read(sample, all, Long.MAX_VALUE);
+    long pairs = Arrays.stream(pool.largest()).mapToLong(pool::sizeOf).sum();
+    if (!fits(context, pairs)) {
+      return WholeTarget.ofSmallPool(context);
+    }
+    Sample sample = wholeSample(context);
+    Plan plan =
+        greedy(
+            context,
+            problem.include().length > 0 ? sample.withFixedCounted() : sample,
+            pool.largest(),
+            baseline);
+    int last = pool.largest()[pool.largest().length - 1];
+    long certain =
+        plan.steps().stream()
+            .takeWhile(
+                step ->
+                    step.households().length == pool.sizeOf(last)
+                        ? problem.byName().compare(plan.list().wanted[step.column()], last) <= 0
+                        : step.households().length > pool.sizeOf(last))
+            .count();
+    if (certain == problem.slots()) {
+      return Optional.of(outcome(plan));
+    }
+    int[] picks = SegmentLists.first(plan.picks(), problem.include().length + (int) certain);
+    sample.clear();
+    return WholeTarget.ofSmallPool(context.startingWith(picks));
+  }
+
+  /// Whether columns with this many pairs fit a shortlist, even if none overlap.
+  private static boolean fits(Context context, long pairs) {
+    return pairs <= context.budgets.maxColumn()
+        && (1 + Shortlist.HOUSEHOLD_WEIGHT) * pairs <= context.budgets.heldPairs();
+  }
+
+  private static Sample wholeSample(Context context) {
+    Problem problem = context.problem;
+    return new Sample(context, Threshold.WHOLE, problem.include(), problem.guessHouseholds());
+  }
+
+  private static Plan greedy(Context context, Sample sample, int[] segments, Baseline baseline) {
+    Problem problem = context.problem;
+    Shortlist list = Shortlist.read(sample, segments, Long.MAX_VALUE);
     baseline.observe(list);
-    Plan plan = new Plan(list, problem.slots(), list.greedy(problem.slots(), problem.byName()));
-    int households = (int) Math.min(Integer.MAX_VALUE, sample.households());
-    return new Outcome(plan.picks(), Counts.exact(plan.covers()), households, (int) list.pairs());
+    return new Plan(list, problem.slots(), list.greedy(problem.slots(), problem.byName()));
+  }
+
+  private static Outcome outcome(Plan plan) {
+    int households = (int) Math.min(Integer.MAX_VALUE, plan.sample().households());
+    return new Outcome(
+        plan.picks(), Counts.exact(plan.covers()), households, (int) plan.list().pairs());
   }
 }

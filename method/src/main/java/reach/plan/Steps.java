@@ -16,7 +16,8 @@ final class Steps {
   /// @param excess by how many sampled households it passes the bar; negative if it passes none
   /// @param deviations the same in standard deviations of the bar
   /// @param races whether it nearly ties with the pick at a large step, and may lead elsewhere
-  record Lead(float excess, float deviations, boolean races) {}
+  /// @param contests whether it puts something at [stake][Stakes] at any step
+  record Lead(float excess, float deviations, boolean races, boolean contests) {}
 
   /// See [Plan#bars].
   final float[] bars;
@@ -27,8 +28,13 @@ final class Steps {
   private final int[] counts;
   private final double value;
 
-  /// For each large step, the gain over which a segment is in its race.
+  /// For each step whose race can matter, the gain from which a segment is in it, the step's
+  /// [Stakes#density], and the most that a column has put at stake there.
   private final double[] leastInRace;
+
+  private final double[] densities;
+  private final int[] stakes;
+  private final int largeSteps;
 
   /// Bars before this step are infinite.
   private final int firstStep;
@@ -50,8 +56,22 @@ final class Steps {
       perDeviation[step] = (float) (1 / Math.sqrt(bars[step]));
     }
     counts = new int[bars.length + 2];
-    leastInRace = new double[Detours.largeSteps(plan)];
-    Arrays.setAll(leastInRace, step -> Calibration.leastInRace(plan, step));
+    largeSteps = Detours.largeSteps(plan);
+    stakes = new int[plan.hasSpareSlots() ? 0 : Math.max(0, plan.slots() - 1)];
+    leastInRace = new double[stakes.length];
+    densities = new double[stakes.length];
+    long covered = sample.fixedCovered();
+    for (int step = 0; step < stakes.length; step++) {
+      int taken = plan.steps().get(step).households().length;
+      leastInRace[step] = Calibration.leastInRace(plan, step);
+      densities[step] = Stakes.density(sample, covered, taken);
+      covered += taken;
+    }
+  }
+
+  /// The sampled households that the columns whose lead was found put at stake.
+  double atStake() {
+    return (double) Arrays.stream(stakes).asLongStream().sum();
   }
 
   float lowestBar() {
@@ -94,6 +114,7 @@ final class Steps {
     float excess = Float.NEGATIVE_INFINITY;
     float deviations = Float.NEGATIVE_INFINITY;
     boolean races = false;
+    boolean contests = false;
     int open = counts[UNCOVERED];
     for (int step = bars.length - 1; step >= firstStep; step--) {
       open += counts[step + 2];
@@ -104,12 +125,15 @@ final class Steps {
       if (over * perDeviation[step] > deviations) {
         deviations = over * perDeviation[step];
       }
-      races |=
-          step < leastInRace.length
-              && open * weight > leastInRace[step]
-              && Detours.leadsElsewhere(counts[step + 2], open, value);
+      if (step < stakes.length && open * weight >= leastInRace[step]) {
+        int shared = counts[step + 2];
+        races |= step < largeSteps && Detours.leadsElsewhere(shared, open, value);
+        int stake = shared == 0 ? 0 : Stakes.of(shared, open, densities[step]);
+        stakes[step] = Math.max(stakes[step], stake);
+        contests |= stake > 0;
+      }
     }
     Arrays.fill(counts, 0);
-    return new Lead(excess, deviations, races);
+    return new Lead(excess, deviations, races, contests);
   }
 }

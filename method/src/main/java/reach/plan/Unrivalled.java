@@ -3,8 +3,8 @@ package reach.plan;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 
-/// A plan's first steps, at which greedy saw every segment that is large enough to be a rival. A
-/// later plan on the same sample that begins the same way needs no rows for them.
+/// A plan's first steps, at which greedy saw every segment that is large enough to be in the race.
+/// A later plan on the same sample that begins the same way needs no rows for them.
 final class Unrivalled {
   private final Sample sample;
   private final int[] segments;
@@ -21,7 +21,7 @@ final class Unrivalled {
     int unlisted = pool.sizeOf(largest[first]);
     int count = 0;
     while (count < plan.steps().size()
-        && !Candidates.mayExceed(unlisted, plan.steps().get(count).gain() / sample.rate())) {
+        && !Candidates.mayExceed(unlisted, Calibration.leastInRace(plan, count) / sample.rate())) {
       count++;
     }
     segments = Arrays.copyOfRange(plan.picks(), sample.fixed.length, sample.fixed.length + count);

@@ -11,6 +11,9 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.generate.PairSource;
 import reach.study.Lab;
@@ -26,6 +29,37 @@ class ExactGreedyTest {
     int[] all = addNearEqualSegments(200_000);
     IntStream.range(0, 210_000).forEach(i -> data.add("s/tail/" + i, some(all, 1, random)));
     check(Ask.plan(100).from("s/"));
+  }
+
+  /// Reading them all made 80 such plans at once too slow to answer.
+  @Test
+  void tinySegmentsThatSizesAndNamesRuleOutAreNotRead() throws IOException {
+    int[] all = data.fresh(400_000);
+    data.add("bought", Arrays.copyOf(all, 100_000));
+    IntStream.range(0, 100).forEach(i -> data.add("s/large/" + i, some(all, 5, random)));
+    IntStream.range(0, 210_000).forEach(i -> data.add("s/" + i, some(all, 1, random)));
+    PairSource source = data.source();
+    try (Lab lab = new Lab(source, dir)) {
+      for (Ask ask :
+          List.of(
+              Ask.plan(300), Ask.plan(300).noneOf("bought"), Ask.plan(300).including("bought"))) {
+        PlanAnswer answer = check(lab, source, ask.from("s/").request());
+        assertThat(answer.sketch().pairs()).isLessThan(3_000);
+        assertThat(answer.sketch().bytes()).isLessThan(100_000);
+      }
+    }
+  }
+
+  /// The first by size and name share their households, so later ones win on gain or on name.
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void tinySegmentsAreReadOnceTheyMayWin(int size) throws IOException {
+    int[] common = data.fresh(3);
+    for (int i = 0; i < 600; i++) {
+      data.add("s/z/" + i, common, data.fresh(i < 5 ? 4 : 2));
+    }
+    IntStream.range(0, 201_000).forEach(i -> data.add("s/" + i, data.fresh(i < 100 ? size : 1)));
+    check(Ask.plan(20));
   }
 
   @Test
@@ -70,9 +104,15 @@ class ExactGreedyTest {
     PlanRequest request = ask.request();
     PairSource source = data.source();
     try (Lab lab = new Lab(source, dir)) {
-      List<String> greedy =
-          lab.exact().plan(request).picks().intStream().mapToObj(source::name).toList();
-      assertThat(Ask.ids(lab.plan(request, Ask.seeded(0)))).isEqualTo(greedy);
+      check(lab, source, request);
     }
+  }
+
+  private static PlanAnswer check(Lab lab, PairSource source, PlanRequest request) {
+    List<String> greedy =
+        lab.exact().plan(request).picks().intStream().mapToObj(source::name).toList();
+    PlanAnswer answer = lab.plan(request, Ask.seeded(0));
+    assertThat(Ask.ids(answer)).isEqualTo(greedy);
+    return answer;
   }
 }

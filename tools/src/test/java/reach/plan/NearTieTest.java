@@ -46,9 +46,6 @@ class NearTieTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the other side of a tie is finished only from listed and the largest segments",
-      withExceptions = AssertionError.class)
   void betterSideMayGoOnWithSegmentsThatNoScreenShows() throws IOException {
     addTie(1, 3_000, 2_500, 520);
     check(1);
@@ -65,6 +62,64 @@ class NearTieTest {
         2, new Budgets(20_000, 20, 64, 15_000, 1_000_000, 1_800_000, 600_000, 1_500, 5_000));
   }
 
+  /// The halves are not among the largest, and a sample ranks them anywhere in the race.
+  @Test
+  void betterSideMayBeHiddenInARaceOfOverAThousand() throws IOException {
+    int[] bought = data.fresh(2_100);
+    data.add("bought", bought);
+    IntStream.range(0, 520).forEach(i -> data.add("resold/" + i, bought));
+    addHalves("z/", 2_000, 1_200, 2);
+    checkPlanOf(
+        2, new Budgets(500, 20, 64, 600_000, 4_000_000, 1_800_000, 3_000_000, 1_500, 5_000));
+  }
+
+  /// A band shares only a fiftieth with a state, but once one is picked the other bands lead.
+  @Test
+  void raceAfterASmallPickMaySetThePlansCourse() throws IOException {
+    int[] bought = data.fresh(500);
+    data.add("bought", bought).add("first", data.fresh(15_000));
+    int[] all = data.fresh(500_000);
+    IntStream.range(0, 50)
+        .forEach(
+            i -> data.add("state/" + i, Arrays.copyOfRange(all, 10_000 * i, 10_000 * (i + 1))));
+    IntArrays.shuffle(all, new Random(1));
+    IntStream.range(0, 37)
+        .forEach(
+            i ->
+                data.add("band/" + i, bought, Arrays.copyOfRange(all, 9_900 * i, 9_900 * (i + 1))));
+    checkPlanOf(51, Budgets.of(Ask.seeded(0)));
+  }
+
+  /// Exact greedy covers the regions with half of its slots, and fills the rest with segments that
+  /// the plan had no use for.
+  @Test
+  void betterSideMayLeaveSlotsToFill() throws IOException {
+    int[] bought = data.fresh(400);
+    data.add("bought", bought);
+    IntStream.range(0, 520).forEach(i -> data.add("resold/" + i, bought));
+    IntStream.range(0, 12).forEach(i -> addHalves("region/" + i + "/", 10_000 + 50 * i, 8, 3));
+    IntStream.range(0, 100).forEach(i -> data.add("small/" + i, data.fresh(60)));
+    PlanRequest request = Ask.plan(40).noneOf("bought").request();
+    try (Lab lab = new Lab(data.source(), dir)) {
+      for (long seed = 0; seed < 4; seed++) {
+        Lab.Score score = lab.score(request, Ask.seeded(seed));
+        assertThat(score.quality()).as("quality at seed %d", seed).isGreaterThan(0.99);
+        assertThat(score.answer().segments()).hasSize(40).allMatch(pick -> pick.gain() > 0);
+      }
+    }
+  }
+
+  /// As [#manySmallTiesDoNotAddUp], but with bounds so low that the racers cannot be counted.
+  @Test
+  @ExpectedToFail(
+      value = "ties at small steps are settled only as far as the allowance goes",
+      withExceptions = AssertionError.class)
+  void norDoTiesWhoseRacersAreTooLargeToCount() throws IOException {
+    data.add("bought", data.fresh(100));
+    IntStream.range(0, 30).forEach(i -> addHalves("region/" + i + "/", 5_000 + 100 * i, 24, 3));
+    checkPlanOf(60, Ask.SMALL_BUDGETS, 0.95);
+  }
+
   @Test
   void betterSideMayLookLikeThePick() throws IOException {
     data.add("bought", data.fresh(100));
@@ -76,9 +131,6 @@ class NearTieTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ties at small steps are not tried, and their losses add up",
-      withExceptions = AssertionError.class)
   void manySmallTiesDoNotAddUp() throws IOException {
     data.add("bought", data.fresh(100));
     for (int region = 0; region < 30; region++) {
@@ -133,11 +185,15 @@ class NearTieTest {
   }
 
   private void checkPlanOf(int k, Budgets budgets) throws IOException {
+    checkPlanOf(k, budgets, 0.98);
+  }
+
+  private void checkPlanOf(int k, Budgets budgets, double quality) throws IOException {
     PlanRequest request = Ask.plan(k).noneOf("bought").request();
     try (Lab lab = new Lab(data.source(), dir)) {
       for (long seed = 0; seed < 20; seed++) {
         Lab.Score score = lab.score(request, lab.plan(request, Ask.seeded(seed), budgets));
-        assertThat(score.quality()).as("quality at seed %d", seed).isGreaterThan(0.98);
+        assertThat(score.quality()).as("quality at seed %d", seed).isGreaterThan(quality);
       }
     }
   }

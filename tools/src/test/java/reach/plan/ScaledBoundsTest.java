@@ -44,6 +44,13 @@ class ScaledBoundsTest {
     check(catalog.data.source(), catalog.ask, Ask.seeded(seed), SCALE);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void catalogOfNearTies(long seed) throws IOException {
+    TieCatalog catalog = new TieCatalog(seed, 150_000);
+    check(catalog.data.source(), catalog.ask, Ask.seeded(seed), SCALE / 5);
+  }
+
   /// The sample for each pick keeps its size, as the noise depends on it.
   static Budgets scaled(SketchSpec spec, int scale) {
     Budgets full = Budgets.of(spec);

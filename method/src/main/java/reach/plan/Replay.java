@@ -1,0 +1,275 @@
+package reach.plan;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import reach.question.Audience;
+import reach.question.Segments;
+import reach.sketch.Greedy;
+import reach.sketch.Lists;
+
+/// Follows exact greedy through a shortlist, by having the shards count what a sample cannot call.
+///
+/// Each turn drafts the rest of the plan and counts the draft exactly. It keeps the steps up to the
+/// first that a racer may still have won, and counts the racers from there on. A count stays good
+/// until a pick takes some of that segment, so one turn settles any number of separate ties.
+final class Replay {
+  private static final int MAX_TURNS = 24;
+
+  /// Among many like segments, nearly every step has a race with a slight overlap. The first ones
+  /// set the plan's course, so only this many turns follow such races.
+  private static final int LOOSE_TURNS = 4;
+
+  /// Picks after the sample's fixed ones.
+  ///
+  /// @param places on the shortlist
+  /// @param gains the exact gains of the fixed picks, and then of these
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  record Path(int[] places, long[] gains) {
+    long reach() {
+      return Arrays.stream(gains).sum();
+    }
+
+    /// The same steps for a screen, which needs gains that never rise.
+    Plan asPlan(Shortlist list, int slots) {
+      List<Greedy.Pick> steps = new ArrayList<>();
+      BitSet covered = new BitSet();
+      long gain = Long.MAX_VALUE;
+      for (int place : places) {
+        int[] households =
+            Arrays.stream(list.column(place).households()).filter(h -> !covered.get(h)).toArray();
+        Arrays.stream(households).forEach(covered::set);
+        gain = Math.min(gain, gains[list.sample.fixed.length + steps.size()]);
+        steps.add(new Greedy.Pick(place, (float) ((double) gain * list.sample.rate()), households));
+      }
+      return new Plan(list, slots, steps);
+    }
+  }
+
+  private final Context context;
+  private final Shortlist list;
+  private final Sample sample;
+  private final Allowance allowance;
+
+  /// For each sampled household, the places of the segments that hold it.
+  private final Lists rows;
+
+  /// Each place's rank by name.
+  private final int[] ranks;
+
+  /// Each segment's exact gain when it was last counted, and its open sampled households then. The
+  /// latter is 0 if it never was.
+  private final long[] counted;
+
+  private final int[] openWhenCounted;
+
+  /// The places of the steps that are settled.
+  private int[] kept = new int[0];
+
+  private Replay(Context context, Shortlist list, Allowance allowance) {
+    this.context = context;
+    this.list = list;
+    this.allowance = allowance;
+    sample = list.sample;
+    context.memory.hold(
+        Memory.Use.SCREEN, Integer.BYTES * (2 * list.pairs() + sample.index.size()));
+    rows = list.rows();
+    int[] byName = IntStream.range(0, list.size()).toArray();
+    IntArrays.quickSort(byName, list.tieOrder(context.problem.byName()));
+    ranks = new int[list.size()];
+    for (int rank = 0; rank < byName.length; rank++) {
+      ranks[byName[rank]] = rank;
+    }
+    boolean sized = context.problem.audience().isEveryone() && sample.fixed.length == 0;
+    counted = sized ? context.sizes(list.segments()) : new long[list.size()];
+    openWhenCounted = sized ? new Walk().open : new int[list.size()];
+  }
+
+  /// The last draft that the allowance paid for, if any.
+  ///
+  /// @param loose whether races with nothing at [stake][Stakes] are followed too
+  static Optional<Path> of(Context context, Shortlist list, Allowance allowance, boolean loose) {
+    return new Replay(context, list, allowance).run(loose ? LOOSE_TURNS : 0);
+  }
+
+  private Optional<Path> run(int looseTurns) {
+    Optional<Path> last = Optional.empty();
+    for (int turn = 0; turn < MAX_TURNS; turn++) {
+      int[] draft = draft();
+      int[] picks = picks(draft);
+      long before = allowance.left();
+      if (!allowance.spend(picks, list.pairs())) {
+        break;
+      }
+      Audience audience = context.problem.audience();
+      Path path =
+          new Path(
+              draft, context.source.count(audience, new Segments.Ranked(picks), context.circle));
+      BitSet doubted = new BitSet();
+      int[] stakes = stakes(path, turn < looseTurns, doubted);
+      long atStake = Arrays.stream(stakes).asLongStream().sum();
+      boolean settled =
+          turn < looseTurns
+              ? atStake == 0
+              : (double) atStake <= Stakes.TOLERATED * sample.rate() * (double) path.reach();
+      int[] racers = doubted.stream().toArray();
+      last = Optional.of(path);
+      if (settled
+          || turn == MAX_TURNS - 1
+          || !allowance.spend(SegmentLists.join(picks, segments(racers)), 0)) {
+        break;
+      }
+      // If the ties outnumber the turns, each turn lets its share of them pass.
+      long turnsLeft =
+          Math.min(MAX_TURNS - turn, 1 + allowance.left() / (before - allowance.left()));
+      long passing = turn < Math.max(1, looseTurns) ? 0 : atStake / turnsLeft;
+      int steps = 0;
+      for (; steps < draft.length && stakes[steps] <= passing; steps++) {
+        passing -= stakes[steps];
+      }
+      kept = Arrays.copyOf(draft, steps);
+      count(racers);
+    }
+    return last;
+  }
+
+  /// The kept steps, and lazy greedy on the estimates after them.
+  private int[] draft() {
+    Walk walk = afterKept();
+    double[] bounds = IntStream.range(0, list.size()).mapToDouble(walk::estimate).toArray();
+    var queue =
+        new IntHeapPriorityQueue(
+            IntStream.range(0, list.size()).toArray(),
+            (int a, int b) ->
+                bounds[a] == bounds[b]
+                    ? ranks[a] - ranks[b]
+                    : Double.compare(bounds[b], bounds[a]));
+    IntArrayList draft = new IntArrayList(kept);
+    while (draft.size() < context.problem.slots()
+        && !queue.isEmpty()
+        && bounds[queue.firstInt()] > 0) {
+      int place = queue.firstInt();
+      if (walk.estimate(place) == bounds[place]) {
+        draft.add(place);
+        walk.take(place);
+      }
+      bounds[place] = walk.estimate(place);
+      queue.changed();
+    }
+    return draft.toIntArray();
+  }
+
+  /// What is at stake at each step that is not kept yet. The last step leads nowhere.
+  ///
+  /// @param loose whether any racer that shares a household has a stake
+  /// @param doubted receives the picks of the steps with a stake, and their racers
+  private int[] stakes(Path path, boolean loose, BitSet doubted) {
+    Walk walk = afterKept();
+    int[] stakes = new int[path.places.length];
+    int end = Math.min(stakes.length, context.problem.slots() - 1);
+    for (int step = kept.length; step < end; step++) {
+      int pick = path.places[step];
+      long gain = path.gains[sample.fixed.length + step];
+      double density = Stakes.density(sample, walk.coveredCount, walk.open[pick]);
+      for (int racer : walk.take(pick)) {
+        int open = walk.open[racer] + walk.shared[racer];
+        int least = loose && walk.open[racer] > 0 ? 1 : 0;
+        int stake = Math.max(least, Stakes.of(walk.shared[racer], open, density));
+        if (stake > 0 && mostGain(racer, open) + (ranks[racer] < ranks[pick] ? 1 : 0) > gain) {
+          stakes[step] = Math.max(stakes[step], stake);
+          doubted.set(pick);
+          doubted.set(racer);
+        }
+      }
+    }
+    return stakes;
+  }
+
+  /// The most that a segment may add while this many of its sampled households are open.
+  private long mostGain(int place, int open) {
+    double unsampled = 1 - sample.rate();
+    int then = openWhenCounted[place];
+    if (then == 0) {
+      double most = open + Stakes.DEVIATIONS * Math.sqrt(open * unsampled);
+      return (long) Math.min(context.sizeAtMost(list.wanted[place]), most / sample.rate());
+    }
+    double most = open + Stakes.DEVIATIONS * Math.sqrt(unsampled * open * (then - open) / then);
+    return Math.round((double) counted[place] * Math.min(1, most / then));
+  }
+
+  /// Counts what some segments add to the kept steps.
+  private void count(int[] places) {
+    Audience open = context.problem.audience().without(picks(kept));
+    long[] gains = context.source.lengths(open, segments(places), context.circle);
+    Walk walk = afterKept();
+    for (int i = 0; i < places.length; i++) {
+      counted[places[i]] = gains[i];
+      openWhenCounted[places[i]] = walk.open[places[i]];
+    }
+  }
+
+  private int[] segments(int[] places) {
+    return Arrays.stream(places).map(place -> list.wanted[place]).toArray();
+  }
+
+  private int[] picks(int[] places) {
+    return SegmentLists.join(sample.fixed, segments(places));
+  }
+
+  private Walk afterKept() {
+    Walk walk = new Walk();
+    Arrays.stream(kept).forEach(walk::take);
+    return walk;
+  }
+
+  /// The sample as some picks leave it.
+  private final class Walk {
+    /// Each segment's sampled households that no pick covers.
+    final int[] open = new int[list.size()];
+
+    /// How many of each segment's the last pick took.
+    final int[] shared = new int[list.size()];
+
+    long coveredCount = sample.fixedCovered();
+    private final BitSet covered = new BitSet();
+    private final IntArrayList touched = new IntArrayList();
+
+    Walk() {
+      Arrays.setAll(open, place -> list.column(place).households().length);
+    }
+
+    /// Returns the segments that lost a household to this pick.
+    int[] take(int pick) {
+      context.memory.checkpoint();
+      touched.forEach((int place) -> shared[place] = 0);
+      touched.clear();
+      coveredCount += open[pick];
+      for (int household : list.column(pick).households()) {
+        if (!covered.get(household)) {
+          covered.set(household);
+          for (int i = rows.start(household); i < rows.end(household); i++) {
+            int place = rows.entries()[i];
+            open[place]--;
+            if (shared[place]++ == 0) {
+              touched.add(place);
+            }
+          }
+        }
+      }
+      return touched.toIntArray();
+    }
+
+    /// A segment's gain, which is exact while the sample shows no loss since it was counted.
+    double estimate(int place) {
+      return openWhenCounted[place] == 0
+          ? (double) open[place] * list.column(place).weight() / sample.rate()
+          : (double) counted[place] * ((double) open[place] / openWhenCounted[place]);
+    }
+  }
+}
