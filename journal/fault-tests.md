@@ -274,7 +274,7 @@ We compared every fault test of 0.3.0 with its successor. The harness and the si
 
 | test | finding |
 |---|---|
-| `StoreFilesTest` | **Its successors were weaker.** They ran the verifier on each damaged byte, but no read. They did not try every shorter length, a file cut short under a running store, or a merge of damage. `DamageTest` restores these, and the store passed. Files that are too long are no longer tried. |
+| `StoreFilesTest` | **Its successors were weaker.** They ran the verifier on each damaged byte, but no read. They did not try every shorter length, a file cut short under a running store, or a merge of damage. `DamageTest` restores these, and the store passed. It now tries files that are too long as well. |
 | `DrainedFoundersIT` | It no longer deletes the voters' lists of members, since the code for catalogs of 0.1.0 is gone. So nothing tests voters that all lose that file while drained log nodes are off. |
 | `ScenarioTest` | It expects two polls of the log in each round, where there was one call. That is the long poll's cost. |
 | `OverloadTest` | Its flood no longer starves the pool of threads, and checks that searches pass instead. |

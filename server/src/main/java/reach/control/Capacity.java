@@ -5,14 +5,11 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
-import reach.shard.ShardReport;
 
 /// Keeps the shard nodes from being sent more households than their heaps hold. It remembers what
 /// nodes last said, since one that is silent or behind must later take all that its groups have.
@@ -25,57 +22,74 @@ final class Capacity {
 
   private static final int WARNING_PERCENT = 75;
 
+  /// Erasures and restores may take a node past its limit by one part in this many.
+  private static final int OVERFULL_DIVISOR = 5;
+
   /// @param full why no pairs may be added; absent if they may
+  /// @param overfull whether not even an erasure or a restore may bring more households
   /// @param mustWait whether the blocks that are not yet applied could overfill a node
-  record Verdict(@Nullable String full, boolean mustWait, List<String> warnings) {}
+  record Verdict(
+      @Nullable String full, boolean overfull, boolean mustWait, List<String> warnings) {}
+
+  /// The households of one node's groups.
+  private static final class Load {
+    long held;
+
+    /// The most that unapplied blocks can bring to groups with an open replica.
+    long coming;
+
+    /// The same for groups with none, whose blocks stay unapplied however long writers wait.
+    long stranded;
+
+    /// What the groups that this leader has not heard of are likely to hold.
+    long guessed;
+  }
 
   private final Map<String, Long> limits = new HashMap<>();
-
-  /// By group. It only grows, as a store forgets no household.
-  private final Map<Integer, Long> households = new HashMap<>();
+  private final Map<Integer, GroupHouseholds> groups = new HashMap<>();
+  private boolean anyFull;
 
   Verdict update(Observation observation) {
     for (String node : observation.answers().keySet()) {
-      observation
-          .shard(node)
-          .map(ShardReport::households)
-          .ifPresent(
-              held -> {
-                limits.put(node, held.limit());
-                held.byGroup().forEach((group, count) -> households.merge(group, count, Math::max));
-              });
+      observation.shard(node).ifPresent(shard -> limits.put(node, shard.households().limit()));
     }
-    SortedMap<String, Long> held = new TreeMap<>();
-    Map<String, Long> coming = new HashMap<>();
+    observation.groups().forEach(group -> of(group).update(observation));
+    long largest = groups.values().stream().mapToLong(GroupHouseholds::households).max().orElse(0);
+    SortedMap<String, Load> loads = new TreeMap<>();
     long[] bytesAfter = bytesAfterEach(observation.manifest().log());
     for (int group : observation.groups().toArray()) {
-      long unapplied = mostUnapplied(observation, group, bytesAfter);
+      GroupHouseholds counted = of(group);
+      long unapplied = mostAfter(counted.applied(), observation, bytesAfter);
       for (String node : observation.layout().placement(group).keepers()) {
-        held.merge(node, householdsOf(group), Long::sum);
-        coming.merge(node, unapplied, Long::sum);
+        Load load = loads.computeIfAbsent(node, _ -> new Load());
+        load.held += counted.households();
+        load.coming += counted.isOpen() ? unapplied : 0;
+        load.stranded += counted.isOpen() ? 0 : unapplied;
+        load.guessed += counted.isKnown() ? 0 : largest;
       }
     }
-    held.keySet().retainAll(limits.keySet());
-    return verdict(held, coming);
+    return verdict(loads);
   }
 
-  private Verdict verdict(SortedMap<String, Long> held, Map<String, Long> coming) {
+  private Verdict verdict(SortedMap<String, Load> loads) {
     String full = null;
+    boolean overfull = false;
     boolean mustWait = false;
     List<String> filling = new ArrayList<>();
-    for (Map.Entry<String, Long> node : held.entrySet()) {
-      long limit = limitOf(node.getKey());
-      long room = Math.max(0, limit - node.getValue());
-      mustWait |= coming.getOrDefault(node.getKey(), 0L) > room + limit / SLACK_DIVISOR;
-      if (full == null && room == 0) {
-        full =
-            "the shard groups of %s have seen %d households, and its heap has room for %d. Give it a larger heap, or add shard nodes."
-                .formatted(node.getKey(), node.getValue(), limit);
-      }
-      if (node.getValue() >= limit / 100 * WARNING_PERCENT) {
-        filling.add(node.getKey());
+    for (Map.Entry<String, Load> entry : loads.entrySet()) {
+      String node = entry.getKey();
+      Load load = entry.getValue();
+      full = full == null ? whyFull(node, load) : full;
+      if (limits.containsKey(node)) {
+        long limit = limitOf(node);
+        overfull |= load.held - limit > limit / OVERFULL_DIVISOR;
+        mustWait |= overfills(load.coming, load.held, limit);
+        if (load.held >= limit / 100 * WARNING_PERCENT) {
+          filling.add(node);
+        }
       }
     }
+    anyFull = full != null;
     List<String> warnings = new ArrayList<>();
     if (full != null) {
       warnings.add("No pairs can be added, because " + full);
@@ -84,51 +98,73 @@ final class Capacity {
           "Households take over %d%% of the room for them on %s. No pairs can be added once a node is full."
               .formatted(WARNING_PERCENT, String.join(", ", filling)));
     }
-    return new Verdict(full, mustWait, warnings);
+    return new Verdict(full, overfull, mustWait, warnings);
   }
 
-  /// Whether a node's heap can take a group beside those that it keeps. One that keeps none can do
-  /// as well as any other.
-  boolean hasRoom(String node, int group, Collection<Integer> kept) {
+  private @Nullable String whyFull(String node, Load load) {
+    if (load.held >= limitOf(node)) {
+      return "the shard groups of %s have seen %d households, and its heap has room for %d. Give it a larger heap, or add shard nodes."
+          .formatted(node, load.held, limitOf(node));
+    }
+    if (load.stranded > 0
+        && overfills(load.stranded, load.held + load.guessed, likelyLimitOf(node))) {
+      return "no replica of a shard group of %s is up, and the log may already hold more households than its heap has room for. Start one of that group's nodes."
+          .formatted(node);
+    }
+    return null;
+  }
+
+  private static boolean overfills(long more, long held, long limit) {
+    return more - Math.max(0, limit - held) > limit / SLACK_DIVISOR;
+  }
+
+  /// Whether a node can take a group that must move, beside those that it keeps. It must not fill,
+  /// which would stop ingest, unless that has stopped already. One that keeps none can do as well
+  /// as a holder whose heap is no larger.
+  boolean hasRoom(String node, int group, Collection<Integer> kept, List<String> holders) {
     long limit = limitOf(node);
-    long wanted = householdsOf(group) + householdsOf(kept);
-    return kept.isEmpty() || wanted - limit <= limit / SLACK_DIVISOR;
+    if (kept.isEmpty() && holders.stream().anyMatch(holder -> limitOf(holder) <= limit)) {
+      return true;
+    }
+    return fits(node, group, kept)
+        && (anyFull || of(group).households() + householdsOf(kept) < limit);
   }
 
   /// Whether a node can take a group that need not move. It must not fill, and may come near that
   /// only if it ends no fuller than the giver is.
   boolean hasRoomToSpare(
       String node, int group, Collection<Integer> kept, String giver, Collection<Integer> givers) {
-    double share = (double) (householdsOf(group) + householdsOf(kept)) / (double) limitOf(node);
+    double share = (double) (of(group).households() + householdsOf(kept)) / (double) limitOf(node);
     double giversShare = (double) householdsOf(givers) / (double) limitOf(giver);
-    return share < WARNING_PERCENT / 100.0 || (share < 1 && share <= giversShare);
+    return fits(node, group, kept)
+        && (share < WARNING_PERCENT / 100.0 || (share < 1 && share <= giversShare));
+  }
+
+  private boolean fits(String node, int group, Collection<Integer> kept) {
+    long numbers = of(group).numbers() + kept.stream().mapToLong(each -> of(each).numbers()).sum();
+    return !overfills(numbers, 0, limitOf(node));
+  }
+
+  /// A node that this leader has not heard from is taken to be like the smallest that it has.
+  private long likelyLimitOf(String node) {
+    return limits.getOrDefault(node, limits.values().stream().reduce(Long.MAX_VALUE, Math::min));
   }
 
   private long limitOf(String node) {
     return limits.getOrDefault(node, Long.MAX_VALUE);
   }
 
-  private long householdsOf(Collection<Integer> groups) {
-    return groups.stream().mapToLong(group -> householdsOf(group)).sum();
+  private long householdsOf(Collection<Integer> some) {
+    return some.stream().mapToLong(group -> of(group).households()).sum();
   }
 
-  private long householdsOf(int group) {
-    return households.getOrDefault(group, 0L);
+  private GroupHouseholds of(int group) {
+    return groups.computeIfAbsent(group, GroupHouseholds::new);
   }
 
-  /// The most households that the blocks after a group's furthest replica can bring it. A group
-  /// with no replica open is left out, so that its outage does not stop ingest.
-  private static long mostUnapplied(Observation observation, int group, long[] bytesAfter) {
-    OptionalLong applied =
-        observation.layout().placement(group).keepers().stream()
-            .map(node -> observation.shard(node).flatMap(shard -> shard.claim(group)))
-            .flatMap(Optional::stream)
-            .mapToLong(ShardReport.Claim::applied)
-            .max();
-    if (applied.isEmpty()) {
-      return 0;
-    }
-    long done = applied.getAsLong() - observation.manifest().log().after();
+  /// The most households that the blocks after a snapshot can bring one group.
+  private static long mostAfter(long applied, Observation observation, long[] bytesAfter) {
+    long done = applied - observation.manifest().log().after();
     int groups = observation.layout().view().placements().size();
     return bytesAfter[Math.clamp(done, 0, bytesAfter.length - 1)]
         / groups

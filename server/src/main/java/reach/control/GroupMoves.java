@@ -93,7 +93,7 @@ final class GroupMoves {
             .orElse(null);
     boolean hasSource = !observation.copies(group).isEmpty() || observation.progress().logIsWhole();
     if (hasSource && (outgoing != null || holders.size() < layout.copies(Role.SHARD))) {
-      bestTarget(group, outgoing, node -> capacity.hasRoom(node, group, inHeapOf(node)))
+      bestTarget(group, outgoing, node -> capacity.hasRoom(node, group, inHeapOf(node), holders))
           .ifPresent(target -> move(group, new Placement(holders, target.name(), outgoing)));
     }
   }

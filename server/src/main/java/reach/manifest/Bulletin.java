@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /// @param unservable why a batch could not be served if it were acknowledged now; absent if it
 ///   could
 /// @param full why the shard nodes have no room for more households; absent if they have
+/// @param overfull whether they have none even for an erasure's or a restore's
 public record Bulletin(
     String leader,
     Progress progress,
@@ -19,4 +20,17 @@ public record Bulletin(
     List<String> silentLogs,
     boolean backedUp,
     @Nullable String unservable,
-    @Nullable String full) {}
+    @Nullable String full,
+    boolean overfull) {
+  /// For shard nodes that are not overfull.
+  public Bulletin(
+      String leader,
+      Progress progress,
+      long viewVersion,
+      List<String> silentLogs,
+      boolean backedUp,
+      @Nullable String unservable,
+      @Nullable String full) {
+    this(leader, progress, viewVersion, silentLogs, backedUp, unservable, full, false);
+  }
+}

@@ -58,6 +58,10 @@ final class GuardedStore {
     return store.households();
   }
 
+  long householdNumbers() {
+    return store.householdNumbers();
+  }
+
   /// Retires a store that must be replaced.
   void markUnusable(String why) {
     if (!isRetired()) {

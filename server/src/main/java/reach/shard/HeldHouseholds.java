@@ -9,7 +9,9 @@ import reach.runtime.Host;
 ///
 /// @param limit the most that the node has room for, in all its replicas together
 /// @param byGroup for each replica that is open
-public record HeldHouseholds(long limit, Map<Integer, Long> byGroup) {
+/// @param numbers the same, with the room that forgotten households have left. Only their own group
+///   can use that.
+public record HeldHouseholds(long limit, Map<Integer, Long> byGroup, Map<Integer, Long> numbers) {
   /// What a node needs however few households it has.
   private static final long FIXED_BYTES = 96 << 20;
 
@@ -22,13 +24,20 @@ public record HeldHouseholds(long limit, Map<Integer, Long> byGroup) {
   /// Well under the 2^31 numbers that a store can give.
   private static final long MOST = 1_500_000_000;
 
+  /// For replicas that have forgotten none.
+  public HeldHouseholds(long limit, Map<Integer, Long> byGroup) {
+    this(limit, byGroup, byGroup);
+  }
+
   static HeldHouseholds of(Host host, Replicas replicas) {
     Map<Integer, Long> byGroup = new HashMap<>();
+    Map<Integer, Long> numbers = new HashMap<>();
     for (Replica replica : replicas.working()) {
       byGroup.put(replica.claim().group(), replica.store().households());
+      numbers.put(replica.claim().group(), replica.store().householdNumbers());
     }
     boolean gateway = host.config().self().has(Role.GATEWAY);
-    return new HeldHouseholds(limitOf(Runtime.getRuntime().maxMemory(), gateway), byGroup);
+    return new HeldHouseholds(limitOf(Runtime.getRuntime().maxMemory(), gateway), byGroup, numbers);
   }
 
   private static long limitOf(long heapBytes, boolean gateway) {

@@ -189,6 +189,9 @@ final class Replica {
     }
     try {
       long horizon = retention.limit(node.manifest().progress().horizon(), applied);
+      // A replica that is away must later hold all that this one holds meanwhile.
+      long everywhere = node.manifest().progress().truncated();
+      store.run(open -> open.forgetOnlyThrough(everywhere));
       return store.use(open -> open.compact(horizon));
     } catch (IOException | RuntimeException failure) {
       nextMerge = scheduler.after(MERGE_RETRY);

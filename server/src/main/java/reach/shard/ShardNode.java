@@ -27,6 +27,7 @@ import reach.runtime.Loop;
 import reach.runtime.SystemDisk;
 import reach.runtime.Timing;
 import reach.sketch.Households;
+import reach.store.Cores;
 import reach.store.SnapshotReader;
 import reach.store.Store;
 import reach.stream.StepServer;
@@ -59,13 +60,14 @@ public final class ShardNode implements AutoCloseable {
     diskHealth = new DiskHealth(host.scheduler());
     probe = DiskProbe.start(host, "shards");
     source = new ReplicaSource(host, replicas);
-    lanes = new QueryLanes(host.scheduler(), Math.min(host.scheduler().cores(), MAX_QUERY_THREADS));
+    int cores = Cores.usableOf(host.scheduler().cores());
+    lanes = new QueryLanes(host.scheduler(), Math.min(cores, MAX_QUERY_THREADS));
     var routes =
         new StreamRoutes(host.config().sharding().groups(), manifest, host.hedger(), host.name());
     stream = StepServer.start(routes, new StreamedReplicas(replicas, manifest.newest()));
     catchUp = host.meters().timer("reach.shard.snapshot.wait");
     compactors =
-        IntStream.range(0, Math.min(host.scheduler().cores(), MAX_COMPACTORS))
+        IntStream.range(0, Math.min(cores, MAX_COMPACTORS))
             .mapToObj(i -> new Loop(host.scheduler(), "compact-" + i))
             .toList();
     var log = new LogReader(host, manifest);

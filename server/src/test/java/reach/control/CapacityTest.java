@@ -39,7 +39,7 @@ class CapacityTest {
   @Test
   void aWarningComesBeforeTheRefusalWhichALargerHeapEnds() {
     allAnswer(LIMIT, 500);
-    assertThat(verdict()).isEqualTo(new Capacity.Verdict(null, false, List.of()));
+    assertThat(verdict()).isEqualTo(new Capacity.Verdict(null, false, false, List.of()));
 
     allAnswer(LIMIT, 600);
     assertThat(verdict().full()).isNull();
@@ -50,7 +50,7 @@ class CapacityTest {
     assertThat(verdict().mustWait()).as("removals go on").isFalse();
 
     allAnswer(2 * LIMIT, 800);
-    assertThat(verdict()).isEqualTo(new Capacity.Verdict(null, false, List.of()));
+    assertThat(verdict()).isEqualTo(new Capacity.Verdict(null, false, false, List.of()));
   }
 
   @Test
@@ -121,9 +121,6 @@ class CapacityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "batches are taken without bound while no replica of a group is up",
-      withExceptions = AssertionError.class)
   void householdsAreBoundedWhileAllReplicasAreDown() {
     allAnswer(LIMIT, 700);
     assertThat(verdict().full()).isNull();
@@ -131,6 +128,108 @@ class CapacityTest {
     answers.clear();
     commit(100 * (int) LIMIT);
     assertThat(verdict()).matches(verdict -> verdict.mustWait() || verdict.full() != null);
+  }
+
+  @Test
+  void anOutageRefusesOnlyAddsAndOnlyOnceTheLogCouldOverfillANode() {
+    allAnswer(LIMIT, 700);
+    verdict();
+    FIRST.forEach(answers::remove);
+    commit(500);
+    assertThat(verdict().full()).isNull();
+
+    answers.clear();
+    commit(200);
+    assertThat(verdict().full()).contains("no replica");
+    assertThat(verdict().mustWait()).as("removals go on").isFalse();
+
+    allAnswer(LIMIT, 700);
+    assertThat(verdict().full()).isNull();
+  }
+
+  @Test
+  void aNewLeaderJudgesAGroupThatIsDownByTheOthers() {
+    answer("n3", 10 * LIMIT, 100);
+    commit(2 * (int) LIMIT);
+    assertThat(verdict().full()).isNull();
+    commit(20 * (int) LIMIT);
+    assertThat(verdict().full()).contains("no replica");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the nodes' limits are known only from their heartbeats",
+      withExceptions = AssertionError.class)
+  void householdsAreBoundedUnderALeaderThatHasHeardNoShardNode() {
+    commit(100_000_000);
+    assertThat(verdict()).matches(verdict -> verdict.mustWait() || verdict.full() != null);
+  }
+
+  @Test
+  void forgottenHouseholdsEndTheRefusalOnceEveryKeeperHasForgottenThem() {
+    allAnswer(LIMIT, 800);
+    assertThat(verdict().full()).isNotNull();
+    allAnswer(LIMIT, 100);
+    answer("n1", LIMIT, 800);
+    assertThat(verdict().full()).isNotNull();
+    allAnswer(LIMIT, 100);
+    assertThat(verdict().full()).isNull();
+  }
+
+  @Test
+  void aSilentNodeIsOwedAllThatItsPeersGainWhateverTheyForget() {
+    allAnswer(LIMIT, 500);
+    verdict();
+    for (long count : new long[] {0, 200, 0, 99}) {
+      allAnswer(LIMIT, count);
+      answers.remove("n1");
+      assertThat(verdict().full()).isNull();
+    }
+    allAnswer(LIMIT, 100);
+    answers.remove("n1");
+    assertThat(verdict().full()).contains("of n1 have seen 1600 households");
+  }
+
+  @Test
+  void aGroupThatMustMoveFillsNoNode() {
+    allAnswer(2 * LIMIT, 820);
+    answers.remove("n0");
+    answer("n3", LIMIT, 820);
+    assertThat(verdict().full()).isNull();
+    assertThat(GroupMoves.plan(observation(), Set.of("n0"), capacity)).isEmpty();
+
+    placements = List.of(Placement.settled(FIRST), Placement.settled(FIRST));
+    answer("n3", 500, 0);
+    assertThat(verdict().full()).isNull();
+    assertThat(GroupMoves.plan(observation(), Set.of("n0"), capacity)).isEmpty();
+  }
+
+  @Test
+  void aFullClusterStillReplacesALostNode() {
+    placements = List.of(Placement.settled(FIRST), Placement.settled(FIRST));
+    allAnswer(LIMIT, 820);
+    answers.remove("n0");
+    assertThat(verdict().full()).isNotNull();
+    assertThat(GroupMoves.plan(observation(), Set.of("n0"), capacity)).hasSize(2);
+  }
+
+  @Test
+  void theRoomOfForgottenHouseholdsCannotTakeAnotherGroup() {
+    allAnswer(LIMIT, 1_000);
+    verdict();
+    allAnswer(LIMIT, 10);
+    verdict();
+    answers.remove("n0");
+    assertThat(verdict().full()).isNull();
+    assertThat(GroupMoves.plan(observation(), Set.of("n0"), capacity)).isEmpty();
+  }
+
+  @Test
+  void erasuresAndRestoresHaveAFifthMoreRoom() {
+    allAnswer(LIMIT, 960);
+    assertThat(verdict().overfull()).isFalse();
+    allAnswer(LIMIT, 961);
+    assertThat(verdict().overfull()).isTrue();
   }
 
   private int movesToANewNode(long limit) {

@@ -1,5 +1,7 @@
 package reach.sim;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.sim.ScenarioTest.files;
 import static reach.sim.ScenarioTest.play;
@@ -75,6 +77,25 @@ class DiskSpaceTest {
           cluster.awaitHealthy();
           assertThat(placements(cluster)).isEqualTo(before);
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the log stands in for the third copy, until it is full and batches are refused",
+      withExceptions = AssertionError.class)
+  void theLogDoesNotGrowForADeadNodeWhoseGroupHasNowhereToGo() {
+    var truncated = new AtomicBoolean();
+    playTwoThirdsFull(
+        NO_SPARE,
+        cluster -> {
+          SimNode dead = cluster.holders(0).getFirst();
+          dead.kill();
+          long snapshot = cluster.onGateway(cluster.clients::ingest);
+          cluster.passSeconds(90);
+          truncated.set(cluster.progress().truncated() >= snapshot);
+          dead.start();
+        });
+    assertThat(truncated).isTrue();
   }
 
   @Test

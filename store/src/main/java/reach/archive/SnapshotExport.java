@@ -1,5 +1,10 @@
 package reach.archive;
 
+import static reach.store.HouseholdNumbers.BUCKETS;
+import java.nio.file.Files;
+import java.util.stream.Stream;
+import reach.store.engine.SharedHeap;
+import reach.store.file.StoreFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,15 +30,43 @@ public record SnapshotExport(
     IntUnaryOperator segments, Sharding sharding, Consumer<byte[][]> changes) {
   private static final int BATCH_PAIRS = 500_000;
 
+  /// A household's fingerprint takes this much of some file.
+  private static final int STORED_BYTES_A_HOUSEHOLD = 12;
+
+  /// The node's own replicas may have all the room that it has for households. So the store is
+  /// opened for a range of buckets at a time, whose households take about a 16th of the heap.
+  ///
   /// @param withPairs false for the erasures alone
   public void run(Path folder, String identity, long snapshot, boolean withPairs)
       throws IOException {
-    try (LsmStore store = LsmStore.open(folder, identity);
-        SnapshotReader reader = store.read(snapshot)) {
-      SavedErasures.pages(store.erased(snapshot)).forEachOrdered(this::erase);
-      if (withPairs) {
-        addAll(reader);
+    long atOnce = Runtime.getRuntime().maxMemory() / 16 / SharedHeap.HOUSEHOLD_BYTES;
+    run(folder, identity, snapshot, withPairs, atOnce);
+  }
+
+  public void run(Path folder, String identity, long snapshot, boolean withPairs, long householdsAtOnce)
+      throws IOException {
+    long eachBucket = mostHouseholdsIn(folder) / BUCKETS;
+    for (int first = 0, end; first < BUCKETS; first = end) {
+      end = first + Math.clamp(householdsAtOnce / (eachBucket + 1), 1, BUCKETS - first);
+      try (LsmStore store = LsmStore.openBuckets(folder, identity, first, end);
+          SnapshotReader reader = store.read(snapshot)) {
+        SavedErasures.pages(store.erased(snapshot)).forEachOrdered(this::erase);
+        if (withPairs) {
+          addAll(reader);
+        }
+        eachBucket = store.householdNumbers() / (end - first);
       }
+    }
+  }
+
+  private static long mostHouseholdsIn(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+              .flatMap(path -> StoreFile.at(path).stream())
+              .filter(file -> file.kind() != StoreFile.Kind.RUN)
+              .mapToLong(file -> file.path().toFile().length())
+              .sum()
+          / STORED_BYTES_A_HOUSEHOLD;
     }
   }
 
@@ -44,7 +77,7 @@ public record SnapshotExport(
   private void addAll(SnapshotReader reader) {
     var households = new IntArrayList();
     long pairs = 0;
-    for (int bucket = 0; bucket < HouseholdNumbers.BUCKETS; bucket++) {
+    for (int bucket = 0; bucket < BUCKETS; bucket++) {
       for (int slot = 0; slot < reader.numbersIn(bucket); slot++) {
         int household = HouseholdNumbers.of(bucket, slot);
         int degree = reader.degree(household);

@@ -1,7 +1,7 @@
 package reach.store;
 
 /// The layout of a store's own household numbers: a *bucket*, which is the top bits of the
-/// household's position, and then a *slot*, which is its order of arrival in that bucket. So a
+/// household's position, and then a *slot*, which is the lowest that was free in that bucket. So a
 /// range of positions is a range of numbers, but for the two buckets at its ends.
 public final class HouseholdNumbers {
   public static final int BUCKET_BITS = 10;

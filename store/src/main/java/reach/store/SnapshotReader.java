@@ -7,8 +7,8 @@ import reach.question.Tally;
 /// One group's live pairs at one snapshot, by segment (*lists*) and by household (*rows*). It shows
 /// the same pairs however the store changes meanwhile. For one thread.
 ///
-/// Households go by the store's own [numbers][HouseholdNumbers]. They stay the same while the store
-/// is open, but differ between replicas, so they must not decide an answer.
+/// Households go by the store's own [numbers][HouseholdNumbers]. One that has a pair keeps its
+/// number while this is open. Numbers differ between replicas, so they must not decide an answer.
 public interface SnapshotReader extends AutoCloseable {
   /// What [#find] gives for a household that has no number.
   int ABSENT = -1;

@@ -85,11 +85,20 @@ public interface Store extends AutoCloseable {
   /// No file holds a pair of a household that was erased at or before this snapshot.
   long cleanThrough();
 
-  /// How many households it keeps in the heap, which is all that it has ever seen. It may be asked
-  /// once the store is closed.
+  /// How many households it keeps in the heap, which is all that it has seen and not forgotten. It
+  /// may be asked once the store is closed.
   default long households() {
     return 0;
   }
+
+  /// How many it has made room for. The room of those that it forgets is used again, and never
+  /// given back.
+  default long householdNumbers() {
+    return households();
+  }
+
+  /// Keeps [#compact] from forgetting a household that had a pair after this snapshot.
+  default void forgetOnlyThrough(long snapshot) {}
 
   /// The bytes that the store's files take.
   long diskBytes();

@@ -29,6 +29,10 @@ final class Applier {
   /// Small snapshots start their disk reads together, up to this many bytes of them.
   private static final int PREFETCH_BYTES = 1 << 15;
 
+  interface Work {
+    void run(Memory memory) throws IOException;
+  }
+
   private final Folder folder;
   private final Views views;
   private final Tables tables;
@@ -212,6 +216,21 @@ final class Applier {
     }
     return memory.tablesDue() == null
         && bytes >= Math.max(folder.limits().minLogBytes(), LOG_TO_TABLES * index.tablesBytes());
+  }
+
+  /// Does some work while no snapshot is applied, even in part, and says whether it could.
+  boolean between(Work task) throws IOException {
+    lock.lock();
+    try {
+      Memory memory = views.memory();
+      boolean whole = !broken && !memory.isUnfinished();
+      if (whole) {
+        task.run(memory);
+      }
+      return whole;
+    } finally {
+      lock.unlock();
+    }
   }
 
   /// Ends the active generation, so that the next flush writes it as runs and saves the tables.

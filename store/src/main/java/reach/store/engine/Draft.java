@@ -26,11 +26,10 @@ import reach.store.tree.TreeName;
 /// The snapshot that is being applied. It turns [Change]s into [LogEntry]s, and updates the tables
 /// as it goes. Each change sees the view and the changes before it.
 ///
-/// A commit, deletion or erasure may change more pairs than the heap holds. So once the draft has a
-/// memtable's worth, it gives up its entries as a *part* of the snapshot, and goes on from there.
-/// After a crash the whole snapshot is applied again over the parts that were saved. That ends in
-/// the same state, since each change sets pairs whatever they were, and only the last part closes
-/// loads.
+/// A snapshot may change more pairs than the heap holds. So once the draft has a memtable's worth,
+/// it gives up its entries as a *part* of the snapshot, and goes on from there. After a crash the
+/// whole snapshot is applied again over the parts that were saved. That ends in the same state,
+/// since each change sets pairs whatever they were, and only the last part closes loads.
 final class Draft implements AutoCloseable {
   private static final int MOST_BATCH_PAIRS = 1 << 18;
 
@@ -118,10 +117,28 @@ final class Draft implements AutoCloseable {
       for (int i = from; i < to; i++) {
         int number = numbers[i - from] == ABSENT ? numberOf(pairs, i) : numbers[i - from];
         if (number != ABSENT) {
-          boolean absent = allNew || households.degree(number) == 0;
-          work.net().offer(number, pairs.entries(), starts[i], starts[i + 1], absent);
+          offer(number, pairs.entries(), starts[i], starts[i + 1], allNew);
         }
       }
+    }
+  }
+
+  private void offer(int number, int[] entries, int from, int to, boolean allNew) {
+    for (int at = from, end; at < to; at = end) {
+      // A look-up takes five times the heap that its changes take in a memtable.
+      if (work.net().size() >= partRecords) {
+        resolve();
+        // An import is cut into calls by its caller.
+        if (2 * records >= partRecords && !allNew) {
+          endPart();
+        }
+      }
+      end = at + Math.min(to - at, partRecords);
+      boolean idle = households.degree(number) == 0;
+      if (idle) {
+        households.unmark(number);
+      }
+      work.net().offer(number, entries, at, end, allNew || idle);
     }
   }
 
@@ -160,11 +177,15 @@ final class Draft implements AutoCloseable {
     }
     if (records >= partRecords) {
       changeFound(order);
-      parts.accept(takeEntries());
-      renewView();
+      endPart();
     }
     found.add(changes);
     records += changes.length;
+  }
+
+  private void endPart() {
+    parts.accept(takeEntries());
+    renewView();
   }
 
   private void renewView() {
@@ -248,6 +269,9 @@ final class Draft implements AutoCloseable {
     Longs staged = new Longs();
     for (int i = 0; i < pairs.households().size(); i++) {
       int number = numberOf(pairs, i);
+      if (number != ABSENT) {
+        households.unmark(number);
+      }
       for (int at = pairs.starts()[i]; number != ABSENT && at < pairs.starts()[i + 1]; at++) {
         if (!pairs.removes(at)) {
           staged.add(Records.of(pairs.segment(at), number));

@@ -1,5 +1,6 @@
 package reach.store.engine;
 
+import reach.store.HouseholdNumbers;
 import java.io.IOException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,7 +31,8 @@ final class ErasedHouseholds {
             .read(snapshot, (at, frame) -> at <= generation.last() && erased.count(frame));
       }
     }
-    return IntStream.of(table.firstErased(totals.erased() - erased.later));
+    return IntStream.of(table.firstErased(totals.erased() - erased.later))
+        .filter(number -> table.keeps(HouseholdNumbers.bucket(number)));
   }
 
   private boolean count(byte[] frame) {

@@ -127,6 +127,14 @@ record Index(
     return new Index(totals, last, cleanThrough, flushedGeneration, tables, kept, active, trees);
   }
 
+  /// With only the rest of the oldest generation, which is what follows a snapshot.
+  Index trimmedTo(long snapshot, Flushed rest) {
+    List<Flushed> kept = new ArrayList<>(history);
+    kept.set(0, rest);
+    return new Index(
+        totals, snapshot, cleanThrough, flushedGeneration, tables, kept, active, trees);
+  }
+
   /// With [#cleanThrough] worked out again. An erased pair is in some file for as long as a log has
   /// the erasure, or a run has the record that removed it.
   Index withCleanThrough() {

@@ -12,6 +12,7 @@ import reach.change.Change;
 import reach.question.Request;
 import reach.question.Step;
 import reach.sketch.Households;
+import reach.store.Cores;
 import reach.store.Scrub;
 import reach.store.SnapshotReader;
 import reach.store.Store;
@@ -28,19 +29,25 @@ public final class LsmStore implements Store {
   }
 
   private final Folder folder;
-  private final Tables tables = new Tables();
+  private final Tables tables;
   private final Views views;
   private final Applier applier;
   private final Committer committer;
   private final Filters filters;
   private final Flusher flusher;
   private final Merger merger;
+  private final Forgetter forgetter;
   private final Trimmer trimmer;
   private final HistoryJoiner joiner;
   private final Answers answers;
   private final Caches caches;
 
   private LsmStore(Folder folder) throws IOException {
+    this(folder, new Tables());
+  }
+
+  private LsmStore(Folder folder, Tables tables) throws IOException {
+    this.tables = tables;
     this.folder = folder;
     views = Recovery.read(folder, tables);
     var claims = new Claims();
@@ -51,9 +58,10 @@ public final class LsmStore implements Store {
     applier = new Applier(folder, views, tables, flusher);
     var planner = new MergePlanner(folder, claims, budget);
     merger = new Merger(folder, views, tables, committer, planner, filters);
-    trimmer = new Trimmer(folder, views, applier, flusher, committer, budget);
+    forgetter = new Forgetter(views, tables.households(), applier, committer);
+    trimmer = new Trimmer(applier, flusher, budget, forgetter);
     joiner = new HistoryJoiner(folder, views, committer);
-    int cores = Runtime.getRuntime().availableProcessors();
+    int cores = Cores.usable();
     caches = Caches.of(() -> folder.limits().cachedInts(cores));
     answers = new Answers(this, folder.identity());
     SharedHeap.add(tables);
@@ -77,6 +85,13 @@ public final class LsmStore implements Store {
       store.close();
       throw e;
     }
+  }
+
+  /// Opens a store with only the households of some buckets in the heap. It is good for nothing but
+  /// reading their rows, and which of them are erased.
+  public static LsmStore openBuckets(Path dir, String identity, int first, int end)
+      throws IOException {
+    return new LsmStore(new Folder(dir, identity, Environment.ofNode()), new Tables(first, end));
   }
 
   /// Checks a store that no node has open, and changes nothing.
@@ -138,7 +153,7 @@ public final class LsmStore implements Store {
     // Trimming comes first, since it makes room. But where it needs room itself, a merge may give
     // it.
     try {
-      if (trimmer.trim(horizon)) {
+      if (guarded(() -> trimmer.trim(horizon))) {
         return true;
       }
     } catch (IOException e) {
@@ -231,6 +246,16 @@ public final class LsmStore implements Store {
   @Override
   public long households() {
     return tables.households().count();
+  }
+
+  @Override
+  public long householdNumbers() {
+    return tables.households().numbers();
+  }
+
+  @Override
+  public void forgetOnlyThrough(long snapshot) {
+    forgetter.limitTo(snapshot);
   }
 
   @Override

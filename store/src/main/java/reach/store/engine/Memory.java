@@ -106,6 +106,13 @@ record Memory(
     return new Memory(totals, memtables, through, loads, recent, update, due);
   }
 
+  /// With the tables due, even if they were saved at this very snapshot. It passes over the number
+  /// of a generation, since those tell saved tables apart.
+  Memory withTablesChanged() {
+    long through = freeze(false).frozenThrough + 1;
+    return new Memory(totals, memtables, through, loads, recent, update, null).freeze(true);
+  }
+
   /// Without what an index has in its files.
   Memory without(Index index) {
     boolean saved = tablesDue != null && tablesDue.frozenThrough <= index.tablesGeneration();

@@ -1,5 +1,10 @@
 package reach.store.engine;
 
+import java.util.Arrays;
+import java.util.function.LongPredicate;
+import reach.store.HouseholdNumbers;
+import reach.store.record.Records;
+import reach.store.table.HouseholdTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -115,7 +120,11 @@ final class Recovery {
     switch (entry) {
       case LogEntry.Numbered(Households households) -> tables.households().addAll(households);
       case LogEntry.Changed(long[] lists, long[] rows, int gained) -> {
-        if (tables.update(lists, rows) != gained) {
+        HouseholdTable table = tables.households();
+        if (!table.keepsAll()) {
+          LongPredicate kept = row -> table.keeps(HouseholdNumbers.bucket(Records.major(row)));
+          int _ = tables.update(lists, Arrays.stream(rows).filter(kept).toArray());
+        } else if (tables.update(lists, rows) != gained) {
           throw new Refusal(Reason.DAMAGED, "a store's tables do not match its change log");
         }
       }

@@ -8,7 +8,7 @@ import reach.store.table.Tables;
 /// all that can be smaller is sized by the rest.
 public final class SharedHeap {
   /// The tables take 23 to 33 bytes a household, by how lately they have grown.
-  private static final int HOUSEHOLD_BYTES = 30;
+  public static final int HOUSEHOLD_BYTES = 30;
 
   /// The rest changes in steps of one in this many of the heap, since a change may empty caches.
   private static final int STEPS = 16;
@@ -30,7 +30,7 @@ public final class SharedHeap {
   public static long householdBytes() {
     long households = 0;
     for (Tables tables : OPEN) {
-      households += tables.households().count();
+      households += tables.households().numbers();
     }
     return households * HOUSEHOLD_BYTES;
   }

@@ -1,34 +1,75 @@
 package reach.store.engine;
 
 import java.io.IOException;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import reach.store.log.LogFile;
 
-/// Deletes the generations that are past the horizon, once the runs and the saved tables have them.
-record Trimmer(
-    Folder folder,
-    Views views,
-    Applier applier,
-    Flusher flusher,
-    Committer committer,
-    PurgeBudget budget) {
-
+/// Deletes the changes that are past the horizon, once the runs and the saved tables have them.
+/// Whole generations go, unless a purge or the [Forgetter] waits for a part of one.
+final class Trimmer {
   /// Saving the tables is worth it to drop a log of at least one part in this many of their size.
   private static final int TABLES_TO_LOG = 2;
 
   /// About what a run takes for a record, to charge the saved tables to the purge budget.
   private static final int RECORD_BYTES = 2;
 
+  private record FirstErasure(LogFile log, long snapshot) {}
+
+  private final Folder folder;
+  private final Views views;
+  private final Applier applier;
+  private final Flusher flusher;
+  private final Committer committer;
+  private final PurgeBudget budget;
+  private final Forgetter forgetter;
+
+  /// Only its holder deletes a log, and so can read any.
+  private final ReentrantLock turn = new ReentrantLock();
+
+  private @Nullable FirstErasure known;
+
+  Trimmer(Applier applier, Flusher flusher, PurgeBudget budget, Forgetter forgetter) {
+    folder = flusher.folder();
+    views = flusher.views();
+    committer = flusher.committer();
+    this.applier = applier;
+    this.flusher = flusher;
+    this.budget = budget;
+    this.forgetter = forgetter;
+  }
+
   /// Says whether it did anything.
   boolean trim(long horizon) throws IOException {
+    if (!turn.tryLock()) {
+      return false;
+    }
+    try {
+      if (forgetter.step()) {
+        flusher.flush();
+        return true;
+      }
+      return trimInTurn(horizon);
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  private boolean trimInTurn(long horizon) throws IOException {
     Index index = views.index();
     long expired = Math.max(views.oldestRead(horizon), index.totals().imported());
     if (index.trimmedTo(expired).history().size() < index.history().size()) {
-      return committer.exclusively(
-          view -> {
-            try (var none = new NewFiles(folder, views::isClosed)) {
-              committer.commit(view.index().trimmedTo(expired), none);
-              return true;
-            }
-          });
+      try (var none = new NewFiles(folder, views::isClosed)) {
+        return commit(now -> now.trimmedTo(expired), none);
+      }
+    }
+    long through = Math.min(expired, index.totals().snapshot());
+    if (isWorthCutting(index, through)) {
+      try (var created = new NewFiles(folder, views::isClosed)) {
+        Flushed rest = GenerationCutter.after(through, index.history().getFirst(), folder, created);
+        return commit(now -> now.trimmedTo(through, rest), created);
+      }
     }
     if (!isWorthEnding(index, expired)) {
       return false;
@@ -38,11 +79,51 @@ record Trimmer(
     return true;
   }
 
+  private boolean commit(UnaryOperator<Index> change, NewFiles created) throws IOException {
+    return committer.exclusively(
+        view -> {
+          committer.commit(change.apply(view.index()), created);
+          return true;
+        });
+  }
+
+  /// Whether the oldest generation has expired in part, and something waits for that part to go.
+  private boolean isWorthCutting(Index index, long expired) throws IOException {
+    if (index.history().isEmpty()) {
+      return false;
+    }
+    Flushed oldest = index.history().getFirst();
+    if (oldest.first() > expired || oldest.generation().number() > index.tablesGeneration()) {
+      return false;
+    }
+    return holdsBackForgetting(oldest.generation(), expired)
+        || (MergePlanner.logsHoldBackPurge(index)
+            && firstErasureIn(oldest.generation().log()) <= expired
+            && budget.spend(2 * oldest.records(), MergePlanner.storedIn(index)));
+  }
+
+  private boolean holdsBackForgetting(Generation generation, long expired) {
+    long awaited = forgetter.awaited();
+    return generation.first() <= awaited && awaited <= expired && awaited != Forgetter.NOTHING;
+  }
+
+  private long firstErasureIn(LogFile log) throws IOException {
+    FirstErasure first = known;
+    if (first == null || first.log != log) {
+      first = new FirstErasure(log, GenerationCutter.firstErasureIn(log));
+      known = first;
+    }
+    return first.snapshot;
+  }
+
   /// A store that changes slowly would otherwise keep old changes until its memtable fills.
   private boolean isWorthEnding(Index index, long expired) {
     long bytes = 0;
     boolean any = false;
     for (Generation generation : index.afterTables()) {
+      if (holdsBackForgetting(generation, expired)) {
+        return true;
+      }
       any |= generation.first() <= expired;
       bytes +=
           generation.last() <= expired

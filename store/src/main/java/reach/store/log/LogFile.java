@@ -6,6 +6,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reach.base.Refusal;
 import reach.store.file.Disk;
 import reach.store.file.Frames;
 import reach.store.file.StoreFile;
@@ -30,12 +32,15 @@ public final class LogFile {
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
   private record Pending(long snapshot, byte[] frame) {}
 
+  private record Successor(LogFile log, long after) {}
+
   private final StoreFile file;
   private final List<Pending> pending = new ArrayList<>();
   private final Longs indexedSnapshots = new Longs();
   private final Longs indexedOffsets = new Longs();
   private long synced;
   private long length;
+  private volatile @Nullable Successor successor;
 
   /// @param length what the file already holds. That part is indexed as it is read.
   public LogFile(StoreFile file, long length) {
@@ -95,7 +100,18 @@ public final class LogFile {
       frames = List.copyOf(pending);
     }
     if (from < to && (frames.isEmpty() || frames.getFirst().snapshot >= after + 1)) {
-      try (var in = new Frames(file, from, to)) {
+      Frames opened;
+      try {
+        opened = new Frames(file, from, to);
+      } catch (Refusal gone) {
+        Successor next = successor;
+        if (next == null || after < next.after) {
+          throw gone;
+        }
+        next.log.read(after, visitor);
+        return;
+      }
+      try (var in = opened) {
         while (in.hasNext()) {
           long offset = in.offset();
           byte[] content = in.next();
@@ -112,6 +128,11 @@ public final class LogFile {
         return;
       }
     }
+  }
+
+  /// Names a log that has the frames after a snapshot, for readers that come once this is deleted.
+  public void continueIn(LogFile rest, long after) {
+    successor = new Successor(rest, after);
   }
 
   /// An offset before which every frame is older than this snapshot.

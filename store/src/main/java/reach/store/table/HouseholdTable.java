@@ -10,6 +10,7 @@ import static reach.store.SnapshotReader.ABSENT;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import reach.base.Reason;
@@ -18,11 +19,11 @@ import reach.sketch.Households;
 import reach.store.HouseholdNumbers;
 import reach.store.record.Records;
 
-/// Every household that a group has seen: its [number][HouseholdNumbers], fingerprint and degree,
-/// and whether it is erased. That takes about 26 bytes each.
+/// Every household that a group has seen and not forgotten: its [number][HouseholdNumbers],
+/// fingerprint and degree, and whether it is erased. That takes about 26 bytes each.
 ///
-/// Readers take no lock. A fingerprint never changes, a grown array is published only when it is
-/// complete, and a household that is being added is newer than any snapshot that can be read.
+/// Readers take no lock. A grown array is published only when it is complete, and a number that is
+/// being given or freed has no pair at any snapshot that can be read.
 public final class HouseholdTable {
   private static final int SLOTS = (1 << SLOT_BITS) - 1;
   private static final long ERASED = Long.MIN_VALUE;
@@ -42,6 +43,17 @@ public final class HouseholdTable {
 
   private final AtomicLong total = new AtomicLong();
 
+  /// By bucket, the slots whose households were forgotten.
+  private final BitSet[] free = new BitSet[BUCKETS];
+
+  /// By bucket, a slot below which none is free.
+  private final int[] lowestFree = new int[BUCKETS];
+
+  private final AtomicLong freeCount = new AtomicLong();
+
+  /// By bucket, the slots whose households may be forgotten.
+  private final BitSet[] marked = new BitSet[BUCKETS];
+
   /// In the order of their erasure.
   private final IntArrayList erased = new IntArrayList();
 
@@ -49,12 +61,33 @@ public final class HouseholdTable {
   @SuppressWarnings("UnusedVariable")
   private int touched;
 
-  HouseholdTable() {
+  private final int firstBucket;
+  private final int endBucket;
+
+  HouseholdTable(int firstBucket, int endBucket) {
+    this.firstBucket = firstBucket;
+    this.endBucket = endBucket;
     Arrays.setAll(indexLengths, bucket -> indexes[bucket].length);
+    Arrays.setAll(free, _ -> new BitSet());
+    Arrays.setAll(marked, _ -> new BitSet());
+  }
+
+  /// A table for reading a store in parts passes over the households of other buckets.
+  public boolean keeps(int bucket) {
+    return bucket >= firstBucket && bucket < endBucket;
+  }
+
+  public boolean keepsAll() {
+    return endBucket - firstBucket == BUCKETS;
   }
 
   /// How many households have a number.
   public long count() {
+    return total.get() - freeCount.get();
+  }
+
+  /// How many numbers take heap, with those that are free.
+  public long numbers() {
     return total.get();
   }
 
@@ -122,42 +155,151 @@ public final class HouseholdTable {
     return 0;
   }
 
-  /// Numbers a household that has no number.
+  /// Gives a household that has no number the lowest free one of its bucket, or else a new one.
+  /// Replaying a log relies on that order.
   public int add(long position, int placement) {
     int bucket = bucketAt(position);
-    int slot = filled.getPlain(bucket);
-    if (slot == SLOTS) {
-      throw new Refusal(Reason.TOO_LARGE, "a shard group holds too many households");
-    }
-    long[] entries = buckets[bucket];
-    if (2 * slot == entries.length) {
-      entries = Arrays.copyOf(entries, 2 * (slot + slot / 4 + 4));
-      VarHandle.releaseFence();
-      buckets[bucket] = entries;
-    }
-    entries[2 * slot] = position;
-    entries[2 * slot + 1] = (long) placement << 32;
-    int[] index = indexes[bucket];
-    if (5 * (slot + 1) > 3 * index.length) {
-      index = new int[2 * index.length];
-      for (int older = 0; older < slot; older++) {
-        insert(index, entries[2 * older] & ~ERASED, older);
-      }
-      VarHandle.releaseFence();
-      indexes[bucket] = index;
-      indexLengths[bucket] = index.length;
-    }
-    insert(index, position, slot);
+    return free[bucket].isEmpty()
+        ? append(position, placement)
+        : reuse(bucket, position, placement);
+  }
+
+  int append(long position, int placement) {
+    int bucket = bucketAt(position);
+    int slot = makeRoom(bucket);
+    fill(bucket, slot, position, placement);
     filled.setRelease(bucket, slot + 1);
     total.setRelease(total.getPlain() + 1);
     return HouseholdNumbers.of(bucket, slot);
   }
 
+  void appendFree(int bucket) {
+    int slot = makeRoom(bucket);
+    vacate(bucket, slot);
+    filled.setRelease(bucket, slot + 1);
+    total.setRelease(total.getPlain() + 1);
+  }
+
+  private synchronized int reuse(int bucket, long position, int placement) {
+    int slot = free[bucket].nextSetBit(lowestFree[bucket]);
+    lowestFree[bucket] = slot;
+    free[bucket].clear(slot);
+    fill(bucket, slot, position, placement);
+    freeCount.decrementAndGet();
+    return HouseholdNumbers.of(bucket, slot);
+  }
+
+  private void fill(int bucket, int slot, long position, int placement) {
+    buckets[bucket][2 * slot] = position;
+    buckets[bucket][2 * slot + 1] = (long) placement << 32;
+    insert(indexes[bucket], position, slot);
+  }
+
+  /// A free number looks erased, so that nothing takes it for a household.
+  private void vacate(int bucket, int slot) {
+    buckets[bucket][2 * slot] = HouseholdNumbers.startOf(bucket) | ERASED;
+    buckets[bucket][2 * slot + 1] = 0;
+    free[bucket].set(slot);
+    lowestFree[bucket] = 0;
+    freeCount.incrementAndGet();
+  }
+
+  /// Returns the bucket's next slot.
+  private int makeRoom(int bucket) {
+    int slot = filled.getPlain(bucket);
+    if (slot == SLOTS) {
+      throw new Refusal(Reason.TOO_LARGE, "a shard group holds too many households");
+    }
+    if (2 * slot == buckets[bucket].length) {
+      long[] entries = Arrays.copyOf(buckets[bucket], 2 * (slot + slot / 4 + 4));
+      VarHandle.releaseFence();
+      buckets[bucket] = entries;
+    }
+    if (5 * (slot + 1) > 3 * indexLengths[bucket]) {
+      reindex(bucket, 2 * indexLengths[bucket]);
+    }
+    return slot;
+  }
+
+  private void reindex(int bucket, int length) {
+    int[] index = new int[length];
+    for (int slot = 0; slot < filled.getPlain(bucket); slot++) {
+      if (!free[bucket].get(slot)) {
+        insert(index, buckets[bucket][2 * slot] & ~ERASED, slot);
+      }
+    }
+    VarHandle.releaseFence();
+    indexes[bucket] = index;
+    indexLengths[bucket] = length;
+  }
+
+  /// Marks just those that have no pair and are not erased. Marks are only for the thread that
+  /// applies.
+  public void markIdle() {
+    for (int bucket = 0; bucket < BUCKETS; bucket++) {
+      marked[bucket].set(0, filled.getPlain(bucket));
+    }
+    long _ = unmarkBusy();
+  }
+
+  /// Unmarks those that have a pair or are erased, and returns how many are left.
+  public long unmarkBusy() {
+    long left = 0;
+    for (int bucket = 0; bucket < BUCKETS; bucket++) {
+      BitSet slots = marked[bucket];
+      for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+        int number = HouseholdNumbers.of(bucket, slot);
+        if (degree(number) > 0 || isErased(number)) {
+          slots.clear(slot);
+        }
+      }
+      left += slots.cardinality();
+    }
+    return left;
+  }
+
+  public void unmark(int number) {
+    marked[bucket(number)].clear(slot(number));
+  }
+
+  /// Forgets those that are still marked and idle. Not while the tables are being saved.
+  public void freeMarked() {
+    long _ = unmarkBusy();
+    for (int bucket = 0; bucket < BUCKETS; bucket++) {
+      BitSet slots = marked[bucket];
+      if (!slots.isEmpty()) {
+        for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+          vacate(bucket, slot);
+        }
+        slots.clear();
+        reindex(bucket, indexLengths[bucket]);
+      }
+    }
+  }
+
+  /// A bucket's first slots at one moment.
+  ///
+  /// @param households those of the slots that are not free, in order
+  record Slots(BitSet free, Households households) {}
+
+  synchronized Slots copyOf(int bucket, int count) {
+    BitSet gaps = free[bucket].get(0, count);
+    int used = count - gaps.cardinality();
+    var households = new Households(new long[used], new int[used]);
+    for (int i = 0, slot = -1; i < used; i++) {
+      slot = gaps.nextClearBit(slot + 1);
+      households.positions()[i] = position(HouseholdNumbers.of(bucket, slot));
+      households.placements()[i] = placement(HouseholdNumbers.of(bucket, slot));
+    }
+    return new Slots(gaps, households);
+  }
+
   /// Numbers, in order, those of these households that have no number.
   public void addAll(Households households) {
     for (int i = 0; i < households.size(); i++) {
-      if (find(households.positions()[i], households.placements()[i]) == ABSENT) {
-        add(households.positions()[i], households.placements()[i]);
+      long position = households.positions()[i];
+      if (keeps(bucketAt(position)) && find(position, households.placements()[i]) == ABSENT) {
+        add(position, households.placements()[i]);
       }
     }
   }
@@ -182,7 +324,9 @@ public final class HouseholdTable {
 
   public synchronized void markErased(int[] numbers) {
     for (int number : numbers) {
-      buckets[bucket(number)][2 * slot(number)] |= ERASED;
+      if (keeps(bucket(number))) {
+        buckets[bucket(number)][2 * slot(number)] |= ERASED;
+      }
       erased.add(number);
     }
   }

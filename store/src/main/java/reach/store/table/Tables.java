@@ -1,5 +1,6 @@
 package reach.store.table;
 
+import reach.store.HouseholdNumbers;
 import static java.util.Objects.requireNonNull;
 import static reach.base.Checks.invariant;
 
@@ -58,7 +59,7 @@ public final class Tables {
 
   private static final int MOST_KEPT_RECORDS = 1 << 20;
 
-  private final HouseholdTable households = new HouseholdTable();
+  private final HouseholdTable households;
   private final SizeTable sizes = new SizeTable();
   private final StampedLock lock = new StampedLock();
   private Update newest = new Update(0, new long[0], new long[0]);
@@ -67,6 +68,15 @@ public final class Tables {
   private final Deque<Start> starts = new ArrayDeque<>();
 
   private volatile long firstRemembered;
+
+  public Tables() {
+    this(0, HouseholdNumbers.BUCKETS);
+  }
+
+  /// With only the households of some buckets.
+  public Tables(int firstBucket, int endBucket) {
+    households = new HouseholdTable(firstBucket, endBucket);
+  }
 
   public HouseholdTable households() {
     return households;

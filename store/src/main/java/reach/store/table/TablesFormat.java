@@ -1,6 +1,8 @@
 package reach.store.table;
 
+import static reach.store.HouseholdNumbers.bucketAt;
 import java.io.IOException;
+import java.util.BitSet;
 import reach.sketch.Households;
 import reach.store.HouseholdNumbers;
 import reach.store.SnapshotReader;
@@ -16,12 +18,14 @@ import reach.wire.WireWriter;
 ///     1  a bucket's households in order of number: positions, placements, degrees (packed)
 ///     2  a page of sizes: its number, the gaps between its segments (packed), their sizes (packed)
 ///     3  the erased households' numbers, in order of erasure
+///     4  a bucket with free numbers: the bucket, a bitmap of those, and the others as in 1
 ///
 /// It may list households of later snapshots too. They have no pairs, and keep their numbers.
 public final class TablesFormat {
   private static final int HOUSEHOLDS = 1;
   private static final int SIZES = 2;
   private static final int ERASED = 3;
+  private static final int HOUSEHOLDS_WITH_GAPS = 4;
   private static final int FRAME_BYTES = 1 << 18;
   private static final int PAGE = 1 << SizeTable.PAGE_BITS;
 
@@ -52,7 +56,7 @@ public final class TablesFormat {
     try (Disk.Output output = disk.open(file.path(), 0)) {
       var format = new TablesFormat(file, output);
       for (int bucket = 0; bucket < HouseholdNumbers.BUCKETS; bucket++) {
-        format.writeBucket(reader, bucket);
+        format.writeBucket(tables.households(), reader, bucket);
       }
       SizeTable sizes = tables.sizes();
       for (int page = sizes.nextUsedPage(0); page >= 0; page = sizes.nextUsedPage(page + 1)) {
@@ -67,22 +71,27 @@ public final class TablesFormat {
     }
   }
 
-  private void writeBucket(SnapshotReader reader, int bucket) throws IOException {
+  private void writeBucket(HouseholdTable table, SnapshotReader reader, int bucket)
+      throws IOException {
     int count = reader.numbersIn(bucket);
     if (count == 0) {
       return;
     }
-    var households = new Households(new long[count], new int[count]);
-    int[] degrees = new int[count];
-    for (int slot = 0; slot < count; slot++) {
-      int number = HouseholdNumbers.of(bucket, slot);
-      households.positions()[slot] = reader.position(number);
-      households.placements()[slot] = reader.placement(number);
-      degrees[slot] = reader.degree(number);
+    HouseholdTable.Slots slots = table.copyOf(bucket, count);
+    int[] degrees = new int[slots.households().size()];
+    for (int i = 0, slot = -1; i < degrees.length; i++) {
+      slot = slots.free().nextClearBit(slot + 1);
+      degrees[i] = reader.degree(HouseholdNumbers.of(bucket, slot));
     }
-    out.writeVarint(HOUSEHOLDS);
-    households.write(out);
-    out.writePacked(degrees, count);
+    if (slots.free().isEmpty()) {
+      out.writeVarint(HOUSEHOLDS);
+    } else {
+      out.writeVarint(HOUSEHOLDS_WITH_GAPS);
+      out.writeVarint(bucket);
+      out.writeLongs(slots.free().toLongArray());
+    }
+    slots.households().write(out);
+    out.writePacked(degrees, degrees.length);
     endFrameOver(FRAME_BYTES);
   }
 
@@ -121,7 +130,10 @@ public final class TablesFormat {
       while (frames.hasNext()) {
         for (var in = new WireReader(frames.next()); in.hasMore(); ) {
           switch ((int) in.readVarint()) {
-            case HOUSEHOLDS -> readBucket(in, tables.households());
+            case HOUSEHOLDS -> readBucket(in, tables.households(), 0, new BitSet());
+            case HOUSEHOLDS_WITH_GAPS ->
+                readBucket(
+                    in, tables.households(), (int) in.readVarint(), BitSet.valueOf(in.readLongs()));
             case SIZES -> readSizes(in, tables.sizes());
             case ERASED -> tables.households().markErased(in.readInts());
             default -> throw file.damaged("has a part of an unknown kind");
@@ -131,11 +143,20 @@ public final class TablesFormat {
     }
   }
 
-  private static void readBucket(WireReader in, HouseholdTable table) {
+  /// @param bucket matters only if some slots are free
+  private static void readBucket(WireReader in, HouseholdTable table, int bucket, BitSet free) {
     Households households = Households.read(in);
     int[] degrees = in.readPacked();
-    for (int i = 0; i < degrees.length; i++) {
-      table.addDegree(table.add(households.positions()[i], households.placements()[i]), degrees[i]);
+    if (!table.keeps(degrees.length == 0 ? bucket : bucketAt(households.positions()[0]))) {
+      return;
+    }
+    for (int slot = 0, i = 0; i < degrees.length || slot < free.length(); slot++) {
+      if (free.get(slot)) {
+        table.appendFree(bucket);
+      } else {
+        int number = table.append(households.positions()[i], households.placements()[i]);
+        table.addDegree(number, degrees[i++]);
+      }
     }
   }
 

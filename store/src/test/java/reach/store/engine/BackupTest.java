@@ -111,6 +111,10 @@ class BackupTest {
 
   /// What a cluster of three groups would be sent.
   private Contents export(SavedStore saved, int snapshot) throws IOException {
+    return export(saved, snapshot, Integer.MAX_VALUE);
+  }
+
+  private Contents export(SavedStore saved, int snapshot, int householdsAtOnce) throws IOException {
     Path folder = Files.createTempDirectory(temp, "fetched");
     saved.fetch(archive, folder, () -> {});
     var contents = new Contents();
@@ -122,7 +126,7 @@ class BackupTest {
                 Stream.of(slices)
                     .flatMap(slice -> SliceFormat.read(slice).stream())
                     .forEach(change -> note(change, contents)))
-        .run(folder, saved.identity(), snapshot, true);
+        .run(folder, saved.identity(), snapshot, true, householdsAtOnce);
     return contents;
   }
 
@@ -153,6 +157,7 @@ class BackupTest {
       for (int snapshot = 15; snapshot <= 31; snapshot++) {
         assertThat(export(saved, snapshot)).as("at %d", snapshot).isEqualTo(model.get(snapshot));
       }
+      assertThat(export(saved, 22, 100)).as("in parts").isEqualTo(model.get(22));
     }
   }
 

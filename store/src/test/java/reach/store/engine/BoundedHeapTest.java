@@ -1,5 +1,8 @@
 package reach.store.engine;
 
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.atomic.AtomicInteger;
+import reach.archive.SnapshotExport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.store.engine.Stores.household;
 
@@ -36,10 +39,13 @@ class BoundedHeapTest {
   /// A little less than a memtable, so that no deletion is applied in parts.
   private static final int HOUSEHOLDS = 40_000;
 
+  private static final int SAVED_HOUSEHOLDS = 60 * HOUSEHOLDS;
+
   enum Work {
     CATCHING_UP_ON_DELETIONS,
     READING_ACROSS_DELETIONS,
-    HOUSEHOLD_IN_EVERY_SEGMENT
+    HOUSEHOLD_IN_EVERY_SEGMENT,
+    LARGE_BLOCK_OF_PAIRS
   }
 
   @ParameterizedTest
@@ -48,12 +54,43 @@ class BoundedHeapTest {
     OwnProcess.run("-Xmx56m", BoundedHeapTest.class, dir.toString(), work.name());
   }
 
+  /// The saved store's households alone would take 60 MB.
+  @Test
+  void aRestoreNeedsLittleHeapBesideTheNodesOwnHouseholds(@TempDir Path dir) throws Exception {
+    try (Store store = Stores.open(dir, Disk.REAL, LIMITS, 1)) {
+      for (int first = 0; first < SAVED_HOUSEHOLDS; first += HOUSEHOLDS) {
+        var batch = new PairBatch();
+        IntStream.range(first, first + HOUSEHOLDS).forEach(each -> batch.add(household(each), 0));
+        apply(store, batch);
+      }
+      store.flush();
+    }
+    OwnProcess.run("-Xmx56m", Restore.class, dir.toString());
+  }
+
+  static final class Restore {
+    private Restore() {}
+
+    public static void main(String[] arguments) throws IOException {
+      var exported = new AtomicInteger();
+      new SnapshotExport(
+              segment -> segment,
+              ONE_GROUP,
+              slices ->
+                  exported.addAndGet(
+                      ((Change.Pairs) SliceFormat.read(slices[0]).getFirst()).entries().length))
+          .run(Path.of(arguments[0]), Stores.IDENTITY, SAVED_HOUSEHOLDS / HOUSEHOLDS, true);
+      assertThat(exported).hasValue(SAVED_HOUSEHOLDS);
+    }
+  }
+
   public static void main(String[] arguments) throws IOException {
     try (Store store = Stores.open(Path.of(arguments[0]), Disk.REAL, LIMITS, 1)) {
       switch (Work.valueOf(arguments[1])) {
         case CATCHING_UP_ON_DELETIONS -> catchUp(store);
         case READING_ACROSS_DELETIONS -> readAcross(store);
         case HOUSEHOLD_IN_EVERY_SEGMENT -> readGiant(store);
+        case LARGE_BLOCK_OF_PAIRS -> applyLargeBlock(store);
       }
     }
   }
@@ -63,6 +100,22 @@ class BoundedHeapTest {
     store.apply(IntStream.range(0, SEGMENTS).mapToObj(BoundedHeapTest::deletion).toList());
     try (SnapshotReader reader = store.read(store.applied())) {
       assertThat(reader.population()).isZero();
+    }
+  }
+
+  /// A pair of a household with many takes only 4 bytes of a block.
+  private static void applyLargeBlock(Store store) {
+    int households = 1_000;
+    int segments = 1_500;
+    var batch = new PairBatch();
+    for (int number = 0; number < households; number++) {
+      for (int segment = 0; segment < segments; segment++) {
+        batch.add(household(number), segment);
+      }
+    }
+    store.apply(List.of(batch.slices(ONE_GROUP)[0]));
+    try (SnapshotReader reader = store.read(store.applied())) {
+      assertThat(reader.sums(0).total()).isEqualTo((long) households * segments);
     }
   }
 

@@ -91,6 +91,26 @@ class DamageTest {
     }
   }
 
+  /// A change log may be too long, since a crash leaves a tail that the index does not count.
+  @Test
+  void fileThatIsTooLongIsRefusedUnlessItIsALog() throws IOException {
+    for (Path file : SimulatedDisk.filesIn(dir)) {
+      byte[] bytes = Files.readAllBytes(file);
+      for (int extra : new int[] {1, 12, 4096}) {
+        Files.write(file, Arrays.copyOf(bytes, bytes.length + extra));
+        if (file.toString().endsWith(".changes")) {
+          try (Store store = open()) {
+            check(store);
+            store.verify();
+          }
+        } else {
+          assertDamaged(this::open);
+        }
+      }
+      Files.write(file, bytes);
+    }
+  }
+
   @Test
   void fileCutShortUnderARunningStoreIsRefused() throws IOException {
     try (Store store = open()) {

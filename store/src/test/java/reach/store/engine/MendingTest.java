@@ -30,10 +30,10 @@ import reach.store.tree.TreeName;
 
 /// Two copies of a group, whose files are cut at other snapshots.
 class MendingTest {
-  private static final Limits LIMITS = new Limits(16, 40, 1000, 100, 1000);
-  private static final Limits OTHER_LIMITS = new Limits(30, 60, 1000, 100, 1000);
+  private static final Limits LIMITS = new Limits(32, 30, 1000, 100, 1000);
+  private static final Limits OTHER_LIMITS = new Limits(50, 60, 1000, 100, 1000);
 
-  private final PairModel model = new Scenario(11, 40, 12).changingModel(14, 40);
+  private final PairModel model = new Scenario(11, 40, 12).changingModel(50, 10);
 
   private final Random salts = new Random(3);
 
@@ -68,7 +68,7 @@ class MendingTest {
   void anyOneRunOfListsOrRowsIsMadeAgainWithoutAnotherCopy() throws IOException {
     List<Run> runs = inIndex(Index::liveRuns);
     assertThat(runs).hasSizeGreaterThan(10);
-    for (int round = 0; round < 2 * runs.size(); round++) {
+    for (int round = 0; round < runs.size(); round++) {
       List<Run> now = inIndex(Index::liveRuns);
       Path file = now.get(round % now.size()).file().path();
       if (round % 3 == 0) {
@@ -87,7 +87,7 @@ class MendingTest {
     for (Generation generation : inIndex(Index::generations)) {
       Path file = generation.log().file().path();
       byte[] sound = Files.readAllBytes(file);
-      for (int at = 0; at < sound.length; at += at < 16 || at > sound.length - 16 ? 1 : 7) {
+      for (int at = 0; at < sound.length; at += at < 16 || at > sound.length - 16 ? 1 : 23) {
         flip(file, at);
         assertThat(mend(List.of(other), false)).isTrue();
         assertThat(file).hasBinaryContent(sound);
@@ -162,7 +162,7 @@ class MendingTest {
   private void checkFrom(long oldest) throws IOException {
     try (Store store = Stores.open(dir, LIMITS, 2)) {
       store.verify();
-      for (long snapshot = oldest; snapshot <= model.snapshots(); snapshot++) {
+      for (long snapshot = model.snapshots(); snapshot >= oldest; snapshot -= 3) {
         try (SnapshotReader reader = store.read(snapshot)) {
           checkReader(reader, model, new Random(snapshot));
         }

@@ -73,7 +73,7 @@ class UpkeepTest {
     views.close();
     assertThat(views.index().tree(TreeName.ROWS).partitions()).hasSizeGreaterThan(8);
     assertThat(views.index().history())
-        .hasSize(30)
+        .hasSize(60)
         .allMatch(flushed -> flushed.lists().size() == 1 && flushed.rows().size() == 1);
   }
 
