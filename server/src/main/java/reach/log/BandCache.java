@@ -2,11 +2,12 @@ package reach.log;
 
 import java.util.LinkedHashMap;
 import java.util.concurrent.CompletableFuture;
+import reach.io.NodeHeap;
 import reach.manifest.BlockId;
 
 /// The bands that a log node has lately fetched or is fetching. The oldest are dropped first.
 final class BandCache {
-  private static final long MAX_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 10);
+  private static final long MAX_BYTES = Math.min(128 << 20, NodeHeap.sharedBytes() / 10);
   private static final int SLICE_OVERHEAD_BYTES = 64;
 
   record Key(BlockId block, int band) {}

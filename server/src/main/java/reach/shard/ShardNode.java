@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.cluster.NodeConfig;
+import reach.io.NodeHeap;
 import reach.log.LogReader;
 import reach.manifest.BootNumber;
 import reach.manifest.ManifestClient;
@@ -27,7 +28,6 @@ import reach.runtime.Loop;
 import reach.runtime.SystemDisk;
 import reach.runtime.Timing;
 import reach.sketch.Households;
-import reach.store.Cores;
 import reach.store.SnapshotReader;
 import reach.store.Store;
 import reach.stream.StepServer;
@@ -60,7 +60,7 @@ public final class ShardNode implements AutoCloseable {
     diskHealth = new DiskHealth(host.scheduler());
     probe = DiskProbe.start(host, "shards");
     source = new ReplicaSource(host, replicas);
-    int cores = Cores.usableOf(host.scheduler().cores());
+    int cores = NodeHeap.usableCoresOf(host.scheduler().cores());
     lanes = new QueryLanes(host.scheduler(), Math.min(cores, MAX_QUERY_THREADS));
     var routes =
         new StreamRoutes(host.config().sharding().groups(), manifest, host.hedger(), host.name());

@@ -1,15 +1,15 @@
 package reach.sim;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.sim.ScenarioTest.files;
 import static reach.sim.ScenarioTest.play;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.manifest.Placement;
 import reach.sim.Cluster.Shape;
 

@@ -1,16 +1,15 @@
 package reach.archive;
 
 import static reach.store.HouseholdNumbers.BUCKETS;
-import java.nio.file.Files;
-import java.util.stream.Stream;
-import reach.store.engine.SharedHeap;
-import reach.store.file.StoreFile;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 import reach.change.ErasureSlices;
 import reach.change.PairBatch;
 import reach.sketch.Household;
@@ -19,6 +18,8 @@ import reach.store.HouseholdNumbers;
 import reach.store.PairKeys;
 import reach.store.SnapshotReader;
 import reach.store.engine.LsmStore;
+import reach.store.engine.SharedHeap;
+import reach.store.file.StoreFile;
 
 /// Turns one snapshot of a saved store into ordinary changes for another cluster. They only erase
 /// and add, and no erased household has a pair, so they may be applied in any order and many times.
@@ -43,7 +44,8 @@ public record SnapshotExport(
     run(folder, identity, snapshot, withPairs, atOnce);
   }
 
-  public void run(Path folder, String identity, long snapshot, boolean withPairs, long householdsAtOnce)
+  public void run(
+      Path folder, String identity, long snapshot, boolean withPairs, long householdsAtOnce)
       throws IOException {
     long eachBucket = mostHouseholdsIn(folder) / BUCKETS;
     for (int first = 0, end; first < BUCKETS; first = end) {

@@ -1,4 +1,5 @@
-/// Plumbing for files and streams: durable writes, advice on mapped memory, and strict gzip.
+/// Plumbing for files, streams and memory: durable writes, advice on mapped memory, strict gzip,
+/// and how much of the heap there is to share.
 @NullMarked
 package reach.io;
 

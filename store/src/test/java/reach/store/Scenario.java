@@ -87,6 +87,35 @@ public final class Scenario {
     return model;
   }
 
+  /// Households of two buckets that come and go, in pairs and in loads, so that each number is
+  /// given to many in turn.
+  public PairModel churningModel(int snapshots, int pairs) {
+    households.replaceAll(
+        each -> new Household(each.position() % HouseholdNumbers.startOf(2), each.placement()));
+    int[] all = IntStream.range(0, segments).map(segment -> spacing * segment).toArray();
+    PairModel model = new PairModel();
+    for (long load = 0; model.snapshots() < snapshots; ) {
+      List<byte[]> changes = new ArrayList<>();
+      if (random.nextInt(3) == 0) {
+        changes.add(SliceFormat.write(new Change.Delete(all)));
+      }
+      if (load != 0 && random.nextInt(3) == 0) {
+        changes.add(SliceFormat.write(new Change.Commit(load)));
+        load = 0;
+      } else if (random.nextInt(8) == 0) {
+        load = load == 0 ? model.snapshots() + 1 : load;
+        changes.add(SliceFormat.write(new Change.Declare(load, all)));
+        changes.add(slice(batch(pairs), load, 0));
+      }
+      if (random.nextInt(20) == 0) {
+        changes.add(SliceFormat.write(new Change.Erase(listOf(List.of(household())))));
+      }
+      changes.add(slice(batch(1 + random.nextInt(pairs)), Change.Pairs.LIVE, 0.1));
+      model.addSlice(SliceFormat.join(changes));
+    }
+    return model;
+  }
+
   /// Rounds of a load and its commit. Each commit shares its snapshot with the load's last pairs,
   /// and in any order with live pairs, a deletion and an erasure.
   public PairModel correctedModel(int rounds, int pairs) {

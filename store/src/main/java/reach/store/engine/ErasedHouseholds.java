@@ -1,9 +1,9 @@
 package reach.store.engine;
 
-import reach.store.HouseholdNumbers;
 import java.io.IOException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import reach.store.HouseholdNumbers;
 import reach.store.log.LogEntry;
 import reach.store.log.LogFormat;
 import reach.store.table.HouseholdTable;

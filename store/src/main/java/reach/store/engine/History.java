@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.io.NodeHeap;
 import reach.store.log.LogFile;
 import reach.store.log.LogFormat;
 import reach.store.run.Run;
@@ -48,7 +49,7 @@ final class History {
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .expireAfterAccess(Duration.ofSeconds(30))
-          .maximumWeight(Runtime.getRuntime().maxMemory() / 16 / (2 * Long.BYTES))
+          .maximumWeight(NodeHeap.sharedBytes() / 16 / (2 * Long.BYTES))
           .<Span, Delta>weigher((_, delta) -> 64 + (int) delta.records())
           .build();
 

@@ -2,6 +2,7 @@ package reach.store.engine;
 
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import reach.io.NodeHeap;
 import reach.store.table.Tables;
 
 /// The heap of this process, which its open stores share. Their households take what they must, and
@@ -13,7 +14,7 @@ public final class SharedHeap {
   /// The rest changes in steps of one in this many of the heap, since a change may empty caches.
   private static final int STEPS = 16;
 
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long HEAP_BYTES = NodeHeap.sharedBytes();
   private static final Set<Tables> OPEN = ConcurrentHashMap.newKeySet();
 
   private SharedHeap() {}

@@ -11,7 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import reach.store.Cores;
+import reach.io.NodeHeap;
 import reach.store.PairBuffer;
 import reach.store.SnapshotReader;
 
@@ -25,7 +25,7 @@ final class Batches implements AutoCloseable {
   /// @param after how many batches come first, since handing over costs more than a short scan
   ///   gains
   record ReadAhead(int depth, int after, Executor threads) {
-    private static final int DEPTH = Math.clamp(Cores.usable() / 2, 1, 4);
+    private static final int DEPTH = Math.clamp(NodeHeap.usableCores() / 2, 1, 4);
 
     /// Shared by all of a node's stores.
     static final ReadAhead NODE =

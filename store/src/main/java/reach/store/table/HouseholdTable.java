@@ -195,9 +195,9 @@ public final class HouseholdTable {
     insert(indexes[bucket], position, slot);
   }
 
-  /// A free number looks erased, so that nothing takes it for a household.
+  /// A free number looks erased, and has a position that no look-up in its bucket can ask for.
   private void vacate(int bucket, int slot) {
-    buckets[bucket][2 * slot] = HouseholdNumbers.startOf(bucket) | ERASED;
+    buckets[bucket][2 * slot] = (HouseholdNumbers.startOf(bucket ^ 1) + 1) | ERASED;
     buckets[bucket][2 * slot + 1] = 0;
     free[bucket].set(slot);
     lowestFree[bucket] = 0;

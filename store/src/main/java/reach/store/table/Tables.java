@@ -1,6 +1,5 @@
 package reach.store.table;
 
-import reach.store.HouseholdNumbers;
 import static java.util.Objects.requireNonNull;
 import static reach.base.Checks.invariant;
 
@@ -10,6 +9,7 @@ import java.util.Deque;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
+import reach.store.HouseholdNumbers;
 import reach.store.record.Records;
 import reach.store.tree.TreeName;
 

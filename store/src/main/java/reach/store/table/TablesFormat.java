@@ -1,6 +1,7 @@
 package reach.store.table;
 
 import static reach.store.HouseholdNumbers.bucketAt;
+
 import java.io.IOException;
 import java.util.BitSet;
 import reach.sketch.Households;

@@ -1,8 +1,5 @@
 package reach.store.engine;
 
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.atomic.AtomicInteger;
-import reach.archive.SnapshotExport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.store.engine.Stores.household;
 
@@ -10,10 +7,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import reach.archive.SnapshotExport;
 import reach.change.Change;
 import reach.change.PairBatch;
 import reach.change.SliceFormat;

@@ -35,6 +35,8 @@ class CrashTest {
   private long horizon;
   private int crashes;
   private int unfinished;
+  private boolean compactsFully;
+  private boolean forgot;
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("store.seeds", 4));
@@ -58,6 +60,17 @@ class CrashTest {
     limits = new Limits(5, 100, 100, 300, 12);
     run(seed);
     assertThat(unfinished).isPositive();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aCrashGivesNoHouseholdTheNumberOfAnother(long seed) throws IOException {
+    random = new Random(seed * 7919);
+    model = new Scenario(seed, 100, 3).churningModel(24, 10);
+    limits = new Limits(64, 200, 100, 300, 6);
+    compactsFully = true;
+    run(seed);
+    assertThat(forgot).isTrue();
   }
 
   private void run(long seed) throws IOException {
@@ -95,7 +108,10 @@ class CrashTest {
       store.flush();
     } else {
       horizon = random.nextLong(horizon, store.flushed() + 1);
-      store.compact(horizon);
+      for (boolean busy = true; busy; ) {
+        busy = store.compact(horizon) && compactsFully;
+      }
+      forgot |= store.households() < store.householdNumbers();
     }
   }
 

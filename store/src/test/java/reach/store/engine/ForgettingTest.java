@@ -1,6 +1,7 @@
 package reach.store.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static reach.store.StoreContract.checkReader;
 import static reach.store.StoreContract.rowsAt;
 import static reach.store.engine.Stores.household;
 import static reach.store.engine.Stores.settle;
@@ -9,17 +10,24 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.change.Change;
 import reach.change.ErasureSlices;
 import reach.change.PairBatch;
 import reach.change.SliceFormat;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
+import reach.store.PairModel;
+import reach.store.Scenario;
 import reach.store.SnapshotReader;
 import reach.store.Store;
 
@@ -151,6 +159,34 @@ class ForgettingTest {
       store.forgetOnlyThrough(2);
       settle(store, store.applied());
       assertThat(store.households()).isZero();
+    }
+  }
+
+  @Test
+  void readersSeeTheirOwnHouseholdsWhileNumbersChangeHands() throws Exception {
+    PairModel model = new Scenario(5, 400, 3).churningModel(300, 30);
+    try (Store store = open();
+        var threads = Executors.newCachedThreadPool()) {
+      Future<?> writer =
+          threads.submit(
+              () -> {
+                while (store.applied() < model.snapshots()) {
+                  model.feed(store, 1);
+                  settle(store, Math.max(0, store.applied() - 4));
+                }
+                return null;
+              });
+      for (var random = new Random(1); !writer.isDone(); ) {
+        try (SnapshotReader reader = store.read(Math.max(0, store.applied() - random.nextInt(5)))) {
+          checkReader(reader, model, random);
+        } catch (Refusal refusal) {
+          assertThat(refusal.reason()).isEqualTo(Reason.SNAPSHOT_EXPIRED);
+        }
+      }
+      writer.get();
+      settle(store, store.applied());
+      store.verify();
+      assertThat(store.households()).isLessThan(store.householdNumbers());
     }
   }
 
