@@ -11,6 +11,10 @@
   CRC32C says whether a peer's frame is the one that it had, and the peer's must pass its own check. Nothing is assumed about the two being alike.
 - The mended folder is opened and scrubbed like any other. A store with no damaged file is never called mended, so one that was given up for another reason stays so.
 
+**Failed try.** Damaged tables were at first made again from the change logs, if none had been deleted. An independent test of this fix got wrong counts from that, and erased households came back.
+Saved tables can list households of later snapshots, and when those snapshots are applied again after a crash, no log says that they were numbered. A replay without the tables then shifted every later
+number. No check of the replay would catch every such gap, so that way was taken out (`MendingTest.tablesAreMendedFromTheSameTablesAndNeverFromTheLogs`).
+
 **Options that lost.**
 
 - Taking each range of households from whichever copy can read it. That needs all three open at one snapshot, and a store with a damaged log or tables cannot be opened at all: its numbers have lost their fingerprints.

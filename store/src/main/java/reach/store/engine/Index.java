@@ -103,11 +103,6 @@ record Index(
         totals, trimmed, cleanThrough, flushedGeneration, tables, history, active, newTrees);
   }
 
-  Index withoutTables() {
-    return new Index(
-        totals, trimmed, cleanThrough, flushedGeneration, null, history, active, trees);
-  }
-
   /// With other runs for one generation, if that is still kept.
   Index with(Flushed rewritten) {
     List<Flushed> kept = new ArrayList<>(history);

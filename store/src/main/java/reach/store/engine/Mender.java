@@ -36,8 +36,10 @@ import reach.store.tree.TreeName;
 /// |---|---|
 /// | a run of lists or rows | the same pairs in the other order |
 /// | a frame of a log or of the tables | another copy's frame with the same checksum |
-/// | the tables, otherwise | the logs, if none was ever deleted |
 /// | a log that only pins need, otherwise | nowhere: the pins up to its end are given up |
+///
+/// The tables cannot be made from the logs, even if all are kept. A household that saved tables
+/// listed ahead of its snapshot is in no log once that snapshot has been applied again.
 public final class Mender {
   /// A partition is sorted in about this many pieces at most.
   private static final int MOST_PIECES = 256;
@@ -127,11 +129,7 @@ public final class Mender {
   }
 
   private Index withoutNeedlessFiles(Index index) {
-    Index.SavedTables tables = index.tables();
-    Index next =
-        tables != null && damaged.contains(tables.file()) && index.trimmed() == 0
-            ? index.withoutTables()
-            : index;
+    Index next = index;
     for (Flushed flushed : index.history()) {
       boolean lost =
           damaged.contains(flushed.generation().log().file())

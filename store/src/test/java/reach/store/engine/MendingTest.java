@@ -106,9 +106,13 @@ class MendingTest {
   }
 
   @Test
-  void theTablesAreMadeAgainFromLogsThatAreAllKept() throws IOException {
-    Files.delete(inIndex(index -> Optional.ofNullable(index.tables())).orElseThrow().file().path());
-    assertThat(mend(List.of(), false)).isTrue();
+  void tablesAreMendedFromTheSameTablesAndNeverFromTheLogs() throws IOException {
+    Path file = inIndex(index -> Optional.ofNullable(index.tables())).orElseThrow().file().path();
+    Path twin = Files.createDirectory(other.resolve("twin"));
+    Files.copy(file, twin.resolve(file.getFileName()));
+    flip(file, 10);
+    assertThatThrownBy(() -> mend(List.of(), true)).hasMessageContaining("nothing else has");
+    assertThat(mend(List.of(twin), true)).isTrue();
     checkFrom(0);
   }
 
