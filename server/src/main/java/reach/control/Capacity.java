@@ -25,6 +25,9 @@ final class Capacity {
   /// Erasures and restores may take a node past its limit by one part in this many.
   private static final int OVERFULL_DIVISOR = 5;
 
+  /// And by the rows of a batch, which alone can take a small node that far.
+  private static final int OVERFULL_HOUSEHOLDS = 1_000_000;
+
   /// @param full why no pairs may be added; absent if they may
   /// @param overfull whether not even an erasure or a restore may bring more households
   /// @param mustWait whether the blocks that are not yet applied could overfill a node
@@ -82,7 +85,7 @@ final class Capacity {
       full = full == null ? whyFull(node, load) : full;
       if (limits.containsKey(node)) {
         long limit = limitOf(node);
-        overfull |= load.held - limit > limit / OVERFULL_DIVISOR;
+        overfull |= load.held - limit > limit / OVERFULL_DIVISOR + OVERFULL_HOUSEHOLDS;
         mustWait |= overfills(load.coming, load.held, limit);
         if (load.held >= limit / 100 * WARNING_PERCENT) {
           filling.add(node);

@@ -226,9 +226,9 @@ class CapacityTest {
 
   @Test
   void erasuresAndRestoresHaveAFifthMoreRoom() {
-    allAnswer(LIMIT, 960);
+    allAnswer(LIMIT, 500_960);
     assertThat(verdict().overfull()).isFalse();
-    allAnswer(LIMIT, 961);
+    allAnswer(LIMIT, 500_961);
     assertThat(verdict().overfull()).isTrue();
   }
 
