@@ -11,3 +11,5 @@
 **Cost.** Such files must be named in order.
 
 **Test.** `AmbiguousNamesTest`.
+
+**Failed try.** An independent test of the fix found that Python leaves a fraction of 0 out, so `10:30:05.500000.csv` went before `10:30:05.csv`. A time with no fraction is compared as if it had `.0`. `T930` is doubted as `T9` is.

@@ -58,6 +58,8 @@ do not bar each other (`sender`), or a load with eight lanes would send everythi
 **A deletion in a shared block.** An independent test of clients found that a held add and a later deletion could share a block. The catalog judged them in that order, and passed both. But a store
 applies a block's shared records first, so the add came last. A deletion has a block to itself. The other shared records are a load's end, which had one already, and its list of segments, whose order does not matter.
 
+**A revocation that finds nothing.** An independent test of the core saw in the code that a 404 barred nothing, so a held request could make the token after an operator had made sure that it was gone. A keyed 404 counts as a change of settings.
+
 **A key that is forgotten.** A late copy got 412, but a sender that was still there renewed it, and the change was made twice. `began` is the change's first attempt, and a repeat gets 410 if a key from since
 then is forgotten. A program that repeats a key in a new call, with a new `began`, is bound by the hour for which keys are kept.
 

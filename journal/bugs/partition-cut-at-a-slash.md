@@ -13,3 +13,5 @@
 **Cost.** Those who keep other subfolders below a partition need `--partition-subfolders`.
 
 **Tests.** `AmbiguousNamesTest`, and `ParquetTest.partitionThatFastparquetDidNotDeclareMayBePartOfAnId`.
+
+**Failed try.** An independent test of the fix found that `20011905` and `20270107/55/66` passed for dates. The month and the time of day must be possible.

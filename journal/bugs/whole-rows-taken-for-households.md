@@ -11,3 +11,5 @@
 **Cost.** IDs that mostly hold `;` need `--delimiter ,`.
 
 **Test.** `AmbiguousNamesTest`.
+
+**Failed try.** An independent test of the fix found that one empty date, or dates as plain numbers, let every `h1|…` pass. The rule now asks what is before the `|`: a provider is one of a few names, and households are many.

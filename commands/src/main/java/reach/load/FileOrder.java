@@ -21,12 +21,16 @@ final class FileOrder {
 
   private static final Pattern NUMBER = Pattern.compile("\\d+");
   private static final Pattern STAMP =
-      Pattern.compile("\\D*(19|20)\\d\\d[01]\\d[0-3]\\d(?!\\D+\\d\\D*$).*");
+      Pattern.compile("\\D*(19|20)\\d\\d[01]\\d[0-3]\\d(?!\\D+(\\d\\d)*\\d\\D*$).*");
 
   /// A number of seconds and its point, after which `5` is more than `25`. A date has no fraction.
   private static final Pattern BEFORE_FRACTION =
       Pattern.compile(
-          "(?!.*(?<!\\d)(19|20)\\d\\d[-_]?\\d\\d[-_]?\\d\\d.$).*(\\d{6}|\\d[:_.-]\\d\\d)[.,]");
+          "(?!.*(?<!\\d)(19|20)\\d\\d[-_.]?\\d\\d[-_.]?\\d\\d.$).*(\\d{6}|\\d[:_.-]\\d\\d)[.,]");
+
+  /// A time of day with no fraction, as Python writes one whose fraction is 0.
+  private static final Pattern WHOLE_SECOND =
+      Pattern.compile("(\\dT\\d\\d[_-]?\\d\\d[_-]?\\d\\d|\\d\\d:\\d\\d:\\d\\d)(?![.,]?\\d)");
 
   private static final Pattern COUNTER = Pattern.compile("\\D*(0|[1-9]\\d{0,4})\\P{Alnum}?");
   private static final int SORTED_DIGITS = 20;
@@ -42,8 +46,8 @@ final class FileOrder {
   }
 
   private static Named named(Path file) {
-    return new Named(
-        file, WORD.matcher(file.toString()).results().map(MatchResult::group).toList());
+    String path = WHOLE_SECOND.matcher(file.toString()).replaceAll("$0.0");
+    return new Named(file, WORD.matcher(path).results().map(MatchResult::group).toList());
   }
 
   /// @param files they agree in their first `depth` words. A path's last word is empty.

@@ -16,7 +16,8 @@ final class Partitions {
   /// Folders that divide a partition by day, or that Hive adds.
   private static final Pattern SUBDIVISION =
       Pattern.compile(
-          "((19|20)\\d\\d([-/]?)[01]\\d\\3[0-3]\\d([/T_-][0-9:Z/-]*)?|HIVE_UNION_SUBDIR_\\d+)?");
+          "((19|20)\\d\\d([-/]?)(0[1-9]|1[0-2])\\3[0-3]\\d([/T_-]([01]\\d|2[0-3])([:/-]?[0-5]\\d){0,2}Z?)?"
+              + "|HIVE_UNION_SUBDIR_\\d+)?");
 
   private final List<String> folders = new ArrayList<>();
 

@@ -153,9 +153,7 @@ record TextHeader(
         if (header.line > 0 && split.stream().allMatch(Search::hasOneCell)) {
           return written(delimiter).orElse(header);
         }
-        if (header.line == 0
-            || delimiter != '|'
-            || split.stream().allMatch(row -> DATE_OR_PHRASE.matcher(row.getField(1)).matches())) {
+        if (header.line == 0 || delimiter != '|' || !mayBeProvidersIds(split)) {
           sink.atLine(split.getFirst().getStartingLineNumber());
           throw new BadInput(
               ("%s has more columns than the first line; name them all in a header, or pass"
@@ -164,6 +162,14 @@ record TextHeader(
         }
       }
       return header;
+    }
+
+    /// In `auth0|17`, one of a few names comes first, and no date follows.
+    private static boolean mayBeProvidersIds(List<CsvRecord> split) {
+      long names = RowLikeness.cells(0, split).stream().distinct().count();
+      long dates =
+          RowLikeness.cells(1, split).stream().filter(DATE_OR_PHRASE.asMatchPredicate()).count();
+      return names <= Math.max(2, split.size() / 2) && dates * 2 <= split.size();
     }
 
     private static boolean hasOneCell(CsvRecord row) {

@@ -22,7 +22,16 @@ class AmbiguousNamesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"auto/1", "7101", "2027", "auto/day=1", "2027-01-07/auto"})
+  @ValueSource(
+      strings = {
+        "auto/1",
+        "7101",
+        "2027",
+        "auto/day=1",
+        "2027-01-07/auto",
+        "20011905",
+        "20270107/55/66"
+      })
   void foldersBelowAPartitionMayBeMoreOfItsValue(String below) throws IOException {
     write("segment=acme/" + below);
     assertThat(Loaded.files(folder).refusal()).contains("could be \"acme\" or \"acme/");
@@ -45,6 +54,8 @@ class AmbiguousNamesTest {
         "# exported 2027-01-07\nh1\nh2\n",
         "v2\nh1|a1\nh2|a2\n",
         "household\nh1;7\nh2;8\n",
+        "household\nh1|2027-01-07\nh2|\nh3|2027-01-07\n",
+        "household\nh1|1799353538\nh2|1799353538\nh3|1799353539\n",
         "household\nh1|2027-01-07\nh2|2027-01-07\n"
       })
   void aRowOrATitleIsNotTakenForAHousehold(String text) {
@@ -68,6 +79,7 @@ class AmbiguousNamesTest {
   @CsvSource({
     "c-1799353538.25.csv,c-1799353538.5.csv",
     "2027-01-07T10:30:05.25.csv,2027-01-07T10:30:05.5.csv",
+    "20270107T930.csv,20270107T1030.csv",
     "20270107T9.csv,20270107T10.csv"
   })
   void aFractionOrAnUnpaddedHourHasTwoOrders(Path first, Path second) {
@@ -78,6 +90,9 @@ class AmbiguousNamesTest {
   @CsvSource({
     "e.2027-01-07.9.csv,e.2027-01-07.10.csv",
     "20270107.9.csv,20270107.10.csv",
+    "2027.01.07.9.csv,2027.01.07.10.csv",
+    "2027-01-07T10:30:05.csv,2027-01-07T10:30:05.500000.csv",
+    "20270107T103005Z.csv,20270107T103005.500Z.csv",
     "v1.9.csv,v1.10.csv",
     "c-1799353538.250.csv,c-1799353538.500.csv"
   })

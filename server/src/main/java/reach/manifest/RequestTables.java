@@ -116,7 +116,10 @@ record RequestTables(
     require(KeyTable.REMEMBERED.contains(reason), "such a refusal is not remembered");
     Verdict earlier = keys.judge(key, 1, nowMillis);
     if (earlier.equals(Verdict.NEW)) {
-      fences.add(new ChangeRequest(key, null, List.of(), null, null));
+      // A revocation that finds no token is relied on as one that does.
+      List<ChangeRequest.Kind> kinds =
+          reason == Reason.NOT_FOUND ? List.of(ChangeRequest.Kind.SETS) : List.of();
+      fences.add(new ChangeRequest(key, null, kinds, null, null));
       keys.addRefusal(key, moment(snapshot, nowMillis), reason);
     }
     return earlier;

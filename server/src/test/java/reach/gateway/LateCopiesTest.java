@@ -228,6 +228,14 @@ class LateCopiesTest extends WithGateway {
   }
 
   @Test
+  void aRevocationThatFindsNoTokenBarsOneThatIsHeldUp() {
+    HttpRequest.Builder held = fenced(keyed("POST", "/v1/tokens", TOKEN));
+    problem(server.send(keyed("DELETE", "/v1/tokens/feed", "")), 404);
+
+    problem(sendChangingNothing(held), 412);
+  }
+
+  @Test
   void aRevokedTokenIsNotShownOrMadeAgain() {
     HttpRequest.Builder issue = keyed("POST", "/v1/tokens", TOKEN);
     json(server.send(issue), 201);
