@@ -12,6 +12,9 @@ public interface StateMachine {
   /// logging it. As with [#check], any thread may ask.
   boolean isRead(byte[] command);
 
+  /// Says which [Era] committed the commands that follow.
+  default void enter(long era) {}
+
   /// Applies one committed command. Reads no clock, disk or network. It stops the node if it cannot
   /// read the command, since a voter that skipped one would diverge from the others.
   byte[] apply(byte[] command);

@@ -40,7 +40,7 @@ final class BlockCopies {
       List<Member> best =
           choices.computeIfAbsent(holders, _ -> choose(observation, holders, gone, targets));
       if (!best.isEmpty()) {
-        added.add(new NewHolder(log.after() + 1 + i, best.get(i % best.size()).name()));
+        added.add(new NewHolder(log.snapshotAt(i), best.get(i % best.size()).name()));
       }
     }
     return added;

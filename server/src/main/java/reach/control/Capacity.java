@@ -167,11 +167,9 @@ final class Capacity {
 
   /// The most households that the blocks after a snapshot can bring one group.
   private static long mostAfter(long applied, Observation observation, long[] bytesAfter) {
-    long done = applied - observation.manifest().log().after();
+    int done = observation.manifest().log().countThrough(applied);
     int groups = observation.layout().view().placements().size();
-    return bytesAfter[Math.clamp(done, 0, bytesAfter.length - 1)]
-        / groups
-        / SLICE_BYTES_A_HOUSEHOLD;
+    return bytesAfter[done] / groups / SLICE_BYTES_A_HOUSEHOLD;
   }
 
   /// For each number of the log's first blocks, the bytes of the rest.

@@ -112,6 +112,7 @@ final class Reconciler {
                 unservable,
                 room));
 
+    recordLosses(observation);
     long covered = Truncation.coveredThrough(observation);
     if (covered > state.progress().truncated()) {
       commit(new Command.Truncate(state.progress().epoch(), covered));
@@ -130,6 +131,17 @@ final class Reconciler {
       LOG.info("Placed {}", moves);
     }
     return status;
+  }
+
+  /// A stray replica proves a loss, and an operator is about to move that proof away.
+  private void recordLosses(Observation observation) {
+    observation.layout().members().stream()
+        .flatMap(node -> observation.shard(node.name()).stream())
+        .flatMap(shard -> shard.strays().stream())
+        .map(stray -> stray.newest().era())
+        .filter(era -> !observation.layout().view().lostEras().contains(era))
+        .distinct()
+        .forEach(era -> commit(new Command.RecordLoss(era)));
   }
 
   /// This voter's state, once it is known to hold all that was committed before the round.

@@ -26,7 +26,7 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
   Optional<String> obstacle() {
     long slowest = observation.progress().snapshot();
     for (int group : observation.groups().toArray()) {
-      Optional<String> ahead = shownBefore ? Optional.empty() : replicaAhead(group);
+      Optional<String> ahead = replicaAhead(group);
       if (ahead.isPresent()) {
         return ahead;
       }
@@ -71,17 +71,24 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
     return observation.shard(node).filter(shard -> !shard.starting()).isPresent();
   }
 
-  /// Such a replica would take new batches for ones that it has applied. While batches are being
-  /// committed, a replica can be ahead of the observation's state for no worse reason than timing.
+  /// Such a replica is not used. But it may hold acknowledged batches, which only an operator may
+  /// give up.
   private Optional<String> replicaAhead(int group) {
-    long newest = observation.progress().snapshot();
-    return observation.layout().placement(group).keepers().stream()
-        .filter(node -> claim(node, group).filter(claim -> claim.applied() > newest).isPresent())
-        .findFirst()
-        .map(
-            node ->
-                "the replica of %s on %s is ahead of the catalog, which ends at snapshot %d.%s"
-                    .formatted(sharding.describe(group), node, newest, SEE));
+    for (String node : observation.layout().placement(group).keepers()) {
+      Optional<ShardReport.Stray> stray = observation.shard(node).flatMap(s -> s.stray(group));
+      if (stray.isPresent()) {
+        String advice =
+            observation.copies(group).isEmpty()
+                ? "Keep its data folder, which may hold the last copy of those shards."
+                : "To give that up, stop %s, move %s away and start it."
+                    .formatted(node, stray.get().folder());
+        return Optional.of(
+            "the replica of %s on %s is ahead of the catalog, which has lost its snapshot %d. %s%s"
+                .formatted(
+                    sharding.describe(group), node, stray.get().newest().snapshot(), advice, SEE));
+      }
+    }
+    return Optional.empty();
   }
 
   /// The newest snapshot from which some replica of the group can follow the log.
@@ -100,12 +107,11 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
   }
 
   private Optional<String> lostBlock(BlockPage needed) {
-    long snapshot = needed.after();
-    for (Block block : needed.blocks()) {
-      snapshot++;
-      long at = snapshot;
+    for (int i = 0; i < needed.blocks().size(); i++) {
+      Block block = needed.blocks().get(i);
+      long at = needed.snapshotAt(i);
       if (block.addsPairs() && block.holders().stream().noneMatch(node -> keeps(node, at))) {
-        return Optional.of(withoutBlock(snapshot, block));
+        return Optional.of(withoutBlock(at, block));
       }
     }
     return Optional.empty();

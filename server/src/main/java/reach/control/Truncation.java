@@ -45,11 +45,7 @@ final class Truncation {
         slowest = Math.min(slowest, applied.get((applied.size() - 1) / 2));
       }
     }
-    long backlog =
-        log.blocks().stream()
-            .skip(Math.max(0, slowest - log.after()))
-            .mapToLong(Block::bytes)
-            .sum();
+    long backlog = log.from(slowest).blocks().stream().mapToLong(Block::bytes).sum();
     return backlog > MAX_BACKLOG_BYTES_PER_GROUP * observation.groups().count();
   }
 }

@@ -13,6 +13,7 @@ import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.ManifestClient;
+import reach.manifest.Slot;
 import reach.runtime.Host;
 import reach.runtime.LongPoll;
 import reach.runtime.Timing;
@@ -37,6 +38,14 @@ public final class LogReader {
   /// @param limit the most bytes of slices to send
   record Request(int group, long after, long wanted, int skip, int limit) {}
 
+  /// Slices whose slots follow each other with no break, from `first` on.
+  public record Stretch(Slot first, List<byte[]> slices) {
+    /// The snapshot of the last slice, if there is one.
+    public long last() {
+      return first.snapshot() + slices.size() - 1;
+    }
+  }
+
   /// Where a group's reading stands.
   ///
   /// @param begun the start of the slice that follows `after`
@@ -59,7 +68,7 @@ public final class LogReader {
 
   /// A group's slices for the next snapshots after `after`: a few megabytes, as soon as there are
   /// any. It gives none after [LongPoll#HOLD], or if only a part of one has come.
-  public Slices read(int group, long after) {
+  public Stretch read(int group, long after) {
     Cursor last = cursors.getOrDefault(group, new Cursor(after, NOTHING, Integer.MAX_VALUE));
     byte[] begun = last.after == after ? last.begun : NOTHING;
     Deadline quick = host.scheduler().after(Timing.MAX_HEDGE_DELAY.dividedBy(2));
@@ -78,8 +87,9 @@ public final class LogReader {
     }
     boolean grows = reply.slices().isEmpty() || !quick.passed();
     int limit = grows ? (int) Math.min(Integer.MAX_VALUE, 2L * last.limit) : last.limit;
-    cursors.put(group, new Cursor(after + slices.size(), begun, limit));
-    return new Slices(slices);
+    var stretch = new Stretch(reply.first(), slices);
+    cursors.put(group, new Cursor(slices.isEmpty() ? after : stretch.last(), begun, limit));
+    return stretch;
   }
 
   private SliceReply poll(int group, long after, int skip, int limit) {

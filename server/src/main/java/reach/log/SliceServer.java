@@ -13,6 +13,7 @@ import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
+import reach.manifest.Slot;
 import reach.runtime.Host;
 import reach.runtime.Workers;
 
@@ -54,7 +55,7 @@ final class SliceServer {
     require(request.group() >= 0 && request.group() < bands.groups(), "no such group");
     return tail.hold(request.after(), request.wanted(), deadline)
         ? servers.call(() -> read(request, deadline), deadline)
-        : new SliceReply(List.of(), false);
+        : SliceReply.NONE;
   }
 
   private SliceReply read(LogReader.Request request, Deadline deadline) {
@@ -62,23 +63,27 @@ final class SliceServer {
     BlockPage page = tail.after(request.after());
     var slices = new ArrayList<byte[]>();
     try {
-      for (var slice : gather(span(page.blocks(), request.limit()), group)) {
+      for (var slice : gather(span(page, request.limit()), group)) {
         slices.add(host.scheduler().get(slice, deadline, "a block's holders"));
       }
     } catch (Refusal refusal) {
-      long failedAfter = request.after() + slices.size();
+      long failedAfter = slices.isEmpty() ? request.after() : page.snapshotAt(slices.size() - 1);
       fetchThreads.execute(() -> tail.recheck(failedAfter));
       if (slices.isEmpty()) {
         throw refusal;
       }
     }
-    return SliceReply.of(slices, request.skip(), request.limit());
+    return SliceReply.of(page.slots().getFirst(), slices, request.skip(), request.limit());
   }
 
-  private List<Block> span(List<Block> blocks, long limit) {
+  private List<Block> span(BlockPage page, long limit) {
+    List<Block> blocks = page.blocks();
+    List<Slot> slots = page.slots();
     long room = Math.min(MAX_SPAN_BYTES, Math.min(BAND_BYTES, limit) * bands.count());
     int count = 0;
-    while (count < blocks.size() && room > 0) {
+    while (count < blocks.size()
+        && room > 0
+        && (count == 0 || slots.get(count).equals(slots.get(count - 1).next()))) {
       room -= blocks.get(count++).bytes();
     }
     return blocks.subList(0, count);

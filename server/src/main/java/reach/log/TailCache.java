@@ -11,6 +11,7 @@ import reach.base.Refusal;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
 import reach.manifest.ManifestClient;
+import reach.manifest.Slot;
 import reach.runtime.LongPoll;
 import reach.runtime.Scheduler;
 import reach.runtime.Timing;
@@ -23,6 +24,7 @@ final class TailCache {
   private final Scheduler scheduler;
   private final ManifestClient manifest;
   private final List<Block> blocks = new ArrayList<>();
+  private final List<Slot> slots = new ArrayList<>();
   private final Watermark published = new Watermark(0);
   private long start;
   private long newest;
@@ -73,13 +75,20 @@ final class TailCache {
   }
 
   private synchronized void replace(BlockPage page) {
-    for (long at = Math.max(start, page.after()); at < Math.min(end(), page.last()); at++) {
-      blocks.set((int) (at - start), page.blocks().get((int) (at - page.after())));
+    for (int i = 0; i < page.blocks().size(); i++) {
+      int index = Slot.countThrough(slots, page.snapshotAt(i)) - 1;
+      if (index >= 0 && slots.get(index).equals(page.slots().get(i))) {
+        blocks.set(index, page.blocks().get(i));
+      }
     }
   }
 
   synchronized long end() {
-    return start + blocks.size();
+    return all().last();
+  }
+
+  private BlockPage all() {
+    return new BlockPage(start, newest, blocks, slots);
   }
 
   /// The cached blocks after a snapshot, or after the newest one that is too old to be cached.
@@ -91,9 +100,7 @@ final class TailCache {
     if (after < start || after > end()) {
       return new BlockPage(after, newest, List.of());
     }
-    int from = (int) (after - start);
-    int to = Math.min(blocks.size(), from + BlockPage.MAX_BLOCKS);
-    return new BlockPage(after, newest, List.copyOf(blocks.subList(from, to)));
+    return all().from(after, BlockPage.MAX_BLOCKS).copy();
   }
 
   /// Takes the next blocks. After a gap, it forgets the earlier ones.
@@ -106,17 +113,19 @@ final class TailCache {
     long endBefore = end();
     if (page.after() > end()) {
       blocks.clear();
+      slots.clear();
       start = page.after();
     }
     if (page.after() == end()) {
       blocks.addAll(page.blocks());
+      slots.addAll(page.slots());
     }
     newest = Math.max(newest, page.newest());
     // Dropping many at once keeps the list from being shifted for each block.
     int surplus = blocks.size() > MAX_CACHED ? blocks.size() - MAX_CACHED * 7 / 8 : 0;
+    start = surplus == 0 ? start : slots.get(surplus - 1).snapshot();
     blocks.subList(0, surplus).clear();
-    start += surplus;
-    // A block's snapshot is known only from its place in the list.
+    slots.subList(0, surplus).clear();
     invariant(end() == endBefore || end() == page.last(), "the cached blocks are misnumbered");
   }
 

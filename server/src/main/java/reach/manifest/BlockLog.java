@@ -7,7 +7,6 @@ import static reach.manifest.BlockId.COMMIT_WINDOW_MILLIS;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,27 +35,45 @@ final class BlockLog {
   /// Bounds the catalog's memory while a dead replica pins the log.
   static final int MAX_BLOCKS = 500_000;
 
-  /// Replicas cannot leap, so each number that is skipped is an empty snapshot for them to apply.
-  static final int SKIPPED_AFTER_LOSS = 100_000;
+  /// What a checkpoint says of the slots. The names are a stored format.
+  ///
+  /// @param era that of the truncation point
+  /// @param leapt see [#leapt]
+  record Numbering(long era, List<Slot.Break> breaks, long leapt) {
+    static final Numbering PLAIN = new Numbering(0, List.of(), 0);
+  }
 
   private record Committed(long snapshot, int checksum) {}
 
   private final List<Block> blocks = new ArrayList<>();
+  private final List<Slot> slots = new ArrayList<>();
   private final Set<BlockId> live = new HashSet<>();
 
   /// The snapshots of each log node's blocks, so that its audit need not read the whole log.
   private final Map<String, LongSet> held = new HashMap<>();
 
   private final TreeMap<BlockId, Committed> recentCommits = new TreeMap<>();
-  private long truncated;
+  private Slot truncated = new Slot(0, 0);
+  private long leapt;
   private long barredBeforeMillis;
 
   long truncated() {
-    return truncated;
+    return truncated.snapshot();
   }
 
   long snapshot() {
-    return truncated + blocks.size();
+    return slots.isEmpty() ? truncated() : slots.getLast().snapshot();
+  }
+
+  /// How far all leaps together have taken the numbers.
+  long leapt() {
+    return leapt;
+  }
+
+  /// Whether this log has a slot, at or after its truncation point.
+  boolean has(Slot slot) {
+    int count = Slot.countThrough(slots, slot.snapshot());
+    return slot.equals(count == 0 ? truncated : slots.get(count - 1));
   }
 
   /// The snapshot that a block already has, or [#REJECTED]. Empty if it may be committed now, and
@@ -85,9 +102,9 @@ final class BlockLog {
   }
 
   /// Appends a block that has no [#earlierFate].
-  long commit(Block block) {
+  long commit(Block block, long era) {
     invariant(!live.contains(block.id()), "a block would be committed twice");
-    append(block);
+    append(block, new Slot(snapshot() + 1, era));
     recentCommits.put(block.id(), new Committed(snapshot(), block.checksum()));
     return snapshot();
   }
@@ -97,22 +114,20 @@ final class BlockLog {
     recentCommits.put(block.id(), new Committed(REJECTED, block.checksum()));
   }
 
-  long appendEmpty() {
-    append(Block.EMPTY);
+  long appendEmpty(long era) {
+    append(Block.EMPTY, new Slot(snapshot() + 1, era));
     return snapshot();
   }
 
-  /// Uses up the numbers that lost commits may have had, unless that has only just been done.
-  void skipLost() {
-    if (blocks.size() < SKIPPED_AFTER_LOSS
-        || blocks.subList(blocks.size() - SKIPPED_AFTER_LOSS, blocks.size()).stream()
-            .anyMatch(Block::addsPairs)) {
-      blocks.addAll(Collections.nCopies(SKIPPED_AFTER_LOSS, Block.EMPTY));
-    }
+  /// Makes the empty snapshot on which a [Leap] lands.
+  void leapTo(Slot landing) {
+    leapt += landing.snapshot() - snapshot();
+    append(Block.EMPTY, landing);
   }
 
-  private void append(Block block) {
+  private void append(Block block, Slot slot) {
     blocks.add(block);
+    slots.add(slot);
     if (block.addsPairs()) {
       live.add(block.id());
     }
@@ -124,7 +139,7 @@ final class BlockLog {
   }
 
   private Block at(long snapshot) {
-    return blocks.get((int) (snapshot - truncated - 1));
+    return blocks.get(Slot.countThrough(slots, snapshot) - 1);
   }
 
   void advanceTime(long timeMillis) {
@@ -138,30 +153,33 @@ final class BlockLog {
 
   void truncate(long through) {
     require(through <= snapshot(), "cannot truncate past the newest snapshot");
+    int count = Slot.countThrough(slots, through);
     // Stopping exactly at an origin would make the log look whole; see Progress#logIsWhole.
-    if (through > truncated && !Restore.isOrigin(through)) {
-      for (long snapshot = truncated + 1; snapshot <= through; snapshot++) {
-        live.remove(at(snapshot).id());
-        for (String node : at(snapshot).holders()) {
-          heldBy(node).remove(snapshot);
+    if (count > 0 && !Restore.isOrigin(slots.get(count - 1).snapshot())) {
+      for (int i = 0; i < count; i++) {
+        live.remove(blocks.get(i).id());
+        for (String node : blocks.get(i).holders()) {
+          heldBy(node).remove(slots.get(i).snapshot());
         }
       }
-      blocks.subList(0, (int) (through - truncated)).clear();
-      truncated = through;
+      truncated = slots.get(count - 1);
+      blocks.subList(0, count).clear();
+      slots.subList(0, count).clear();
     }
   }
 
   /// Drops every block, and goes on from the origin of a [Restore].
   void restartAt(long origin) {
     blocks.clear();
+    slots.clear();
     live.clear();
     held.clear();
-    truncated = origin;
+    truncated = new Slot(origin, 0);
   }
 
   void addHolder(long snapshot, String node) {
-    if (snapshot > truncated && snapshot <= snapshot()) {
-      int index = (int) (snapshot - truncated - 1);
+    int index = Slot.countThrough(slots, snapshot) - 1;
+    if (index >= 0 && slots.get(index).snapshot() == snapshot) {
       blocks.set(index, blocks.get(index).withHolder(node));
       heldBy(node).add(snapshot);
     }
@@ -187,13 +205,15 @@ final class BlockLog {
   }
 
   BlockPage page(long after, int limit) {
-    long start = Math.clamp(after, truncated, snapshot());
-    int from = (int) (start - truncated);
-    int count = Math.min(limit, blocks.size() - from);
-    return new BlockPage(start, snapshot(), List.copyOf(blocks.subList(from, from + count)));
+    return new BlockPage(truncated(), snapshot(), blocks, slots).from(after, limit).copy();
   }
 
-  /// Returns what writes the log as it is now, whatever changes meanwhile.
+  Numbering numbering() {
+    return new Numbering(truncated.era(), Slot.breaks(truncated, slots), leapt);
+  }
+
+  /// Returns what writes the log as it is now, but for its [#numbering], whatever changes
+  /// meanwhile.
   Consumer<WireWriter> capture() {
     var copy = new BlockLog();
     copy.truncated = truncated;
@@ -204,7 +224,7 @@ final class BlockLog {
   }
 
   private void write(WireWriter out) {
-    out.writeLong(truncated);
+    out.writeLong(truncated());
     out.writeLong(barredBeforeMillis);
     Block.writeAll(blocks, out);
     out.writeVarint(recentCommits.size());
@@ -216,11 +236,16 @@ final class BlockLog {
         });
   }
 
-  static BlockLog read(WireReader in) {
+  static BlockLog read(WireReader in, Numbering numbering) {
     var log = new BlockLog();
-    log.truncated = in.readLong();
+    log.truncated = new Slot(in.readLong(), numbering.era());
+    log.leapt = numbering.leapt();
     log.barredBeforeMillis = in.readLong();
-    Block.readAll(in).forEach(log::append);
+    List<Block> blocks = Block.readAll(in);
+    List<Slot> slots = Slot.following(log.truncated, blocks.size(), numbering.breaks());
+    for (int i = 0; i < blocks.size(); i++) {
+      log.append(blocks.get(i), slots.get(i));
+    }
     for (int left = in.readCount(28); left > 0; left--) {
       log.recentCommits.put(BlockId.read(in), new Committed(in.readLong(), in.readInt()));
     }

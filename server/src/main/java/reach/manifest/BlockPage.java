@@ -1,14 +1,16 @@
 package reach.manifest;
 
 import java.util.List;
+import java.util.stream.Stream;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
-/// Consecutive committed blocks.
+/// Committed blocks that follow each other.
 ///
 /// @param after the snapshot before the first block; later than asked for if the log is truncated
 /// @param newest the newest snapshot that the sender knew
-public record BlockPage(long after, long newest, List<Block> blocks) {
+/// @param slots one for each block
+public record BlockPage(long after, long newest, List<Block> blocks, List<Slot> slots) {
   /// The call that a log node makes to the catalog's leader for the blocks after a snapshot.
   public static final String METHOD = "manifest.page";
 
@@ -23,7 +25,7 @@ public record BlockPage(long after, long newest, List<Block> blocks) {
 
   public static final int MAX_BLOCKS = 2_048;
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /// Asks for the blocks after a snapshot.
   public record Request(long after) {}
@@ -33,14 +35,40 @@ public record BlockPage(long after, long newest, List<Block> blocks) {
   /// @param wanted the newest snapshot that the caller knows to exist
   public record Poll(long after, long wanted) {}
 
+  /// With no leap, and no era.
+  public BlockPage(long after, long newest, List<Block> blocks) {
+    this(after, newest, blocks, Slot.following(new Slot(after, 0), blocks.size(), List.of()));
+  }
+
   public long last() {
-    return after + blocks.size();
+    return slots.isEmpty() ? after : slots.getLast().snapshot();
+  }
+
+  public long snapshotAt(int index) {
+    return slots.get(index).snapshot();
+  }
+
+  /// How many of its blocks are at or before a snapshot.
+  public int countThrough(long snapshot) {
+    return Slot.countThrough(slots, snapshot);
   }
 
   /// The part of this page that follows a snapshot.
   public BlockPage from(long snapshot) {
+    return from(snapshot, Integer.MAX_VALUE);
+  }
+
+  /// The same, up to a number of blocks. It shares this page's lists.
+  public BlockPage from(long snapshot, int limit) {
     long start = Math.clamp(snapshot, after, last());
-    return new BlockPage(start, newest, blocks.subList((int) (start - after), blocks.size()));
+    int first = countThrough(start);
+    int end = first + Math.min(limit, blocks.size() - first);
+    return new BlockPage(start, newest, blocks.subList(first, end), slots.subList(first, end));
+  }
+
+  /// The same page, with lists that never change.
+  public BlockPage copy() {
+    return new BlockPage(after, newest, List.copyOf(blocks), List.copyOf(slots));
   }
 
   public byte[] toBytes() {
@@ -49,12 +77,26 @@ public record BlockPage(long after, long newest, List<Block> blocks) {
     out.writeLong(after);
     out.writeLong(newest);
     Block.writeAll(blocks, out);
+    List<Slot.Break> breaks = Slot.breaks(new Slot(after, 0), slots);
+    out.writeVarint(breaks.size());
+    for (Slot.Break each : breaks) {
+      out.writeVarint(each.index());
+      each.slot().write(out);
+    }
     return out.toBytes();
   }
 
   public static BlockPage fromBytes(byte[] message) {
     var in = new WireReader(message);
     in.expectVersion("a page of the log", VERSION);
-    return new BlockPage(in.readLong(), in.readLong(), Block.readAll(in));
+    long after = in.readLong();
+    long newest = in.readLong();
+    List<Block> blocks = Block.readAll(in);
+    List<Slot.Break> breaks =
+        Stream.generate(() -> new Slot.Break((int) in.readVarint(), Slot.read(in)))
+            .limit(in.readCount(3))
+            .toList();
+    return new BlockPage(
+        after, newest, blocks, Slot.following(new Slot(after, 0), blocks.size(), breaks));
   }
 }

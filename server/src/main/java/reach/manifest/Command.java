@@ -14,6 +14,10 @@ public sealed interface Command {
   /// Changes nothing, so its outcome is a linearizable read. Its number is the fences' mark.
   record Read() implements Command {}
 
+  /// Changes nothing. The outcome's number is 1 if the log has the slot, and 0 if it never had it
+  /// or is truncated past it.
+  record FindSlot(Slot slot) implements Command {}
+
   /// Numbers a block as the next snapshot, unless one of its requests is a replay or is refused, or
   /// one of its holders is draining. Then the whole block is rejected for good, and the outcome has
   /// a verdict for each request. Sent only once every holder has synced the block.
@@ -119,7 +123,8 @@ public sealed interface Command {
     }
   }
 
-  /// Ends the present history at the newest snapshot, and begins this one. A repeat does nothing.
+  /// Ends the present history at the newest snapshot, and begins this one with a [Leap]. A repeat
+  /// does nothing.
   record Fork(String history) implements Command {}
 
   /// Begins to fill an empty cluster from a backup, or drops an unfinished restore of another
@@ -137,8 +142,8 @@ public sealed interface Command {
   /// Opens a restored cluster to requests. No earlier snapshot can be pinned, as each lacks pairs.
   record FinishRestore(long origin) implements Command {}
 
-  /// Records that the catalog has gone on without some commits of an era, within one history. A
-  /// repeat does nothing.
+  /// Records that the catalog has gone on without some commits of an era, within one history, and
+  /// makes a [Leap]. A repeat does nothing.
   record RecordLoss(long era) implements Command {}
 
   /// A group's next placement.

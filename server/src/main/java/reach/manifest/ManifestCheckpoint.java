@@ -1,6 +1,7 @@
 package reach.manifest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -33,7 +34,9 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
       TreeMap<String, Long> boots,
       @JsonInclude(JsonInclude.Include.NON_EMPTY)
           @Nullable TreeMap<String, Command.BootRequest> grantedBoots,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable History history) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable History history,
+      @JsonInclude(JsonInclude.Include.NON_NULL) BlockLog.@Nullable Numbering numbering,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long unusedThrough) {}
 
   /// Returns what encodes the log and the tables as they are now, whatever changes meanwhile.
   Supplier<byte[]> capture() {
@@ -63,9 +66,11 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
       throw new Refusal(Reason.DAMAGED, "the manifest's checkpoint fails its checksum");
     }
     var body = new WireReader(bytes);
+    Fields fields = Json.read(body.readBytes(), Fields.class);
     return new ManifestCheckpoint(
-        Json.read(body.readBytes(), Fields.class),
-        BlockLog.read(body),
+        fields,
+        BlockLog.read(
+            body, Objects.requireNonNullElse(fields.numbering(), BlockLog.Numbering.PLAIN)),
         version == VERSION_WITHOUT_REQUESTS
             ? new RequestTables()
             : RequestTables.read(body, version > VERSION_WITHOUT_FENCES));

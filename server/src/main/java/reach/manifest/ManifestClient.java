@@ -110,7 +110,11 @@ public final class ManifestClient implements ManifestReader {
 
   private Head readHead() {
     Outcome outcome = read();
-    return new Head(outcome.progress().snapshot(), outcome.progress().horizon(), outcome.specs());
+    return new Head(
+        outcome.progress().snapshot(),
+        outcome.progress().horizon(),
+        outcome.specs(),
+        outcome.unusedThrough());
   }
 
   private Outcome read() {

@@ -50,6 +50,10 @@ public final class ManifestMachine implements StateMachine {
   private TreeMap<String, Long> boots = new TreeMap<>();
   private TreeMap<String, Command.BootRequest> grantedBoots = new TreeMap<>();
   private long epoch;
+  private long unusedThrough;
+
+  /// That of the command in hand.
+  private long era;
 
   private volatile @Nullable History history;
 
@@ -71,7 +75,14 @@ public final class ManifestMachine implements StateMachine {
   @Override
   public boolean isRead(byte[] command) {
     Envelope envelope = decode(command);
-    return envelope.command() instanceof Command.Read && envelope.request() == null;
+    return (envelope.command() instanceof Command.Read
+            || envelope.command() instanceof Command.FindSlot)
+        && envelope.request() == null;
+  }
+
+  @Override
+  public synchronized void enter(long committing) {
+    era = committing;
   }
 
   @Override
@@ -135,6 +146,7 @@ public final class ManifestMachine implements StateMachine {
             result.load(),
             progress(),
             timeline.specs(),
+            unusedThrough,
             newer));
   }
 
@@ -163,6 +175,9 @@ public final class ManifestMachine implements StateMachine {
       case Command.Read() -> {
         return Result.of(requests.fences().mark());
       }
+      case Command.FindSlot(Slot slot) -> {
+        return Result.of(log.has(slot) ? 1 : 0);
+      }
       case Command.Refuse(IdempotencyKey key, Reason reason) -> {
         Verdict earlier = requests.refuse(key, reason, log.snapshot(), timeline.timeMillis());
         return new Result(0, List.of(earlier), null);
@@ -173,7 +188,7 @@ public final class ManifestMachine implements StateMachine {
         boolean misplaced =
             (strict && block.holders().stream().anyMatch(layout::isDraining))
                 || (writtenOn != null && layout.view().hasEndedADrainSince(writtenOn));
-        return commit(block, asked == null ? List.of() : asked, misplaced);
+        return commit(block, asked == null ? List.of() : asked, misplaced, strict);
       }
       case Command.Judge(ChangeRequest request) -> {
         return judge(request);
@@ -231,7 +246,7 @@ public final class ManifestMachine implements StateMachine {
           change(ViewChanges.addToken(layout.view(), decidedOn, token));
       case Command.RevokeToken(Token token) ->
           change(ViewChanges.revokeToken(layout.view(), token));
-      case Command.BeginRestore begin -> beginRestore(begin);
+      case Command.BeginRestore begin -> beginRestore(begin, strict);
       case Command.AdvanceRestore(long origin, int group) ->
           change(layout.view().withRestore(restoreAt(origin).withLoaded(group)));
       case Command.FinishRestore(long origin) -> {
@@ -245,17 +260,10 @@ public final class ManifestMachine implements StateMachine {
           barEarlierFences(strict);
         }
       }
-      case Command.RecordLoss(long era) ->
-          renaming(strict, () -> change(ViewChanges.recordLoss(layout.view(), era)));
-      case Command.Fork(String id) -> {
-        boolean news = renaming(strict, () -> history = found(id, null).fork(id, log.snapshot()));
-        // This ends every pin, also those that name no cluster. Only a fork may skip, since nodes
-        // check their replicas against it; otherwise one that is ahead would seem to be behind.
-        if (news && strict && log.snapshot() > 0) {
-          log.skipLost();
-          timeline = timeline.from(log.snapshot(), newestSpec());
-        }
-      }
+      case Command.RecordLoss(long lost) ->
+          recordLoss(strict, () -> change(ViewChanges.recordLoss(layout.view(), lost)));
+      case Command.Fork(String id) ->
+          recordLoss(strict, () -> history = found(id, null).fork(id, log.snapshot()));
     }
     return Result.NONE;
   }
@@ -271,7 +279,7 @@ public final class ManifestMachine implements StateMachine {
   }
 
   /// A repeat of a rejected commit judges its requests afresh, so their verdicts need not be kept.
-  private Result commit(Block block, List<ChangeRequest> asked, boolean misplaced) {
+  private Result commit(Block block, List<ChangeRequest> asked, boolean misplaced, boolean strict) {
     long now = timeline.timeMillis();
     require(block.id().bornMillis() <= now, "a block from the future");
     OptionalLong earlier = log.earlierFate(block);
@@ -284,7 +292,8 @@ public final class ManifestMachine implements StateMachine {
       log.reject(block);
       return new Result(BlockLog.REJECTED, verdicts, null);
     }
-    long snapshot = log.commit(block);
+    leapIfFirst(strict);
+    long snapshot = log.commit(block, strict ? era : 0);
     asked.forEach(request -> requests.add(request, snapshot, now));
     return Result.of(snapshot);
   }
@@ -319,11 +328,12 @@ public final class ManifestMachine implements StateMachine {
     if (number != timeline.specs().getLast().number() + 1) {
       throw new Refusal(Reason.STALE, "another rollout took spec number " + number);
     }
+    leapIfFirst(strict);
     timeline = timeline.with(new ActiveSpec(number, log.snapshot() + 1, spec), strict);
-    return log.appendEmpty();
+    return log.appendEmpty(strict ? era : 0);
   }
 
-  private void beginRestore(Command.BeginRestore begin) {
+  private void beginRestore(Command.BeginRestore begin, boolean strict) {
     Restore known = layout.view().restore();
     boolean underWay = known != null && !known.whole();
     if (known != null
@@ -332,7 +342,7 @@ public final class ManifestMachine implements StateMachine {
       return;
     }
     // Each spec after the first made one snapshot. Any snapshot beyond those came from a change.
-    if (!underWay && log.snapshot() >= newestSpec().number()) {
+    if (!underWay && log.snapshot() - log.leapt() >= newestSpec().number()) {
       throw new Refusal(
           Reason.CONFLICT, "the cluster is not empty; a backup is restored into a new one");
     }
@@ -344,17 +354,36 @@ public final class ManifestMachine implements StateMachine {
     log.restartAt(origin);
     timeline = timeline.from(origin, new ActiveSpec(begin.specNumber(), origin, begin.spec()));
     change(layout.view().withRestore(restore));
+    leap(strict);
   }
 
-  /// Records a loss, and says whether that is news.
-  private boolean renaming(boolean strict, Runnable record) {
+  /// A loss that is news renames the cluster, and ends every pin, also those that name no cluster.
+  private void recordLoss(boolean strict, Runnable record) {
     Optional<String> before = clusterName();
     record.run();
     if (clusterName().equals(before)) {
-      return false;
+      return;
     }
     barEarlierFences(strict);
-    return true;
+    if (strict && log.snapshot() > 0) {
+      leap(true);
+      timeline = timeline.from(log.snapshot(), newestSpec());
+    }
+  }
+
+  /// An empty cluster stays at snapshot 0, which is the same in all.
+  private void leapIfFirst(boolean strict) {
+    if (log.snapshot() == 0) {
+      leap(strict);
+      unusedThrough = Math.max(0, log.snapshot() - Leap.RUN_UP);
+    }
+  }
+
+  private void leap(boolean strict) {
+    if (strict) {
+      clusterName()
+          .ifPresent(name -> log.leapTo(new Slot(Leap.from(log.snapshot(), name, era), era)));
+    }
   }
 
   private void barEarlierFences(boolean strict) {
@@ -440,6 +469,7 @@ public final class ManifestMachine implements StateMachine {
 
   @Override
   public synchronized Supplier<byte[]> capture() {
+    BlockLog.Numbering numbering = log.numbering();
     var fields =
         new ManifestCheckpoint.Fields(
             layout.view(),
@@ -447,7 +477,9 @@ public final class ManifestMachine implements StateMachine {
             epoch,
             new TreeMap<>(boots),
             new TreeMap<>(grantedBoots),
-            history);
+            history,
+            numbering.equals(BlockLog.Numbering.PLAIN) ? null : numbering,
+            unusedThrough == 0 ? null : unusedThrough);
     return new ManifestCheckpoint(fields, log, requests).capture();
   }
 
@@ -462,6 +494,7 @@ public final class ManifestMachine implements StateMachine {
     boots = saved.fields().boots();
     grantedBoots = Objects.requireNonNullElseGet(saved.fields().grantedBoots(), TreeMap::new);
     history = saved.fields().history();
+    unusedThrough = Objects.requireNonNullElse(saved.fields().unusedThrough(), 0L);
     checkInvariants();
   }
 }

@@ -26,7 +26,13 @@ public interface ManifestReader {
   ///
   /// @param horizon the oldest snapshot that may still be pinned
   /// @param specs every spec that governs a snapshot from `horizon` on, oldest first
-  record Head(long snapshot, long horizon, List<ActiveSpec> specs) {
+  /// @param unusedThrough the numbers from 1 to this one are those that the cluster's first [Leap]
+  ///   passed over. Another cluster may have used them.
+  record Head(long snapshot, long horizon, List<ActiveSpec> specs, long unusedThrough) {
+    public Head(long snapshot, long horizon, List<ActiveSpec> specs) {
+      this(snapshot, horizon, specs, 0);
+    }
+
     public ActiveSpec specAt(long at) {
       return specs.reversed().stream()
           .filter(s -> s.sinceSnapshot() <= at)

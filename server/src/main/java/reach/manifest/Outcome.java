@@ -11,6 +11,7 @@ import reach.manifest.ManifestReader.ActiveSpec;
 /// @param number the snapshot of a commit or a spec, or a boot's number; 0 for a rejected block
 /// @param verdicts for each request of a block that was rejected, or of a [Command.Judge]
 /// @param load what a [Command.Judge] found in its load
+/// @param unusedThrough see [ManifestReader.Head]
 /// @param view present when the sender's is older
 public record Outcome(
     @Nullable Reason refused,
@@ -20,4 +21,5 @@ public record Outcome(
     @Nullable LoadContents load,
     Progress progress,
     List<ActiveSpec> specs,
+    long unusedThrough,
     @Nullable View view) {}

@@ -11,7 +11,7 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Role;
-import reach.log.Slices;
+import reach.log.LogReader;
 import reach.manifest.Layout;
 import reach.manifest.Progress;
 import reach.runtime.LongPoll;
@@ -130,7 +130,7 @@ final class Replica {
       caughtUpUntil = scheduler.after(LongPoll.HOLD.plus(FAR_BEHIND));
     }
     Deadline nextPoll = scheduler.after(spacing());
-    Slices next = node.log().read(group, applied);
+    LogReader.Stretch next = node.log().read(group, applied);
     if (!next.slices().isEmpty()) {
       store.run(open -> apply(open, next));
     }
@@ -148,11 +148,11 @@ final class Replica {
         .dividedBy(Math.max(1, layout.ring(Role.SHARD).size()));
   }
 
-  private void apply(Store open, Slices next) {
-    long expected = applied + next.slices().size();
+  private void apply(Store open, LogReader.Stretch next) {
     try {
-      node.lanes().apply(() -> open.apply(next.slices()));
-      invariant(open.applied() == expected, "a replica has skipped or repeated a snapshot");
+      node.lanes()
+          .apply(() -> open.apply(next.first().snapshot(), next.first().era(), next.slices()));
+      invariant(open.applied() == next.last(), "a replica has skipped or repeated a snapshot");
     } finally {
       applied = open.applied();
       advanced.fire();

@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,17 +26,22 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.manifest.BootNumber;
+import reach.manifest.Command;
 import reach.manifest.Layout;
 import reach.manifest.ManifestClient;
+import reach.manifest.Outcome;
 import reach.manifest.Progress;
+import reach.manifest.Slot;
 import reach.runtime.Host;
 import reach.runtime.Timing;
+import reach.store.Store;
 
 /// Keeps a node's replicas in step with the placement. One thread calls [#step].
 ///
 /// | a group that is | and whose replica is | then |
 /// |---|---|---|
 /// | placed here | on disk | it is opened, and follows the log |
+/// | placed here | at a snapshot that the catalog's log lacks | it is *stray*: kept, and not used |
 /// | placed here | in 0.3.0's format | it is converted, and then opened |
 /// | placed here | damaged, or behind the truncated log | it is retired, and its claims are voided |
 /// | placed here | back after its folder was away | it is opened again |
@@ -69,6 +76,8 @@ final class ReplicaManager {
 
   /// The groups whose last rebuild found too little room for a copy.
   private final Set<Integer> withoutRoom = new ConcurrentSkipListSet<>();
+
+  private final Map<Integer, ShardReport.Stray> strays = new ConcurrentSkipListMap<>();
 
   private Set<Integer> placed = Set.of();
   private long placedVersion = -1;
@@ -116,6 +125,10 @@ final class ReplicaManager {
     return Stream.concat(withoutRoom.stream(), conversions.state().stuck().stream()).toList();
   }
 
+  List<ShardReport.Stray> strays() {
+    return List.copyOf(strays.values());
+  }
+
   Conversions.State converting() {
     return conversions.state();
   }
@@ -154,11 +167,14 @@ final class ReplicaManager {
     }
     // A folder that is away, as on a volume that is not mounted, is worth opening if it returns.
     unusableFolders.retainAll(present.keySet());
+    strays.keySet().retainAll(present.keySet());
     var spare = new ArrayList<Integer>();
+    boolean untried = false;
     for (var folder : present.entrySet()) {
       int group = folder.getKey();
       if (isPlacedHere(group) && !unusableFolders.contains(group) && !isHeld(group)) {
         open(group, folder.getValue());
+        untried |= !isHeld(group) && !unusableFolders.contains(group);
       } else if (!isPlacedHere(group) && deletable.contains(group)) {
         spare.add(group);
       }
@@ -169,7 +185,7 @@ final class ReplicaManager {
       discard(spare);
       nextDiscard = host.scheduler().after(Duration.ZERO);
     }
-    starting = false;
+    starting &= untried;
     if (convert()) {
       return Duration.ZERO;
     }
@@ -254,7 +270,9 @@ final class ReplicaManager {
   }
 
   private boolean isHeld(int group) {
-    return replicas.findEvenRetired(group).isPresent() || conversions.has(group);
+    return replicas.findEvenRetired(group).isPresent()
+        || conversions.has(group)
+        || strays.containsKey(group);
   }
 
   private boolean isPlacedHere(int group) {
@@ -281,10 +299,14 @@ final class ReplicaManager {
       String identity = ReplicaFolders.identity(host.config().clusterId(), group);
       var conversion = opener.conversion(folder, identity);
       if (conversion.isPresent()) {
-        conversions.add(group, conversion.get(), conversionRank(group));
+        if (fitsTheLog(group, folder, new Slot(conversion.get().snapshot(), 0))) {
+          conversions.add(group, conversion.get(), conversionRank(group));
+        }
         return;
       }
-      replicas.add(group, Replica.start(node, group, opener.open(folder, identity)));
+      if (!startIfItFits(group, folder, opener.open(folder, identity))) {
+        return;
+      }
     } catch (IOException | RuntimeException unusable) {
       if (unusable instanceof Refusal refusal && refusal.reason() == Reason.MISMATCH) {
         // The checksum is sound, so this is another build's format and not damage.
@@ -299,6 +321,46 @@ final class ReplicaManager {
     }
     unusableFolders.remove(group);
     folders.delete(group, Optional.of(folder));
+  }
+
+  private boolean startIfItFits(int group, Path folder, Store store) {
+    boolean fits = false;
+    try {
+      fits = fitsTheLog(group, folder, new Slot(store.newestBegun(), store.era()));
+    } finally {
+      if (fits) {
+        replicas.add(group, Replica.start(node, group, store));
+      } else {
+        store.close();
+      }
+    }
+    return fits;
+  }
+
+  /// Whether the catalog says that all that a replica holds is its own log's. That stays true,
+  /// since the answer raises the node's commit mark, and the node follows no catalog that lacks
+  /// that. With no answer, the next step opens the folder again.
+  private boolean fitsTheLog(int group, Path folder, Slot newest) {
+    Outcome found;
+    try {
+      found =
+          manifest.submit(
+              new Command.FindSlot(newest), host.scheduler().after(Timing.LONG_TIMEOUT));
+    } catch (Refusal _) {
+      return false;
+    }
+    long truncated = found.progress().truncated();
+    if (newest.snapshot() < truncated) {
+      throw new Refusal(
+          Reason.STALE,
+          "it has snapshot %d, and the log begins after %d"
+              .formatted(newest.snapshot(), truncated));
+    }
+    if (found.number() == 0) {
+      LOG.error("{} holds snapshot {}, which the catalog has lost", folder, newest.snapshot());
+      strays.put(group, new ShardReport.Stray(group, newest, folder.toString()));
+    }
+    return found.number() > 0;
   }
 
   /// Closes some groups' replicas and voids what they have claimed. That voids the node's other
@@ -331,6 +393,7 @@ final class ReplicaManager {
       if (!isPlacedHere(group)) {
         folders.delete(group, Optional.empty());
         unusableFolders.remove(group);
+        strays.remove(group);
         LOG.info("Deleted the spare replica of {}", describe(group));
       }
     }
@@ -360,7 +423,9 @@ final class ReplicaManager {
       return;
     }
     withoutRoom.remove(group);
-    open(group, folders.install(group));
+    Path rebuilt = folders.install(group);
+    unusableFolders.remove(group);
+    open(group, rebuilt);
   }
 
   private String describe(int group) {

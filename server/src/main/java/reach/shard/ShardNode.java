@@ -217,7 +217,8 @@ public final class ShardNode implements AutoCloseable {
         manager.spareBytes(),
         converting.description().orElse(null),
         starting,
-        HeldHouseholds.of(host, replicas));
+        HeldHouseholds.of(host, replicas),
+        manager.strays());
   }
 
   /// No shard file on this node holds a pair that was erased at or before this snapshot.

@@ -3,6 +3,7 @@ package reach.shard;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import reach.manifest.Slot;
 
 /// What a shard node tells the controller.
 ///
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /// @param converting how far it has come in converting replicas from 0.3.0, while it does
 /// @param starting whether it has yet to open some of the replicas on its disk
 /// @param households those in its heap
+/// @param strays the replicas that it keeps, and does not use
 public record ShardReport(
     List<Claim> replicas,
     List<Integer> folders,
@@ -22,7 +24,34 @@ public record ShardReport(
     long spareBytes,
     @Nullable String converting,
     boolean starting,
-    HeldHouseholds households) {
+    HeldHouseholds households,
+    List<Stray> strays) {
+
+  /// Of a node with no strays.
+  public ShardReport(
+      List<Claim> replicas,
+      List<Integer> folders,
+      List<Integer> withoutRoom,
+      boolean diskFailing,
+      long spareBytes,
+      @Nullable String converting,
+      boolean starting,
+      HeldHouseholds households) {
+    this(
+        replicas,
+        folders,
+        withoutRoom,
+        diskFailing,
+        spareBytes,
+        converting,
+        starting,
+        households,
+        List.of());
+  }
+
+  public Optional<Stray> stray(int group) {
+    return strays.stream().filter(stray -> stray.group() == group).findAny();
+  }
 
   public Optional<Claim> claim(int group) {
     return replicas.stream().filter(claim -> claim.group() == group).findAny();
@@ -32,6 +61,9 @@ public record ShardReport(
   public long bytes() {
     return replicas.stream().mapToLong(Claim::bytes).sum();
   }
+
+  /// A replica whose newest snapshot is not in the catalog's log.
+  public record Stray(int group, Slot newest, String folder) {}
 
   /// One replica's position and size.
   ///

@@ -3,8 +3,12 @@ package reach.shard;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.manifest.Leap;
 import reach.question.Step;
 import reach.runtime.Watermark;
+import reach.store.Store;
 import reach.stream.LocalReplicas;
 
 /// Gives the stream the steps of this node's replicas.
@@ -13,10 +17,15 @@ import reach.stream.LocalReplicas;
 record StreamedReplicas(Replicas replicas, Watermark newest) implements LocalReplicas {
   @Override
   public List<Step> steps(int group, long after, int maxBytes) throws IOException {
-    return replicas
-        .require(group)
-        .store()
-        .use(store -> store.applied() > after ? store.steps(after, maxBytes) : List.of());
+    return replicas.require(group).store().use(store -> steps(store, after, maxBytes));
+  }
+
+  private static List<Step> steps(Store store, long after, int maxBytes) {
+    long behind = store.applied() - after;
+    if (behind >= Leap.SHORTEST) {
+      throw new Refusal(Reason.SNAPSHOT_EXPIRED, "the log has leapt since snapshot " + after);
+    }
+    return behind > 0 ? store.steps(after, maxBytes) : List.of();
   }
 
   @Override

@@ -137,6 +137,9 @@ public final class Solver implements Queries, AutoCloseable {
     ManifestReader.Head first = manifest.head(deadline);
     stages.ended("snapshot");
     check(when, first);
+    if (queue == scheduler.plans) {
+      refuseIfUnused(when.snapshot(), first);
+    }
     Long pinned = when.snapshot();
     ManifestReader.Head head = awaitSizes(first, pinned, deadline);
     stages.ended("sizes");
@@ -224,6 +227,18 @@ public final class Solver implements Queries, AutoCloseable {
     }
     if (pinned != null) {
       checkSolver(pinned, head.specAt(pinned).spec());
+    }
+  }
+
+  /// Such a number may be an earlier cluster's, whose plan an empty one must not stand in for. A
+  /// count needs no such check: it is refused since its segments have no pair yet, which is what a
+  /// client that searches for a change's first snapshot must be told.
+  private static void refuseIfUnused(@Nullable Long pinned, ManifestReader.Head head) {
+    if (pinned != null && pinned > 0 && pinned <= head.unusedThrough()) {
+      throw new Refusal(
+          Reason.SNAPSHOT_EXPIRED,
+          "this cluster never had snapshot %d; it may be of one that has since been rebuilt"
+              .formatted(pinned));
     }
   }
 

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.cluster.NodeConfig;
 import reach.log.LogNode;
 import reach.manifest.Block;
@@ -18,6 +17,7 @@ import reach.manifest.Configs;
 import reach.manifest.Layout;
 import reach.manifest.ManifestMachine;
 import reach.manifest.Progress;
+import reach.manifest.Slot;
 import reach.shard.ShardReport;
 
 /// One group on n0, n1 and n2, and a log from snapshot 11 to 20 whose blocks n0 should keep.
@@ -63,22 +63,33 @@ class ServabilityTest {
   }
 
   @Test
-  void aReplicaThatIsAheadOfARestartedCatalogStopsBatches() {
+  void aReplicaThatIsAheadOfTheCatalogStopsBatchesHoweverLateItOpens() {
     answer("n0", 20, 0);
-    answer("n1", 21, 0);
+    assertThat(obstacle(false)).isEmpty();
+    var stray = new ShardReport.Stray(0, new Slot(15, 7), "shards/0-1");
+    var shard =
+        new ShardReport(
+            List.of(),
+            List.of(0),
+            List.of(),
+            false,
+            0,
+            null,
+            false,
+            CapacityTest.ROOMY,
+            List.of(stray));
+    answers.put("n1", new Heartbeat.Report(BOOT, true, null, shard, Purging.Marks.UNKNOWN, "1"));
     assertThat(obstacle(false).orElseThrow()).contains("on n1 is ahead of the catalog");
-    assertThat(obstacle(true)).isEmpty();
+    assertThat(obstacle(true).orElseThrow()).contains("stop n1, move shards/0-1 away");
+
+    answers.remove("n0");
+    assertThat(obstacle(true).orElseThrow()).contains("Keep its data folder");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a replica is compared with the catalog only until batches have once been servable",
-      withExceptions = AssertionError.class)
-  void aReplicaThatOpensLateAndFarAheadOfTheCatalogStopsBatches() {
-    answer("n0", 20, 0);
-    assertThat(obstacle(false)).isEmpty();
-    answer("n1", 2_000, 0);
-    assertThat(obstacle(true)).isPresent();
+  void aReplicaThatIsOnlyNewerThanTheObservationStopsNothing() {
+    answer("n0", 21, 0);
+    assertThat(obstacle(true)).isEmpty();
   }
 
   private void answer(String node, long applied, int missingBlocks) {

@@ -9,6 +9,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
+import reach.manifest.Slot;
 
 class SliceReplyTest {
   @Property(tries = 300, seed = "1")
@@ -19,9 +20,12 @@ class SliceReplyTest {
     var begun = new ByteArrayOutputStream();
     while (received.size() < slices.size()) {
       List<byte[]> left = slices.subList(received.size(), slices.size());
-      SliceReply reply = SliceReply.fromBytes(SliceReply.of(left, begun.size(), limit).toBytes());
+      var first = new Slot(received.size() + 1, 7);
+      SliceReply reply =
+          SliceReply.fromBytes(SliceReply.of(first, left, begun.size(), limit).toBytes());
       assertThat(reply.slices().stream().mapToInt(part -> part.length).sum()).isBetween(0, limit);
       assertThat(reply.slices()).isNotEmpty();
+      assertThat(reply.first()).isEqualTo(first);
       for (byte[] part : reply.slices()) {
         begun.writeBytes(part);
         if (!reply.cut()) {

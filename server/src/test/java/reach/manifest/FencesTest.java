@@ -248,7 +248,7 @@ class FencesTest {
     long seen = mark();
     long view = machine.layout().view().version();
     var begin = new Command.BeginRestore(view, "a", 5, 1, SketchSpec.DEFAULT);
-    apply(new Command.FinishRestore(apply(begin).progress().snapshot()));
+    apply(new Command.FinishRestore(apply(begin).progress().truncated()));
     assertBarredForGood(seen);
   }
 

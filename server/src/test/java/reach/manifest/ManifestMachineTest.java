@@ -245,16 +245,16 @@ class ManifestMachineTest {
   void aHistoryIsFoundedOnceAndRemembersWhereItForked() {
     apply(new Command.Found("a"));
     apply(new Command.Found("b"));
-    apply(commit(1, 11));
+    long inA = apply(commit(1, 11)).number();
     apply(new Command.Fork("c"));
-    apply(commit(2, 22));
+    long inC = apply(commit(2, 22)).number();
     apply(new Command.Fork("d"));
     apply(new Command.Fork("c"));
     var restored = fresh();
     restored.restore(machine.save());
-    var second = new History.Ancestor("c", 2 + BlockLog.SKIPPED_AFTER_LOSS);
+    var second = new History.Ancestor("c", inC);
     assertThat(restored.history())
-        .contains(new History("d", List.of(new History.Ancestor("a", 1), second)));
+        .contains(new History("d", List.of(new History.Ancestor("a", inA), second)));
     restored.restore(fresh().save());
     assertThat(restored.history()).isEmpty();
   }

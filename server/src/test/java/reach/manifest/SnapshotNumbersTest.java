@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.runtime.Versioned;
 import reach.sketch.SketchSpec;
 
@@ -17,9 +16,6 @@ class SnapshotNumbersTest {
   private long nonce;
 
   @Test
-  @ExpectedToFail(
-      value = "a cluster that is rebuilt gives its first batch the number that the old one did",
-      withExceptions = AssertionError.class)
   void aRebuiltClusterUsesOtherNumbers() {
     assertThat(commit(founded("rebuilt"))).isNotEqualTo(commit(founded("first")));
   }
@@ -49,37 +45,79 @@ class SnapshotNumbersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a loss that is accepted by emptying the node that proved it skips no numbers",
-      withExceptions = AssertionError.class)
   void soAreThoseOfALossThatIsOnlyRecorded() {
     expectSkipAfter(new Command.RecordLoss(5));
   }
 
   @Test
-  void aRecordedLossDoesNotCarryTheCatalogPastAReplicaThatIsAhead() {
+  void anEmptyClusterIsAtZeroAndItsFirstChangeTellsWhichNumbersItNeverHad() {
     ManifestMachine machine = founded("first");
-    long kept = commit(machine);
-    assertThat(apply(machine, new Command.RecordLoss(5)).progress().snapshot()).isEqualTo(kept);
+    assertThat(apply(machine, new Command.Read()).progress().snapshot()).isZero();
+    long first = commit(machine);
+
+    Outcome read = apply(machine, new Command.Read());
+    assertThat(read.progress().horizon()).isZero();
+    assertThat(read.unusedThrough()).isEqualTo(first - 1 - Leap.RUN_UP).isGreaterThan(1 << 30);
+  }
+
+  @Test
+  void restoresOfOneBackupAtOneOriginUseOtherNumbers() {
+    var numbers = new HashSet<Long>();
+    for (int cluster = 0; cluster < 1_000; cluster++) {
+      numbers.add(restore(founded("cluster " + cluster), 815) >> 16);
+    }
+    assertThat(numbers).hasSize(1_000);
+  }
+
+  @Test
+  void aClusterThatHasOnlyRolledOutASpecCanBeRestoredInto() {
+    ManifestMachine machine = founded("first");
+    long rolledOut = apply(machine, new Command.ActivateSpec(2, SPEC)).number();
+    assertThat(restore(machine, 815)).isGreaterThan(rolledOut);
+  }
+
+  @Test
+  void aSlotOfALostLineIsNeverFoundHoweverFarTheLogGoesOn() {
+    ManifestMachine machine = founded("first");
+    machine.enter(7);
+    var kept = new Slot(commit(machine), 7);
+    byte[] old = machine.save();
+    var lost = new Slot(commit(machine), 7);
+    assertThat(has(machine, lost)).isTrue();
+
+    machine.restore(old);
+    machine.enter(9);
+    assertThat(has(machine, lost)).isFalse();
+    assertThat(commit(machine)).isEqualTo(lost.snapshot());
+    assertThat(has(machine, lost)).isFalse();
+    apply(machine, new Command.RecordLoss(7));
+    apply(machine, new Command.Truncate(0, kept.snapshot()));
+
+    assertThat(has(machine, lost)).isFalse();
+    assertThat(has(machine, new Slot(lost.snapshot() + 1, 9))).isFalse();
+    assertThat(has(machine, kept)).isTrue();
+    assertThat(has(machine, new Slot(lost.snapshot(), 9))).isTrue();
+    BlockPage page = machine.page(kept.snapshot());
+    assertThat(BlockPage.fromBytes(page.toBytes())).isEqualTo(page);
+    assertThat(page.last()).isEqualTo(machine.progress().snapshot());
+  }
+
+  private static boolean has(ManifestMachine machine, Slot slot) {
+    return apply(machine, new Command.FindSlot(slot)).number() == 1;
   }
 
   private void expectSkipAfter(Command loss) {
     ManifestMachine machine = founded("first");
     long kept = commit(machine);
     apply(machine, loss);
-    apply(machine, new Command.RecordLoss(6));
     long next = commit(machine);
 
-    assertThat(next).isEqualTo(kept + BlockLog.SKIPPED_AFTER_LOSS + 1);
+    assertThat(next).isGreaterThan(kept + Leap.SHORTEST);
     assertThat(apply(machine, loss).progress().snapshot()).isEqualTo(next);
     assertThat(machine.progress().horizon()).isEqualTo(next - 1);
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "after a loss of over 100,000 snapshots, the numbers of the later ones are used again",
-      withExceptions = AssertionError.class)
   void noNumberIsUsedAgainHoweverManySnapshotsWereLost() {
     ManifestMachine machine = founded("first");
     long lastLost = commit(machine) + 200_000;
@@ -92,10 +130,12 @@ class SnapshotNumbersTest {
   @Test
   void theCommandsOfEarlierReleasesReplayToTheNumbersThatTheyGave() {
     ManifestMachine machine = founded("first");
+    machine.enter(7);
     for (Command command : List.of(block(), new Command.Fork("next"), block())) {
       machine.apply(Versioned.write(new Envelope(0, command, null, null)));
     }
     assertThat(machine.progress().snapshot()).isEqualTo(2);
+    assertThat(has(machine, new Slot(2, 0))).isTrue();
   }
 
   private static ManifestMachine founded(String history) {

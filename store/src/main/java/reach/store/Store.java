@@ -1,5 +1,7 @@
 package reach.store;
 
+import static reach.base.Checks.invariant;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,6 +27,25 @@ public interface Store extends AutoCloseable {
   /// More changes than memory should hold, in one snapshot or in many, are flushed as they are
   /// applied. If that fails with an [java.io.UncheckedIOException], go on from [#applied].
   void apply(List<byte[]> slices);
+
+  /// The same, for slices that the catalog committed in one era, and numbered from `first` on. Any
+  /// numbers that this passes over read as the snapshot before them.
+  default void apply(long first, long era, List<byte[]> slices) {
+    invariant(first == applied() + 1 && era == 0, "this kind of store knows no leaps or eras");
+    apply(slices);
+  }
+
+  /// The newest snapshot of which it holds anything: [#applied], or the next if that has been
+  /// begun.
+  default long newestBegun() {
+    return applied();
+  }
+
+  /// The era that [#newestBegun] was applied with, or 0. It is stored with that snapshot, so any
+  /// copy of the files that opens has the right one.
+  default long era() {
+    return 0;
+  }
 
   /// Whether so much awaits [#flush] or [#compact] that the caller should hold back [#apply].
   boolean congested();

@@ -66,6 +66,7 @@ class HistoryIT extends WithCluster {
   void acceptingALossStrandsOnlyTheReplicasThatAreAhead() throws Exception {
     up("--nodes", 3, "--port", TestPorts.reserve()).succeeded();
     ingestOnce("kept");
+    long kept = snapshot();
     awaitStored();
     down();
     backUp("old", 0);
@@ -83,14 +84,17 @@ class HistoryIT extends WithCluster {
     for (int node = 0; node < 3; node++) {
       acceptLoss(node);
     }
-    assertThat(up().err()).contains("goes on from snapshot 1. Restart");
+    assertThat(up().err()).contains("goes on from snapshot " + kept + ". Restart");
     awaitRefusal(0, "Restart n0");
     awaitCause(2, "Restart n2");
     await().atMost(WAIT).until(this::forksAreSettled);
 
     down();
     assertThat(up().exit()).isEqualTo(1);
-    awaitCause(2, "n2 holds snapshot 2, but the catalog lost everything after snapshot 1");
+    awaitCause(
+        2,
+        "n2 holds snapshot %d, but the catalog lost everything after snapshot %d"
+            .formatted(kept + 1, kept));
     awaitCause(2, "Other nodes hold every shard. To give up its replicas");
     assertThat(replicas(2)).isEqualTo(ahead);
 

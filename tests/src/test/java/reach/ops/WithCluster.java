@@ -127,6 +127,12 @@ abstract class WithCluster {
     }
   }
 
+  long snapshot() throws IOException {
+    try (ReachClient client = client()) {
+      return client.snapshot();
+    }
+  }
+
   long count(String... segments) throws IOException {
     try (ReachClient client = client()) {
       return client

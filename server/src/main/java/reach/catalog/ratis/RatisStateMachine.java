@@ -152,6 +152,7 @@ final class RatisStateMachine extends BaseStateMachine {
     lineage = lineage.extendedTo(new LogPosition(logged.getTerm(), logged.getIndex()));
     try {
       Entry entry = decode(logged);
+      machine.enter(lineage.head().era());
       byte[] result = apply(entry);
       bytesSinceCapture += entry.payload().length;
       updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());

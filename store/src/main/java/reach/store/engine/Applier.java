@@ -49,6 +49,9 @@ final class Applier {
   /// How many of the next snapshot's changes are applied.
   private int reached;
 
+  /// That of the snapshots in hand.
+  private long era;
+
   Applier(Folder folder, Views views, Tables tables, Flusher flusher) {
     this.folder = folder;
     this.views = views;
@@ -57,8 +60,15 @@ final class Applier {
     work = new Workspace(tables);
   }
 
-  void apply(List<byte[]> slices) {
+  void apply(long first, long committedIn, List<byte[]> slices) {
     long start = views.memory().snapshot();
+    invariant(first > start, "a snapshot would be applied twice");
+    era = committedIn;
+    if (first > start + 1) {
+      invariant(!views.memory().isUnfinished(), "the rest of a snapshot would be passed over");
+      // Readers walk through a generation's numbers, so none may span a leap.
+      endGeneration(false);
+    }
     for (int from = 0, to = 0; from < slices.size(); from = to) {
       for (long bytes = 0; to < slices.size() && bytes < PREFETCH_BYTES; to++) {
         bytes += slices.get(to).length;
@@ -76,7 +86,7 @@ final class Applier {
         if (views.memory().snapshot() > start) {
           makeRoom();
         }
-        long snapshot = views.memory().snapshot() + 1;
+        long snapshot = Math.max(first, views.memory().snapshot() + 1);
         advance(snapshot, false, draft -> applyAll(snapshot, changes, draft));
       }
     }
@@ -160,7 +170,8 @@ final class Applier {
     return next.with(next.totals(), Recent.since(snapshot), next.update());
   }
 
-  private void publish(Memory next, boolean endsGeneration) {
+  private void publish(Memory applied, boolean endsGeneration) {
+    Memory next = applied.with(applied.totals().in(era), applied.recent(), applied.update());
     Memtable active = next.active();
     boolean ends = active != null && (endsGeneration || active.isFull(folder.limits()));
     views.publish(ends ? next.freeze(tablesAreDue(next)) : next);
@@ -235,9 +246,13 @@ final class Applier {
 
   /// Ends the active generation, so that the next flush writes it as runs and saves the tables.
   void endGeneration() {
+    endGeneration(true);
+  }
+
+  private void endGeneration(boolean saveTables) {
     lock.lock();
     try {
-      views.publish(views.memory().freeze(true));
+      views.publish(views.memory().freeze(saveTables));
     } finally {
       lock.unlock();
     }

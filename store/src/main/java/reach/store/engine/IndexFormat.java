@@ -29,6 +29,7 @@ import reach.wire.WireWriter;
 ///     the history: each one's generation, gained, runs of lists, runs of rows
 ///     the active generation, if any
 ///     each tree's kind, load, and partitions: first record, runs
+///     the totals' era, unless it is 0; releases before 0.6.0 wrote none
 ///     CRC32C of all that
 ///
 /// A generation is its number, its log's salt and length, and its first and last snapshots.
@@ -89,6 +90,9 @@ final class IndexFormat {
                 write(partition.runs(), places, out);
               }
             });
+    if (totals.era() != 0) {
+      out.writeVarint(totals.era());
+    }
     return Checksum.seal(out.toBytes());
   }
 
@@ -129,7 +133,8 @@ final class IndexFormat {
             in.readVarint(),
             (int) in.readVarint(),
             in.readVarint(),
-            in.readVarint());
+            in.readVarint(),
+            0);
     long trimmed = in.readVarint();
     long cleanThrough = in.readVarint();
     long flushedGeneration = in.readVarint();
@@ -149,15 +154,16 @@ final class IndexFormat {
               readGeneration(in, folder), in.readVarint(), readRuns(in, runs), readRuns(in, runs)));
     }
     Generation active = in.readBoolean() ? readGeneration(in, folder) : null;
+    SortedMap<TreeName, Tree> trees = readTrees(in, runs);
     return new Index(
-        totals,
+        in.hasMore() ? totals.in(in.readVarint()) : totals,
         trimmed,
         cleanThrough,
         flushedGeneration,
         tables,
         history,
         active,
-        readTrees(in, runs));
+        trees);
   }
 
   private static Run.Summary readRun(WireReader in) {

@@ -112,11 +112,27 @@ public final class LsmStore implements Store {
   }
 
   @Override
+  public long newestBegun() {
+    Memory memory = views.memory();
+    return memory.snapshot() + (memory.isUnfinished() ? 1 : 0);
+  }
+
+  @Override
+  public long era() {
+    return views.memory().totals().era();
+  }
+
+  @Override
   public void apply(List<byte[]> slices) {
+    apply(applied() + 1, era(), slices);
+  }
+
+  @Override
+  public void apply(long first, long era, List<byte[]> slices) {
     boolean _ =
         guarded(
             () -> {
-              applier.apply(slices);
+              applier.apply(first, era, slices);
               return true;
             });
   }

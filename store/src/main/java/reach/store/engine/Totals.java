@@ -7,16 +7,27 @@ package reach.store.engine;
 /// @param erased how many households have been erased
 /// @param lastErasure the snapshot that erased the latest of them, or 0
 /// @param imported the snapshot at which pairs were imported, or 0. No earlier one can be read.
+/// @param era see [reach.store.Store#era]
 record Totals(
-    long snapshot, long population, long pairs, int erased, long lastErasure, long imported) {
-  static final Totals EMPTY = new Totals(0, 0, 0, 0, 0, 0);
+    long snapshot,
+    long population,
+    long pairs,
+    int erased,
+    long lastErasure,
+    long imported,
+    long era) {
+  static final Totals EMPTY = new Totals(0, 0, 0, 0, 0, 0, 0);
 
   Totals at(long later) {
-    return new Totals(later, population, pairs, erased, lastErasure, imported);
+    return new Totals(later, population, pairs, erased, lastErasure, imported, era);
   }
 
   Totals importedAt(long later) {
-    return new Totals(later, population, pairs, erased, lastErasure, later);
+    return new Totals(later, population, pairs, erased, lastErasure, later, era);
+  }
+
+  Totals in(long newEra) {
+    return new Totals(snapshot, population, pairs, erased, lastErasure, imported, newEra);
   }
 
   Totals plus(long gained, long addedPairs, int newlyErased) {
@@ -26,6 +37,7 @@ record Totals(
         pairs + addedPairs,
         erased + newlyErased,
         newlyErased > 0 ? snapshot : lastErasure,
-        imported);
+        imported,
+        era);
   }
 }
