@@ -48,7 +48,7 @@ record ControlRoutes(Backend backend) {
 
   Reply snapshot(Exchange exchange) {
     return Reply.ok(
-        Map.of("snapshot", exchange.solve(When.NOW, backend.manifest()::head).snapshot()));
+        Map.of("snapshot", exchange.solve(When.NOW, backend.manifest()::markedSnapshot)));
   }
 
   Reply fence(Exchange exchange) {

@@ -99,7 +99,7 @@ final class Ingest {
       Deadline deadline = exchange.deadline();
       saved =
           rows.get() == 0 && sliced.request.key() == null && sliced.request.effect() == null
-              ? new Saved(backend.manifest().head(deadline).snapshot(), false)
+              ? new Saved(backend.manifest().markedSnapshot(deadline), false)
               : idempotency.append(sliced.parts, sliced.request, deadline);
     } catch (Refusal refusal) {
       // A fault of the body itself is found in every copy.

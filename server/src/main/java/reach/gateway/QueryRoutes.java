@@ -2,8 +2,12 @@ package reach.gateway;
 
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
+import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
+import reach.api.SegmentList;
 import reach.api.When;
 import reach.base.Deadline;
 import reach.solver.Queries;
@@ -17,7 +21,11 @@ record QueryRoutes(Queries queries, ClusterName cluster) {
         exchange.parseLists(json -> Questions.plan(json, exchange.reservation()::growTo));
     exchange.reservation().growTo((long) request.k() * BYTES_PER_PICK);
     return Reply.ok(
-        solve(exchange, request.when(), deadline -> queries.plan(request, deadline))
+        solve(
+                exchange,
+                request.when(),
+                deadline -> queries.plan(request, deadline),
+                PlanAnswer::snapshot)
             .withCluster(cluster.get()));
   }
 
@@ -25,24 +33,34 @@ record QueryRoutes(Queries queries, ClusterName cluster) {
     ReachRequest request =
         exchange.parseLists(json -> Questions.reach(json, exchange.reservation()::growTo));
     return Reply.ok(
-        solve(exchange, request.when(), deadline -> queries.reach(request, deadline))
+        solve(
+                exchange,
+                request.when(),
+                deadline -> queries.reach(request, deadline),
+                ReachAnswer::snapshot)
             .withCluster(cluster.get()));
   }
 
-  private <A> A solve(Exchange exchange, When when, Function<Deadline, A> query) {
+  private <A> A solve(
+      Exchange exchange, When when, Function<Deadline, A> query, ToLongFunction<A> snapshotOf) {
     return exchange.solve(
         when,
         deadline -> {
           cluster.check(when, deadline);
-          return query.apply(deadline);
+          A answer = query.apply(deadline);
+          cluster.manifest().markAnswered(snapshotOf.applyAsLong(answer), deadline);
+          return answer;
         });
   }
 
   Reply search(Exchange exchange) {
     Search search = Search.parse(Objects.requireNonNullElse(exchange.context().queryString(), ""));
     return Reply.ok(
-        exchange
-            .solve(When.NOW, deadline -> queries.search(search.prefix(), search.limit(), deadline))
+        solve(
+                exchange,
+                When.NOW,
+                deadline -> queries.search(search.prefix(), search.limit(), deadline),
+                SegmentList::snapshot)
             .withCluster(cluster.get()));
   }
 }

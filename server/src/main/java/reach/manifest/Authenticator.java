@@ -1,11 +1,43 @@
 package reach.manifest;
 
+import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import reach.base.Deadline;
+import reach.base.Refusal;
 import reach.rpc.Refusals;
+import reach.runtime.Loop;
+import reach.runtime.Timing;
+import reach.runtime.Versioned;
 
 /// Finds the token that has a secret, among those of the catalog.
 public record Authenticator(ManifestClient manifest) {
+  /// Answered by every node with the newest version of the layout that it knows of.
+  private static final String VIEW_VERSION = "manifest.view-version";
+
+  /// Keeps a node's [TokenTrust], and tells others of changes that they missed. Call it once.
+  public Loop watch(Loop loop) {
+    manifest
+        .transport()
+        .serve(VIEW_VERSION, (_, _) -> Versioned.write(manifest.newestViewVersion()));
+    loop.start(this::keepTrust);
+    return loop;
+  }
+
+  private Duration keepTrust() {
+    Deadline deadline = manifest.scheduler().after(Timing.QUICK_TIMEOUT);
+    if (!manifest.tokenTrust().holds()) {
+      if (manifest.hearsLeader()) {
+        var _ = manifest.catalogAnswers(deadline);
+      }
+    } else if (manifest.leaderSilence().compareTo(manifest.longestSilence().dividedBy(4)) > 0
+        && mostHaveStopped(manifest.pingVoters(deadline))) {
+      manifest.tokenTrust().prolong();
+    }
+    return Timing.UPKEEP_PERIOD;
+  }
+
   /// The token with this secret. A new token works at once, and a revoked one for a second more.
   public Optional<Token> authenticate(String secret, Deadline deadline) {
     if (manifest.tokensAreOld() || lastKnownToken(secret).isEmpty()) {
@@ -18,20 +50,47 @@ public record Authenticator(ManifestClient manifest) {
   /// down.
   ///
   /// The tokens that this node last heard of are accepted while most voters are known to have
-  /// stopped, since nothing can be revoked then. Voters that are slow or out of reach may be
-  /// revoking.
+  /// stopped, since nothing can be revoked then, unless it may have missed a revocation before.
+  /// Voters that are slow or out of reach may be revoking.
   public Optional<Token> authenticateMonitor(String secret, Deadline deadline) {
     Optional<Token> known = lastKnownToken(secret);
     if (known.isPresent()
         && manifest.tokensAreOld()
         && !(manifest.hearsLeader() && manifest.catalogAnswers(deadline))) {
-      long stopped =
-          manifest.pingVoters(deadline).values().stream().filter(Refusals::provesStopped).count();
-      if (stopped > manifest.voterCount() / 2 && !manifest.layoutIsOld()) {
+      Map<String, Refusal> silent = manifest.pingVoters(deadline);
+      if (mostHaveStopped(silent)
+          && manifest.tokenTrust().holds()
+          && !manifest.layoutIsOld()
+          && !anotherKnowsMore(silent.keySet(), deadline)) {
         return lastKnownToken(secret);
       }
     }
     return authenticate(secret, deadline);
+  }
+
+  private boolean mostHaveStopped(Map<String, Refusal> silent) {
+    return silent.values().stream().filter(Refusals::provesStopped).count()
+        > manifest.voterCount() / 2;
+  }
+
+  /// The trust leaves a few seconds open, of which the voters that still run may know.
+  private boolean anotherKnowsMore(Set<String> silent, Deadline deadline) {
+    Deadline quick = deadline.atMost(Timing.QUICK_TIMEOUT);
+    var replies =
+        manifest.voters().stream()
+            .filter(voter -> !silent.contains(voter.name()))
+            .map(voter -> manifest.transport().call(voter.rpc(), VIEW_VERSION, new byte[0], quick))
+            .toList();
+    long newest = 0;
+    for (var reply : replies) {
+      try {
+        byte[] version = manifest.scheduler().get(reply, quick, "a voter");
+        newest = Math.max(newest, Versioned.read(version, Long.class));
+      } catch (Refusal _) {
+        // One that has only just started follows no catalog yet, and knows nothing.
+      }
+    }
+    return newest > manifest.layout().view().version();
   }
 
   private Optional<Token> lastKnownToken(String secret) {

@@ -13,4 +13,7 @@ public interface CommitMarker {
   ///
   /// @param candidates in order of preference
   void write(List<Member> candidates, int copies, Deadline deadline);
+
+  /// Returns once this node's own disk has such a mark.
+  default void writeOwn(Deadline deadline) {}
 }

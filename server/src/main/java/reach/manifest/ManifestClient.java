@@ -57,6 +57,8 @@ public final class ManifestClient implements ManifestReader {
   private final Coalescer<Command.Waiter, Queued> waiters;
   private final Member self;
   private final CommitMarker marker;
+  private final AnswerMarks answerMarks;
+  private final TokenTrust tokenTrust;
   private final Watermark newest = new Watermark(0);
   private volatile Layout layout;
   private volatile Progress progress = Progress.START;
@@ -83,6 +85,8 @@ public final class ManifestClient implements ManifestReader {
     tokensExpiry = bulletinExpiry;
     contactExpiry = scheduler.after(Timing.BRIEF_TIMEOUT);
     leaderHeardNanos = scheduler.clock().nanos();
+    answerMarks = new AnswerMarks(scheduler, this::writeMark, marker::writeOwn);
+    tokenTrust = new TokenTrust(scheduler, this::longestSilence);
     head = Coalescer.sharing(scheduler, "the catalog", this::readHead);
     fenceMark = Coalescer.sharing(scheduler, "the catalog", () -> read().number());
     waiters = new Coalescer<>(scheduler, "the catalog", QUEUE_SPACING, this::queue);
@@ -119,7 +123,9 @@ public final class ManifestClient implements ManifestReader {
 
   private Outcome read() {
     Deadline expiry = scheduler.after(TOKENS_TRUSTED);
-    Outcome outcome = submit(new Command.Read(), scheduler.after(Timing.ATTEMPT_TIMEOUT));
+    Outcome outcome =
+        tokenTrust.renewBy(
+            () -> submit(new Command.Read(), scheduler.after(Timing.ATTEMPT_TIMEOUT)));
     tokensExpiry = expiry;
     return outcome;
   }
@@ -143,6 +149,15 @@ public final class ManifestClient implements ManifestReader {
   /// Whether the tokens of the layout may be over a second old.
   boolean tokensAreOld() {
     return tokensExpiry.passed();
+  }
+
+  TokenTrust tokenTrust() {
+    return tokenTrust;
+  }
+
+  /// The newest version of the layout that this node has, or has been told of.
+  long newestViewVersion() {
+    return Math.max(layout.view().version(), bulletin.viewVersion());
   }
 
   boolean catalogAnswers(Deadline deadline) {
@@ -277,6 +292,18 @@ public final class ManifestClient implements ManifestReader {
     }
   }
 
+  /// Call this before an answer names a snapshot; see [AnswerMarks].
+  public void markAnswered(long snapshot, Deadline deadline) {
+    answerMarks.await(snapshot, deadline);
+  }
+
+  /// As [#head], for a snapshot that a client is to be told.
+  public long markedSnapshot(Deadline deadline) {
+    long snapshot = head(deadline).snapshot();
+    markAnswered(snapshot, deadline);
+    return snapshot;
+  }
+
   /// Voters come last, since a backup of their machines takes the mark back too.
   private void writeMark(Deadline deadline) {
     Layout known = layout;
@@ -308,6 +335,7 @@ public final class ManifestClient implements ManifestReader {
     }
     learn(news.progress(), Optional.empty());
     bulletin = news;
+    tokenTrust.prolong();
     bulletinExpiry = scheduler.after(Timing.MAX_HEARTBEAT_GAP);
   }
 
@@ -330,8 +358,12 @@ public final class ManifestClient implements ManifestReader {
 
   /// False once the leader has been silent for longer than an election or a slow round explains.
   public boolean hearsLeader() {
-    long extraMillis = (long) SILENCE_MILLIS_PER_NODE * layout.members().size();
-    return leaderSilence().compareTo(Timing.MAX_HEARTBEAT_GAP.plusMillis(extraMillis)) < 0;
+    return leaderSilence().compareTo(longestSilence()) < 0;
+  }
+
+  Duration longestSilence() {
+    return Timing.MAX_HEARTBEAT_GAP.plusMillis(
+        (long) SILENCE_MILLIS_PER_NODE * layout.members().size());
   }
 
   /// Why a batch must not be acknowledged now, as the leader last said.
@@ -455,6 +487,14 @@ public final class ManifestClient implements ManifestReader {
 
   int voterCount() {
     return voters.size();
+  }
+
+  Transport transport() {
+    return transport;
+  }
+
+  List<Member> voters() {
+    return voters;
   }
 
   <T> T retrying(Deadline deadline, Reason passing, Supplier<T> attempt) {

@@ -44,6 +44,7 @@ import reach.deputy.DeputyCatalog;
 import reach.gateway.Backend;
 import reach.gateway.Gateway;
 import reach.log.BlockWriter;
+import reach.manifest.Authenticator;
 import reach.manifest.ManifestClient;
 import reach.manifest.ManifestMachine;
 import reach.names.Dictionary;
@@ -122,6 +123,7 @@ public final class Node implements AutoCloseable {
     }
 
     tracker.serveMarks(manifest);
+    own(new Authenticator(manifest).watch(new Loop(host.scheduler(), "token-watch")));
     BooleanSupplier voterReady =
         config.self().has(Role.CATALOG) ? startVoter(unfenced, tracker, manifest) : () -> true;
     var blocks = new BlockWriter(host, manifest);

@@ -14,7 +14,7 @@ import reach.base.Refusal;
 /// Carries a [Refusal] across the network, and out of a future.
 public final class Refusals {
   /// Ends the detail of a call whose peer's machine answered that nothing listens on its port.
-  static final String NOT_LISTENING = "nothing is listening there";
+  public static final String NOT_LISTENING = "nothing is listening there";
 
   private Refusals() {}
 

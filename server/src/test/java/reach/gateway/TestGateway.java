@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -75,6 +76,7 @@ final class TestGateway implements AutoCloseable, Queries {
   static final String TOKEN = "founding-token";
   static final int HEAP_BYTES = 256 << 20;
 
+  final AtomicInteger marks = new AtomicInteger();
   final MemoryCatalog catalog;
   final ManifestMachine machine;
   final Transport transport;
@@ -150,7 +152,9 @@ final class TestGateway implements AutoCloseable, Queries {
             });
     transport = new LocalNetwork().join(self.rpc());
     dictionary = Dictionary.open(dir.resolve("names"), catalog);
-    var manifest = new ManifestClient(config, catalog, Hedgers.over(transport), (_, _, _) -> {});
+    var manifest =
+        new ManifestClient(
+            config, catalog, Hedgers.over(transport), (_, _, _) -> marks.incrementAndGet());
     var backend =
         new Backend(
             this,

@@ -1,15 +1,12 @@
 package reach.manifest;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.cluster.Address;
@@ -37,16 +34,6 @@ class MonitorTokenTest {
   }
 
   @Test
-  void theTokenWorksOnceMostVotersHaveStopped() {
-    network.kill(voter(0));
-    network.kill(voter(1));
-    assertThat(
-            new Authenticator(manifest)
-                .authenticateMonitor(secret, Deadline.after(Duration.ofMinutes(1))))
-        .isPresent();
-  }
-
-  @Test
   void itIsRefusedWhileTheVotersAreOnlySlow() {
     network.kill(voter(0));
     assertThatThrownBy(this::authenticate).isInstanceOf(Refusal.class);
@@ -64,27 +51,6 @@ class MonitorTokenTest {
     manifest.hear(new Bulletin("n0", Progress.START, newer, List.of(), false, null, null));
     config.voters().forEach(voter -> network.kill(voter.rpc()));
     assertThatThrownBy(this::authenticate).isInstanceOf(Refusal.class);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "with most voters stopped, a node that missed a revocation accepts the token",
-      withExceptions = AssertionError.class)
-  void itIsRefusedIfItWasRevokedWhileTheNodeWasAway() {
-    catalog.setDown(false);
-    var elsewhere =
-        new ManifestClient(
-            config, catalog, Hedgers.over(network.join(new Address("other", 1))), (_, _, _) -> {});
-    new Administration(elsewhere).revokeToken("monitor", Deadline.after(Duration.ofMinutes(1)));
-    catalog.setDown(true);
-    network.kill(voter(0));
-    network.kill(voter(1));
-    await().until(manifest::tokensAreOld);
-
-    var monitor = new Authenticator(manifest);
-    assertThatThrownBy(
-            () -> monitor.authenticateMonitor(secret, Deadline.after(Duration.ofSeconds(10))))
-        .isInstanceOf(Refusal.class);
   }
 
   private Optional<Token> authenticate() {

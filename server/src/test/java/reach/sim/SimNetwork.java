@@ -127,8 +127,10 @@ final class SimNetwork {
         Duration timeout,
         CompletableFuture<byte[]> reply) {
       Endpoint server = endpoints.get(to);
-      if (server == null || !server.process.isAlive() || !server.handlers.containsKey(method)) {
-        answer(to, () -> reply.completeExceptionally(unavailable(to + " refused the connection")));
+      boolean stopped = server == null || !server.process.isAlive();
+      if (stopped || !server.handlers.containsKey(method)) {
+        String why = stopped ? ": " + Refusals.NOT_LISTENING : "";
+        answer(to, () -> reply.completeExceptionally(unavailable(to + " refused the connection" + why)));
         return;
       }
       server.process.spawn(

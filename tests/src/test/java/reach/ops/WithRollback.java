@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import reach.base.Refusal;
 import reach.faults.TestPorts;
+import reach.io.SafeFiles;
 
 /// A cluster whose voters are put back on older disks.
 abstract class WithRollback extends WithCluster {
@@ -22,8 +23,16 @@ abstract class WithRollback extends WithCluster {
     down();
   }
 
-  /// As when whole volumes go back, which leaves no sign that the files are copies.
+  /// As when whole machines go back, which leaves no sign.
   void restoreImages(String label, int... voters) throws IOException {
+    restoreDataVolumes(label, voters);
+    for (int voter : voters) {
+      SafeFiles.deleteTree(node(voter).resolve("members"));
+    }
+  }
+
+  /// As when the volumes under `data/` go back, which leaves no sign that the files are copies.
+  void restoreDataVolumes(String label, int... voters) throws IOException {
     for (int voter : voters) {
       Path joined = Path.of("catalog", "joined");
       Files.move(

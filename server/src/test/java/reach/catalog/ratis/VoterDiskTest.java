@@ -19,7 +19,6 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.CatalogProtocol;
@@ -160,16 +159,6 @@ final class VoterDiskTest {
       disk.markCaughtUp();
     }
     assertThat(reopen()).isEqualTo(DiskState.WHOLE);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a copy of files from before 0.6.0 has no stamp, and is taken for whole",
-      withExceptions = AssertionError.class)
-  void aCopyFromBeforeTheUpgradeIsSuspect() throws IOException {
-    Files.delete(dir.resolve("joined"));
-    Files.createFile(dir.resolve("joined"));
-    assertThat(reopen()).isEqualTo(DiskState.SUSPECT);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package reach.catalog.recovery.history;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -35,12 +36,16 @@ final class AddedNodes {
   AddedNodes(Host host) {
     config = host.config();
     broadcast = new Broadcast(host);
-    copy =
-        new RecoveryFiles(config.secrets().resolveSibling("members").resolve(config.clusterId()));
+    copy = new RecoveryFiles(folder(config));
     copied = copy.readMembership();
     formerCopy = new RecoveryFiles(copy.folder().resolve("former"));
     former = formerCopy.readMembership();
     host.serve(INTRODUCE, Member.class, this::meet);
+  }
+
+  /// Where a voter keeps what is to outlast its data folder.
+  static Path folder(NodeConfig config) {
+    return config.secrets().resolveSibling("members").resolve(config.clusterId());
   }
 
   Membership known() {

@@ -22,7 +22,7 @@ import reach.runtime.Timing;
 /// mark. The other nodes get a few seconds to answer, since they too may have outlasted the voters'
 /// disks. But marks on voters' machines may be old with them, so the nodes that keep marks and do
 /// not vote must not all be silent, unless there is only one. And once a node that keeps marks has
-/// forgotten its own, every node must answer.
+/// forgotten its own, or a voter's has gone back, every node must answer.
 final class CommitMarkQuery implements CommitMarks {
   /// A [Request] in, a [Reply] out. Answered by every node, whatever its incarnation.
   static final String METHOD = "history.read-mark";
@@ -105,11 +105,17 @@ final class CommitMarkQuery implements CommitMarks {
     return reply != null && (reply.mayBeOld() || reply.witness().hasForgotten());
   }
 
+  private boolean hasGoneBack(Member voter) {
+    Reply reply = answers.get(voter.name());
+    return reply != null && reply.mayBeOld();
+  }
+
   private List<Member> awaited() {
     List<Member> silent = silent();
     List<Member> outside = CommitMarkService.outsideKeepers(members());
     if (Stream.concat(members().stream().filter(node -> node.has(Role.LOG)), outside.stream())
-        .anyMatch(this::hasForgotten)) {
+            .anyMatch(this::hasForgotten)
+        || host.config().voters().stream().anyMatch(this::hasGoneBack)) {
       return silent;
     }
     List<Member> needed = indispensable(members(), silent, host.config().voters());

@@ -37,6 +37,11 @@ final class CommitMarkService implements AutoCloseable {
   private final CommitMarkStore marks;
   private final AddedNodes added;
   private final Loop saving;
+  private final OutsideMark outside;
+
+  /// Apart from [#saving], since it writes to what may be another disk.
+  private final Loop copying;
+
   private volatile Membership membership;
   private volatile Supplier<List<Member>> active;
 
@@ -48,6 +53,11 @@ final class CommitMarkService implements AutoCloseable {
     this.host = host;
     files = new RecoveryFiles(FlagFiles.folder(host.config()));
     marks = new CommitMarkStore(host, files);
+    outside = new OutsideMark(host.config());
+    if (outside.isAheadOf(marks.mark())) {
+      marks.doubt();
+    }
+    copying = new Loop(host.scheduler(), "outside-mark");
     membership = files.readMembership();
     saving = new Loop(host.scheduler(), "commit-mark");
   }
@@ -59,6 +69,9 @@ final class CommitMarkService implements AutoCloseable {
     active = () -> Membership.of(manifest.layout().view()).active(host.config().founders());
     marks.beforeNewEra(manifest::noteNewEra);
     saving.start(() -> save(manifest));
+    if (host.config().self().has(Role.CATALOG)) {
+      copying.start(() -> outside.update(marks));
+    }
   }
 
   CommitMarkStore marks() {
@@ -75,10 +88,18 @@ final class CommitMarkService implements AutoCloseable {
   /// @param roles the transport of the node's roles
   CommitMarker writer(Transport roles) {
     Hedger hedger = host.hedger().over(roles);
-    return (candidates, copies, deadline) -> {
-      byte[] seen = Versioned.write(marks.mark().seen());
-      var call = new Hedger.Call(WRITE, seen, Timing.DISK_HEDGE_DELAY, deadline);
-      writeOutside(hedger, hedger.callQuorum(candidates, copies, call), seen, deadline);
+    return new CommitMarker() {
+      @Override
+      public void write(List<Member> candidates, int copies, Deadline deadline) {
+        byte[] seen = Versioned.write(marks.mark().seen());
+        var call = new Hedger.Call(WRITE, seen, Timing.DISK_HEDGE_DELAY, deadline);
+        writeOutside(hedger, hedger.callQuorum(candidates, copies, call), seen, deadline);
+      }
+
+      @Override
+      public void writeOwn(Deadline deadline) {
+        marks.save(deadline);
+      }
     };
   }
 
@@ -151,5 +172,8 @@ final class CommitMarkService implements AutoCloseable {
   @Override
   public void close() {
     saving.close();
+    if (host.config().self().has(Role.CATALOG)) {
+      copying.close();
+    }
   }
 }

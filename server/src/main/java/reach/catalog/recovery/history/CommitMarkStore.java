@@ -41,7 +41,18 @@ final class CommitMarkStore {
     return mark;
   }
 
-  /// Whether the mark came from the spare file, and no catalog has been followed since.
+  /// The mark as it is on the disk.
+  CommitMark saved() {
+    return saved;
+  }
+
+  /// Notes that the disk has gone back.
+  void doubt() {
+    mayBeOld = true;
+  }
+
+  /// Whether the mark came from the spare file or is in [#doubt], and no catalog has been followed
+  /// since.
   boolean mayBeOld() {
     return mayBeOld;
   }
@@ -121,7 +132,7 @@ final class CommitMarkStore {
     save(host.scheduler().after(Timing.STEP_TIMEOUT));
   }
 
-  private void save(Deadline deadline) {
+  void save(Deadline deadline) {
     if (!mark.equals(saved)) {
       saving.get(deadline);
     }

@@ -16,10 +16,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.catalog.Lineage;
@@ -33,6 +33,8 @@ import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.manifest.CommitMarker;
 import reach.manifest.Configs;
+import reach.manifest.ManifestClient;
+import reach.names.MemoryCatalog;
 import reach.rpc.LocalNetwork;
 import reach.rpc.Refusals;
 import reach.rpc.Transport;
@@ -78,30 +80,47 @@ final class CommitMarkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node that has lost both copies of its mark follows any catalog",
-      withExceptions = AssertionError.class)
-  void aNodeWithBothMarksDamagedStillRefusesACatalogThatLacksWhatItSaw() throws IOException {
-    CommitMarkStore before = marks(0);
-    before.sync(new LogPosition(3, 10), soon());
-    before.saveSpare();
-    Files.write(dir.resolve("history/n0/seen"), new byte[29]);
-    Files.write(dir.resolve("history/n0/spare"), new byte[29]);
+  void aNodeThatIsKilledJustAfterAnAnswerRefusesACatalogThatLacksWhatItSaw() {
+    Host host = host(nodes(1, 0, List.of()));
+    var service = new CommitMarkService(host, () -> Reports.BLANK, new AddedNodes(host));
+    service.marks().see(new LogPosition(3, 10));
+    var manifest =
+        new ManifestClient(
+            host.config(),
+            new MemoryCatalog(command -> command),
+            host.hedger(),
+            service.writer(host.transport()));
 
-    assertThat(marks(0).follow(NEW_ERA)).isFalse();
+    // No log node runs.
+    manifest.markAnswered(1, soon());
+
+    var restarted = new CommitMarkStore(host, new RecoveryFiles(FlagFiles.folder(host.config())));
+    assertThat(restarted.follow(NEW_ERA)).isFalse();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "what a node has only read is not in its mark on disk until the next save",
-      withExceptions = AssertionError.class)
-  void aNodeThatIsKilledJustAfterAReplyRefusesACatalogThatLacksWhatItSaw() {
-    CommitMarkStore server = marks(0);
-    transport(0, server).serve("echo", (request, _) -> request);
-    server.see(new LogPosition(3, 10));
-    call(transport(1, marks(1)), "echo");
+  void aVoterWhoseDataFolderHasGoneBackDoubtsItsMarkUntilItFollowsACatalog() throws IOException {
+    Host host = host(nodes(1, 0, List.of()));
+    var added = new AddedNodes(host);
+    Supplier<CommitMarkStore> start =
+        () -> new CommitMarkService(host, () -> Reports.BLANK, added).marks();
+    Path seen = FlagFiles.folder(host.config()).resolve("seen");
+    CommitMarkStore marks = start.get();
+    marks.sync(ENTRY, soon());
+    byte[] old = Files.readAllBytes(seen);
+    marks.sync(new LogPosition(3, 10), soon());
+    var _ = new OutsideMark(host.config()).update(marks);
+    assertThat(start.get().mayBeOld()).isFalse();
 
-    assertThat(marks(1).follow(NEW_ERA)).isFalse();
+    Files.write(seen, old);
+    var _ = new OutsideMark(host.config()).update(start.get());
+    marks = start.get();
+    assertThat(marks.mayBeOld()).isTrue();
+    assertThat(marks.follow(NEW_ERA)).isTrue();
+    assertThat(marks.mayBeOld()).isFalse();
+
+    marks.forget();
+    assertThat(start.get().mayBeOld()).isFalse();
   }
 
   @Test

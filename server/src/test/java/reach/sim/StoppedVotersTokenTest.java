@@ -1,0 +1,149 @@
+package reach.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import reach.base.Deadline;
+import reach.base.Refusal;
+import reach.manifest.Administration;
+import reach.manifest.Authenticator;
+import reach.manifest.Token;
+import reach.runtime.Loop;
+
+/// Which tokens read the metrics of n3, once the voters n0 and n1 have stopped and only n2 runs.
+class StoppedVotersTokenTest {
+  private String secret = "";
+
+  @Test
+  void aTokenWorksForAsLongAsTheOutageLasts() {
+    play(
+        cluster -> {
+          stopMostVoters(cluster);
+          for (int seconds : List.of(1, 10, 120)) {
+            cluster.passSeconds(seconds);
+            assertThat(accepts(cluster)).isTrue();
+          }
+        });
+  }
+
+  @Test
+  void soItDoesAtANodeThatWasPausedAndIsInTouchAgain() {
+    play(
+        cluster -> {
+          cluster.node("n3").process.freeze(Duration.ofSeconds(20));
+          cluster.passSeconds(25);
+          stopMostVoters(cluster);
+          cluster.passSeconds(10);
+          assertThat(accepts(cluster)).isTrue();
+        });
+  }
+
+  @Test
+  void itIsRefusedIfItWasRevokedWhileTheNodeWasAwayAndAllWhoKnowHaveStopped() {
+    play(
+        cluster -> {
+          isolate(cluster);
+          cluster.passSeconds(10);
+          revoke(cluster);
+          cluster.voters().forEach(SimNode::kill);
+          assertThat(acceptsOnReturn(cluster)).isFalse();
+        });
+  }
+
+  @Test
+  void afterAShortAbsenceTheVoterThatStillRunsTellsOfTheRevocation() {
+    play(
+        cluster -> {
+          isolate(cluster);
+          revoke(cluster);
+          cluster.passSeconds(1);
+          stopMostVoters(cluster);
+          assertThat(acceptsOnReturn(cluster)).isFalse();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node that was away for under 5 s trusts its tokens if no voter is left to ask",
+      withExceptions = AssertionError.class)
+  void afterAShortAbsenceItIsRefusedEvenIfAllWhoKnowHaveStopped() {
+    play(
+        cluster -> {
+          isolate(cluster);
+          revoke(cluster);
+          cluster.voters().forEach(SimNode::kill);
+          assertThat(acceptsOnReturn(cluster)).isFalse();
+        });
+  }
+
+  private void play(Consumer<Cluster> script) {
+    Cluster.simulate(
+        1,
+        new Cluster.Shape(4, 3, 4, 3, 2, 1, 4),
+        PlantedBug.NONE,
+        cluster -> {
+          cluster.clients.busy = false;
+          for (SimNode node : cluster.nodes) {
+            var _ = new Authenticator(node.manifest).watch(new Loop(node.process, "token-watch"));
+          }
+          cluster.awaitHealthy();
+          secret =
+              cluster.on(
+                  cluster.node("n0"),
+                  node ->
+                      new Administration(node.manifest)
+                          .createToken("monitor", Token.Role.PLANNER, () -> {}, soon(node)));
+          cluster.passSeconds(5);
+          assertThat(accepts(cluster)).isTrue();
+          script.accept(cluster);
+        });
+  }
+
+  private static void isolate(Cluster cluster) {
+    for (SimNode voter : cluster.voters()) {
+      cluster.network.cut("n3", voter.toString());
+      cluster.network.cut(voter.toString(), "n3");
+    }
+  }
+
+  private static void revoke(Cluster cluster) {
+    cluster.on(
+        cluster.node("n0"),
+        node -> {
+          new Administration(node.manifest).revokeToken("monitor", soon(node));
+          return true;
+        });
+  }
+
+  private static void stopMostVoters(Cluster cluster) {
+    cluster.voters().subList(0, 2).forEach(SimNode::kill);
+  }
+
+  private boolean acceptsOnReturn(Cluster cluster) {
+    cluster.network.heal();
+    cluster.passSeconds(10);
+    return accepts(cluster);
+  }
+
+  private boolean accepts(Cluster cluster) {
+    return cluster.on(
+        cluster.node("n3"),
+        node -> {
+          try {
+            return new Authenticator(node.manifest)
+                .authenticateMonitor(secret, soon(node))
+                .isPresent();
+          } catch (Refusal _) {
+            return false;
+          }
+        });
+  }
+
+  private static Deadline soon(SimNode node) {
+    return node.process.after(Duration.ofSeconds(5));
+  }
+}
