@@ -10,7 +10,7 @@
 
 **Not taken.** Dropping the replicas of a node without a mark would turn a few damaged bytes on three nodes into a loss.
 
-**Not covered.** Both files lost or damaged, on a node of an abandoned line that keeps the rest of its disk. `CommitMarkTest.aNodeWithBothMarksDamagedStillRefusesACatalogThatLacksWhatItSaw` is expected to fail.
+**With both files lost,** the node follows any catalog, like an empty one. Its replicas [prove their own slots](replica-ahead-is-used.md), which `StrayReplicaIT` shows.
 
 **Cost.** Two more small syncs a second on each node, off the path of an acknowledgement.
 

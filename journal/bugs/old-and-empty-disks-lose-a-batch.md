@@ -14,8 +14,8 @@ A voter also notices that its files are copies, since `joined` holds its own ino
 **Not taken.** Always waiting for the sixth node would keep the default cluster down after any power cut that kills it. Insisting on both of two
 nodes that do not vote would let one failure stop ingest, so a silent one is done without after half a second.
 
-**Still open.** Voters on images of whole volumes, with the only other node away, give exactly the answers of an ordinary restart without that node.
-No rule can serve in one and wait in the other. The catalog halts when the node returns.
+**Still open.** Voters on images of whole machines, with the only other node away, give exactly the answers of an ordinary restart without that node.
+No rule can serve in one and wait in the other. That argument needs all of a voter's state to go back, so images of `data/` alone [are now noticed](old-copies-pass-for-whole.md). The catalog halts when the node returns.
 
 **Cost.** After most voters restart with a lost or copied disk, a dead node must be replaced, if only by an empty one, or the loss accepted. Where fewer than
 two log nodes do not vote but other nodes do not, an acknowledgement waits for one more sync.

@@ -6,25 +6,22 @@
 
 **Cause.** All three used snapshot numbers again, and only the optional `cluster` told them apart.
 
-**Fix.** A restore takes one of about a thousand later origins at random. A loss that is accepted on the voters skips 100,000 numbers and ends earlier pins.
-Commands of earlier releases replay to the numbers that they gave. Refusing pins without `cluster` would break released programs.
+**Fix.** The log skips a random 2^32 to 2^44 numbers at a cluster's first change, after a restore's origin, and at every loss that is accepted or recorded. It lands on one empty snapshot, which
+replicas apply like any other. An empty cluster stays at 0. Commands of earlier releases replay to the numbers that they gave. Refusing pins without `cluster` would break released programs.
 
 **Also checked.** A loss must be recorded only after a pending fork, or the fork would count the skipped numbers as shared with a replica that holds lost ones.
 
-**Undone.** A loss that is only recorded, after the node that proved it was emptied, skipped numbers too. That made [a replica that was ahead](replica-ahead-is-used.md) seem behind, and so gave wrong answers for good, which is worse.
+**Earlier tries.**
 
-**Still open.** Such a loss uses its numbers again. A rebuilt cluster starts at 1 again. And since a replica with data cannot leap, each skipped number is an empty snapshot, so after a loss of over
-100,000 the later numbers recur.
+- A loss first skipped 100,000 numbers, each an empty snapshot, and a restore took one of a thousand origins. Larger losses and one restore in a thousand still repeated numbers.
+- The skip for a loss that is only recorded was undone, since it made [a replica that was ahead](replica-ahead-is-used.md) seem behind. Replicas now prove their slot, so it is back.
+- For a rebuild, the first change moved the log to an origin, where replicas were rebuilt. The first answer took 6 s, and groups were unavailable for a round. Now replicas cross the gap themselves.
+- That try also gave 410 to a client that halves the range from 0 to find a batch's first snapshot, as the fault harness does. Answering the gap as empty would answer an old cluster's plans with 200.
+  So a count in the gap is refused as naming segments with no pair, which is true, and a plan gets 410. The last 100,000 numbers are simply empty, for clients that count back.
 
-**Failed try.** For the rebuild, the first change moved the log from 0 to an origin that came from the cluster's name. That closed the case, and met three troubles:
+**Not taken.** Adding an offset in the gateway would give logs, backups and answers different numbers. Skipping at every new era would also cover losses that nobody notices, but would put
+numbers that cannot be pinned between any two that a client saw across a restart.
 
-1. The first answer took 6 s, as replicas asked for snapshot 1 until their poll timed out. Telling them at once that there is none made it 0.4 s.
-2. Rebuilding the replicas made every group unavailable for a round. Swapping each for another empty one, with its claims kept, cured that.
-3. The fault harness looks for a batch's first snapshot by halving the range from 0, as any client may, and got 410 for numbers in the gap. Snapshot 0 could not
-   be pinned either. Answering the gap as empty would answer an old cluster's pins with 200 again.
+**Cost.** Numbers have up to 14 digits. Each gateway fetches the sizes afresh after a skip, and a replica's lag is huge until it has crossed one. Numbers repeat by chance about once in 17 million pins.
 
-The third was not solved, so the change was left out. A next try could answer a pin of 0 at the origin, and refuse a count in the gap as naming unknown segments.
-
-**Cost.** After a loss, every replica applies 100,000 empty snapshots. Restores use up the numbers below 2^53 in about a hundred generations, in place of 8,000.
-
-**Test.** `SnapshotNumbersTest`, of which two are expected to fail.
+**Test.** `SnapshotNumbersTest`, `SlotsTest` and `HistoryIT.aRebuiltClusterAnswersNoPinOfTheOldOne`.

@@ -38,8 +38,8 @@ final class BlockLog {
   /// What a checkpoint says of the slots. The names are a stored format.
   ///
   /// @param era that of the truncation point
-  /// @param leapt see [#leapt]
-  record Numbering(long era, List<Slot.Break> breaks, long leapt) {
+  /// @param skipped see [#skipped]
+  record Numbering(long era, List<Slot.Break> breaks, long skipped) {
     static final Numbering PLAIN = new Numbering(0, List.of(), 0);
   }
 
@@ -54,7 +54,7 @@ final class BlockLog {
 
   private final TreeMap<BlockId, Committed> recentCommits = new TreeMap<>();
   private Slot truncated = new Slot(0, 0);
-  private long leapt;
+  private long skipped;
   private long barredBeforeMillis;
 
   long truncated() {
@@ -65,9 +65,9 @@ final class BlockLog {
     return slots.isEmpty() ? truncated() : slots.getLast().snapshot();
   }
 
-  /// How far all leaps together have taken the numbers.
-  long leapt() {
-    return leapt;
+  /// How far all skips together have taken the numbers.
+  long skipped() {
+    return skipped;
   }
 
   /// Whether this log has a slot, at or after its truncation point.
@@ -119,9 +119,9 @@ final class BlockLog {
     return snapshot();
   }
 
-  /// Makes the empty snapshot on which a [Leap] lands.
-  void leapTo(Slot landing) {
-    leapt += landing.snapshot() - snapshot();
+  /// Makes the empty snapshot on which a [Skip] lands.
+  void skipTo(Slot landing) {
+    skipped += landing.snapshot() - snapshot();
     append(Block.EMPTY, landing);
   }
 
@@ -209,7 +209,7 @@ final class BlockLog {
   }
 
   Numbering numbering() {
-    return new Numbering(truncated.era(), Slot.breaks(truncated, slots), leapt);
+    return new Numbering(truncated.era(), Slot.breaks(truncated, slots), skipped);
   }
 
   /// Returns what writes the log as it is now, but for its [#numbering], whatever changes
@@ -239,7 +239,7 @@ final class BlockLog {
   static BlockLog read(WireReader in, Numbering numbering) {
     var log = new BlockLog();
     log.truncated = new Slot(in.readLong(), numbering.era());
-    log.leapt = numbering.leapt();
+    log.skipped = numbering.skipped();
     log.barredBeforeMillis = in.readLong();
     List<Block> blocks = Block.readAll(in);
     List<Slot> slots = Slot.following(log.truncated, blocks.size(), numbering.breaks());

@@ -35,7 +35,7 @@ public record BlockPage(long after, long newest, List<Block> blocks, List<Slot> 
   /// @param wanted the newest snapshot that the caller knows to exist
   public record Poll(long after, long wanted) {}
 
-  /// With no leap, and no era.
+  /// With no skip, and no era.
   public BlockPage(long after, long newest, List<Block> blocks) {
     this(after, newest, blocks, Slot.following(new Slot(after, 0), blocks.size(), List.of()));
   }

@@ -123,7 +123,7 @@ public sealed interface Command {
     }
   }
 
-  /// Ends the present history at the newest snapshot, and begins this one with a [Leap]. A repeat
+  /// Ends the present history at the newest snapshot, and begins this one with a [Skip]. A repeat
   /// does nothing.
   record Fork(String history) implements Command {}
 
@@ -143,7 +143,7 @@ public sealed interface Command {
   record FinishRestore(long origin) implements Command {}
 
   /// Records that the catalog has gone on without some commits of an era, within one history, and
-  /// makes a [Leap]. A repeat does nothing.
+  /// makes a [Skip]. A repeat does nothing.
   record RecordLoss(long era) implements Command {}
 
   /// A group's next placement.

@@ -292,7 +292,7 @@ public final class ManifestMachine implements StateMachine {
       log.reject(block);
       return new Result(BlockLog.REJECTED, verdicts, null);
     }
-    leapIfFirst(strict);
+    skipIfFirst(strict);
     long snapshot = log.commit(block, strict ? era : 0);
     asked.forEach(request -> requests.add(request, snapshot, now));
     return Result.of(snapshot);
@@ -328,7 +328,7 @@ public final class ManifestMachine implements StateMachine {
     if (number != timeline.specs().getLast().number() + 1) {
       throw new Refusal(Reason.STALE, "another rollout took spec number " + number);
     }
-    leapIfFirst(strict);
+    skipIfFirst(strict);
     timeline = timeline.with(new ActiveSpec(number, log.snapshot() + 1, spec), strict);
     return log.appendEmpty(strict ? era : 0);
   }
@@ -342,7 +342,7 @@ public final class ManifestMachine implements StateMachine {
       return;
     }
     // Each spec after the first made one snapshot. Any snapshot beyond those came from a change.
-    if (!underWay && log.snapshot() - log.leapt() >= newestSpec().number()) {
+    if (!underWay && log.snapshot() - log.skipped() >= newestSpec().number()) {
       throw new Refusal(
           Reason.CONFLICT, "the cluster is not empty; a backup is restored into a new one");
     }
@@ -354,7 +354,7 @@ public final class ManifestMachine implements StateMachine {
     log.restartAt(origin);
     timeline = timeline.from(origin, new ActiveSpec(begin.specNumber(), origin, begin.spec()));
     change(layout.view().withRestore(restore));
-    leap(strict);
+    skip(strict);
   }
 
   /// A loss that is news renames the cluster, and ends every pin, also those that name no cluster.
@@ -366,23 +366,23 @@ public final class ManifestMachine implements StateMachine {
     }
     barEarlierFences(strict);
     if (strict && log.snapshot() > 0) {
-      leap(true);
+      skip(true);
       timeline = timeline.from(log.snapshot(), newestSpec());
     }
   }
 
   /// An empty cluster stays at snapshot 0, which is the same in all.
-  private void leapIfFirst(boolean strict) {
+  private void skipIfFirst(boolean strict) {
     if (log.snapshot() == 0) {
-      leap(strict);
-      unusedThrough = Math.max(0, log.snapshot() - Leap.RUN_UP);
+      skip(strict);
+      unusedThrough = Math.max(0, log.snapshot() - Skip.RUN_UP);
     }
   }
 
-  private void leap(boolean strict) {
+  private void skip(boolean strict) {
     if (strict) {
       clusterName()
-          .ifPresent(name -> log.leapTo(new Slot(Leap.from(log.snapshot(), name, era), era)));
+          .ifPresent(name -> log.skipTo(new Slot(Skip.from(log.snapshot(), name, era), era)));
     }
   }
 

@@ -26,7 +26,7 @@ public interface ManifestReader {
   ///
   /// @param horizon the oldest snapshot that may still be pinned
   /// @param specs every spec that governs a snapshot from `horizon` on, oldest first
-  /// @param unusedThrough the numbers from 1 to this one are those that the cluster's first [Leap]
+  /// @param unusedThrough the numbers from 1 to this one are those that the cluster's first [Skip]
   ///   passed over. Another cluster may have used them.
   record Head(long snapshot, long horizon, List<ActiveSpec> specs, long unusedThrough) {
     public Head(long snapshot, long horizon, List<ActiveSpec> specs) {

@@ -5,7 +5,7 @@ import java.util.List;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
-/// A block's place in the log. Its number is the one after the last block's, except at a [Leap].
+/// A block's place in the log. Its number is the one after the last block's, except at a [Skip].
 ///
 /// The catalog can go back to old disks, and use a number again, only in a new [reach.catalog.Era].
 /// So two logs that share a slot share every block up to it.

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.manifest.Leap;
+import reach.manifest.Skip;
 import reach.question.Step;
 import reach.runtime.Watermark;
 import reach.store.Store;
@@ -22,8 +22,9 @@ record StreamedReplicas(Replicas replicas, Watermark newest) implements LocalRep
 
   private static List<Step> steps(Store store, long after, int maxBytes) {
     long behind = store.applied() - after;
-    if (behind >= Leap.SHORTEST) {
-      throw new Refusal(Reason.SNAPSHOT_EXPIRED, "the log has leapt since snapshot " + after);
+    if (behind >= Skip.SHORTEST) {
+      throw new Refusal(
+          Reason.SNAPSHOT_EXPIRED, "the log has skipped numbers since snapshot " + after);
     }
     return behind > 0 ? store.steps(after, maxBytes) : List.of();
   }

@@ -57,7 +57,7 @@ class SnapshotNumbersTest {
 
     Outcome read = apply(machine, new Command.Read());
     assertThat(read.progress().horizon()).isZero();
-    assertThat(read.unusedThrough()).isEqualTo(first - 1 - Leap.RUN_UP).isGreaterThan(1 << 30);
+    assertThat(read.unusedThrough()).isEqualTo(first - 1 - Skip.RUN_UP).isGreaterThan(1 << 30);
   }
 
   @Test
@@ -112,7 +112,7 @@ class SnapshotNumbersTest {
     apply(machine, loss);
     long next = commit(machine);
 
-    assertThat(next).isGreaterThan(kept + Leap.SHORTEST);
+    assertThat(next).isGreaterThan(kept + Skip.SHORTEST);
     assertThat(apply(machine, loss).progress().snapshot()).isEqualTo(next);
     assertThat(machine.progress().horizon()).isEqualTo(next - 1);
   }

@@ -130,7 +130,9 @@ final class SimNetwork {
       boolean stopped = server == null || !server.process.isAlive();
       if (stopped || !server.handlers.containsKey(method)) {
         String why = stopped ? ": " + Refusals.NOT_LISTENING : "";
-        answer(to, () -> reply.completeExceptionally(unavailable(to + " refused the connection" + why)));
+        answer(
+            to,
+            () -> reply.completeExceptionally(unavailable(to + " refused the connection" + why)));
         return;
       }
       server.process.spawn(

@@ -31,7 +31,7 @@ public interface Store extends AutoCloseable {
   /// The same, for slices that the catalog committed in one era, and numbered from `first` on. Any
   /// numbers that this passes over read as the snapshot before them.
   default void apply(long first, long era, List<byte[]> slices) {
-    invariant(first == applied() + 1 && era == 0, "this kind of store knows no leaps or eras");
+    invariant(first == applied() + 1 && era == 0, "this kind of store knows no skips or eras");
     apply(slices);
   }
 

@@ -46,6 +46,25 @@ class HistoryIT extends WithCluster {
   }
 
   @Test
+  void aRebuiltClusterAnswersNoPinOfTheOldOne() throws Exception {
+    up("--nodes", 1, "--port", TestPorts.reserve()).succeeded();
+    ingestOnce("old");
+    long old = snapshot();
+    down();
+    SafeFiles.deleteTree(data(0));
+    up().succeeded();
+    assertThat(snapshot()).isZero();
+    ingestOnce("new");
+
+    assertThat(run("plan", "-k", 1, "--snapshot", old).err())
+        .containsAnyOf("never had snapshot " + old, "does not exist yet");
+    assertThat(run("plan", "-k", 1, "--snapshot", 1).err()).contains("never had snapshot 1");
+    for (long empty : List.of(0L, snapshot() - 1, snapshot() - 1_000)) {
+      assertThat(run("plan", "-k", 1, "--snapshot", empty).succeeded()).doesNotContain("new");
+    }
+  }
+
+  @Test
   void restoringTheCatalogNeedsNoRestartOfTheOtherNodes() throws Exception {
     up("--nodes", 2, "--port", TestPorts.reserve()).succeeded();
     ingest("old");

@@ -66,7 +66,7 @@ final class Applier {
     era = committedIn;
     if (first > start + 1) {
       invariant(!views.memory().isUnfinished(), "the rest of a snapshot would be passed over");
-      // Readers walk through a generation's numbers, so none may span a leap.
+      // Readers walk through a generation's numbers, so none may span a skip.
       endGeneration(false);
     }
     for (int from = 0, to = 0; from < slices.size(); from = to) {

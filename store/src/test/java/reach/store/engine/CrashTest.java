@@ -122,9 +122,11 @@ class CrashTest {
     Path image = dir.resolve("image");
     try {
       disk.crashInto(image, () -> kind == 0 || (kind == 1 && random.nextBoolean()));
-      unfinished += isUnfinished(image) ? 1 : 0;
+      int begun = isUnfinished(image) ? 1 : 0;
+      unfinished += begun;
       try (Store store = Stores.open(image, limits, random.nextLong())) {
         assertThat(store.applied()).isGreaterThanOrEqualTo(promised).isEqualTo(store.flushed());
+        assertThat(store.newestBegun()).isEqualTo(store.applied() + begun);
         check(store, random.nextLong(horizon, store.applied() + 1));
         model.feed(store, model.snapshots());
         Stores.settle(store, horizon);

@@ -3,11 +3,11 @@ package reach.manifest;
 /// Where the log goes on when the next numbers may have named other data: in a new cluster, in a
 /// restored one, and after a loss. It lands on an empty snapshot, a random way ahead, so a pin of
 /// the other data names a number that this log never had.
-public final class Leap {
+public final class Skip {
   /// More snapshots than a catalog can lose, or a replica can be behind.
   public static final long SHORTEST = 1L << 32;
 
-  /// This many numbers before a new cluster's first leap lands can be pinned, and are empty. So a
+  /// This many numbers before a new cluster's first skip lands can be pinned, and are empty. So a
   /// client can count back from any snapshot, as it could when they began at 1.
   static final long RUN_UP = 100_000;
 
@@ -16,7 +16,7 @@ public final class Leap {
   /// JavaScript cannot hold a larger number.
   private static final long LIMIT = 1L << 53;
 
-  private Leap() {}
+  private Skip() {}
 
   /// Every voter finds the same, and yet it is random, since a cluster's name and its eras are. It
   /// uses at most an eighth of the numbers that are left.
