@@ -23,7 +23,8 @@ import reach.catalog.recovery.VoterReport.DiskState;
 /// 5. Throughout, a voter whose log is of another [Line] stays out, and counts as a lost disk.
 ///
 /// @param voters how many voters the cluster has
-/// @param acceptLoss the operator's override: any majority is enough
+/// @param acceptLoss the operator's override: the newest log is enough, once every voter has shown
+///   its own
 record RecoveryRules(int voters, boolean acceptLoss) {
   sealed interface Verdict {}
 
@@ -150,7 +151,7 @@ record RecoveryRules(int voters, boolean acceptLoss) {
   /// Whether, for each commit, some voter that remembers it must be among the reports.
   private boolean enough(List<VoterReport> reports) {
     if (acceptLoss) {
-      return reports.size() > voters / 2;
+      return reports.size() == voters;
     }
     int spare = voters / 2;
     int silent = voters - reports.size();

@@ -100,6 +100,12 @@ final class RecoveryRulesTest {
   }
 
   @Test
+  void acceptingALossDoesNotGiveUpTheLogOfAVoterThatIsSlowToStart() {
+    assertThat(new RecoveryRules(3, true).decide(List.of(EMPTY, EMPTY), false))
+        .isInstanceOf(Wait.class);
+  }
+
+  @Test
   void aSilentVoterIsAwaitedAndThenFencedOut() {
     assertThat(new RecoveryRules(5, false).decide(List.of(BACK, BACK, BACK, BACK), true))
         .isInstanceOf(Wait.class);
