@@ -105,6 +105,7 @@ public final class Node implements AutoCloseable {
     Host unfenced = Host.of(config, network, meters);
     Broadcast.relay(unfenced);
     LinkProbe.serve(unfenced);
+    own(new Loop(unfenced.scheduler(), "twin-watch")).start(new TwinWatch(unfenced));
     IncarnationTracker tracker =
         own(
             IncarnationTracker.start(
