@@ -26,6 +26,9 @@ public record Authenticator(ManifestClient manifest) {
   }
 
   private Duration keepTrust() {
+    if (manifest.layout().view().tokens().isEmpty()) {
+      return Timing.UPKEEP_PERIOD;
+    }
     Deadline deadline = manifest.scheduler().after(Timing.QUICK_TIMEOUT);
     if (!manifest.tokenTrust().holds()) {
       if (manifest.hearsLeader()) {

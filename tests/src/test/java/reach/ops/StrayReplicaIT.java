@@ -18,14 +18,14 @@ import reach.io.SafeFiles;
 
 /// A replica that holds what the catalog has lost is never used, whatever its node remembers.
 class StrayReplicaIT extends WithRollback {
-  private static final String AHEAD = "on n2 is ahead of the catalog";
+  private static final String AHEAD = "on n1 is ahead of the catalog";
 
   /// As when a running node's folder is copied, its mark first and its replicas last.
   @Test
   void oneThatIsNewerThanItsNodesMarkIsFoundAfterTheCatalogHasPassedIt() throws Exception {
     When lost = loseABatchAndUseItsNumberAgain();
-    SafeFiles.deleteTree(data(2).resolve("shards"));
-    Files.move(temp.resolve("ahead2/shards"), data(2).resolve("shards"));
+    SafeFiles.deleteTree(data(1).resolve("shards"));
+    Files.move(temp.resolve("ahead1/shards"), data(1).resolve("shards"));
     expectRefusalAndRecovery(lost);
   }
 
@@ -33,38 +33,37 @@ class StrayReplicaIT extends WithRollback {
   void soIsOneOnANodeThatMissedTheRollBackAndLostItsMarks() throws Exception {
     When lost = loseABatchAndUseItsNumberAgain();
     for (String kept : List.of("shards", "history")) {
-      SafeFiles.deleteTree(data(2).resolve(kept));
-      Files.move(temp.resolve("ahead2").resolve(kept), data(2).resolve(kept));
+      SafeFiles.deleteTree(data(1).resolve(kept));
+      Files.move(temp.resolve("ahead1").resolve(kept), data(1).resolve(kept));
     }
-    Files.delete(marks(2).resolve("seen"));
-    Files.delete(marks(2).resolve("spare"));
+    Files.delete(marks(1).resolve("seen"));
+    Files.delete(marks(1).resolve("spare"));
     expectRefusalAndRecovery(lost);
   }
 
-  /// Leaves n2 stopped, so that the log is not truncated, and its later disk as `ahead`.
+  /// Leaves n1 stopped, and its later disk as `ahead`.
   private When loseABatchAndUseItsNumberAgain() throws Exception {
-    up("--nodes", 4, "--port", TestPorts.reserve()).succeeded();
+    up("--nodes", 2, "--port", TestPorts.reserve()).succeeded();
     ingestOnce("early");
-    awaitStored();
     down();
-    backUp("old", 0, 1, 2, 3);
+    backUp("old", 0, 1);
     up().succeeded();
     ingestOnce("lost");
     When lost = newest();
     awaitStored();
     down();
-    backUp("ahead", 2);
-    restore("old", 0, 1, 2, 3);
+    backUp("ahead", 1);
+    restore("old", 0, 1);
     up().succeeded();
-    kill(2);
     ingestOnce("other");
+    kill(1);
     assertThat(newest().snapshot()).isEqualTo(lost.snapshot());
     return lost;
   }
 
   private void expectRefusalAndRecovery(When lost) throws Exception {
-    List<Path> files = replicas(2);
-    start(2);
+    List<Path> files = replicas(1);
+    start(1);
     try (ReachClient client = client()) {
       await()
           .atMost(WAIT)
@@ -75,10 +74,10 @@ class StrayReplicaIT extends WithRollback {
       assertThatThrownBy(() -> client.reach(early(lost))).hasMessageContaining("no longer kept");
     }
     assertThat(count("early", "other")).isEqualTo(4);
-    assertThat(replicas(2)).containsAll(files);
+    assertThat(replicas(1)).containsAll(files);
 
-    kill(2);
-    SafeFiles.deleteTree(data(2).resolve("shards"));
+    kill(1);
+    SafeFiles.deleteTree(data(1).resolve("shards"));
     up().succeeded();
     ingest("new");
     assertThat(count("early", "other", "new")).isEqualTo(6);

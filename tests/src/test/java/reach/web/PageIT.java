@@ -503,9 +503,9 @@ class PageIT {
         "v1/plans",
         """
         async (url, init) => Response.json(
-          {...await (await realFetch(url, init)).json(), snapshot: 2 ** 40, reach: 300000000})""");
+          {...await (await realFetch(url, init)).json(), snapshot: 2 ** 44, reach: 300000000})""");
     run(1);
-    browser.awaitText("#snapshot", "1099511627776");
+    browser.awaitText("#snapshot", "17592186044416");
     browser.script("document.querySelector('.figures').style.width = '190px'");
 
     assertThat(browser.fits("#snapshot")).isTrue();
