@@ -20,7 +20,8 @@ disks from an abandoned fork then won, so a node gives up its mark only when it 
 **Also checked.** A voter that joins a running majority, one whose checkpoint is past the fork (it waited for ever, and now says why), the marks of nodes that
 do not vote, and the marks that `LossRecorder` keeps, which were only the newest by term.
 
-**Not covered.** A `data/catalog` alone, without its `data/history`, from an earlier cluster that never restarted, when both clusters were made before 0.6.0.
+**A `data/catalog` alone,** from an earlier cluster that never restarted, still passed when both clusters were made before 0.6.0: both logs are in era 0, and the node's own files vouched for it.
+A voter whose log never left era 0 now reads which histories that log names, and reports those if its node follows another. `EraZeroTest` shows it.
 
 **Cost.** A halt where the disks are ambiguous, until an operator empties one. Reads ask the voters a smaller question of their own, so they carry no lineage.
 

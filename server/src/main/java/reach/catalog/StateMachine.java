@@ -1,5 +1,8 @@
 package reach.catalog;
 
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /// The state that the voters replicate. Calls never overlap, apart from [#check] and [#isRead].
@@ -11,6 +14,12 @@ public interface StateMachine {
   /// Whether a command never changes the state, so that the leader may apply it alone, without
   /// logging it. As with [#check], any thread may ask.
   boolean isRead(byte[] command);
+
+  /// The ids of the histories that a checkpoint and some commands belong to or begin. Like
+  /// [#check], it does not read the state.
+  default Set<String> historiesIn(Optional<byte[]> checkpoint, List<byte[]> commands) {
+    return Set.of();
+  }
 
   /// Says which [Era] committed the commands that follow.
   default void enter(long era) {}

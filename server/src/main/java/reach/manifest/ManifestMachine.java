@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +80,30 @@ public final class ManifestMachine implements StateMachine {
     return (envelope.command() instanceof Command.Read
             || envelope.command() instanceof Command.FindSlot)
         && envelope.request() == null;
+  }
+
+  @Override
+  public Set<String> historiesIn(Optional<byte[]> checkpoint, List<byte[]> commands) {
+    var ids = new TreeSet<String>();
+    checkpoint
+        .map(saved -> ManifestCheckpoint.read(saved).fields().history())
+        .ifPresent(
+            saved -> {
+              ids.add(saved.id());
+              saved.ancestors().forEach(ancestor -> ids.add(ancestor.id()));
+            });
+    for (byte[] command : commands) {
+      try {
+        switch (decode(command).command()) {
+          case Command.Found found -> ids.add(found.history());
+          case Command.Fork fork -> ids.add(fork.history());
+          default -> {}
+        }
+      } catch (Refusal _) {
+        // Applying it deals with that.
+      }
+    }
+    return ids;
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -59,6 +60,11 @@ record RaftSegment(Path path, long start, long end) {
   }
 
   Scan scan(byte[] bytes) {
+    return scan(bytes, _ -> {});
+  }
+
+  /// @param visitor gets each whole entry
+  Scan scan(byte[] bytes, Consumer<LogEntryProto> visitor) {
     List<LogPosition> entries = new ArrayList<>();
     int at = Arrays.mismatch(HEADER, bytes);
     if (at >= 0 && at < HEADER.length) {
@@ -83,6 +89,7 @@ record RaftSegment(Path path, long start, long end) {
           return new Scan(entries, at, true);
         }
         entries.add(new LogPosition(entry.getTerm(), entry.getIndex()));
+        visitor.accept(entry);
         at = (int) claimedEnd;
       } catch (IOException e) {
         // A length that the end of the file cuts short is a torn write.

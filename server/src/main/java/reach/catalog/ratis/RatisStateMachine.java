@@ -221,6 +221,15 @@ final class RatisStateMachine extends BaseStateMachine {
     return termIndex(checkpoint.position());
   }
 
+  static List<byte[]> commandsOf(LogEntryProto logged) {
+    Entry entry = decode(logged);
+    return switch (entry.kind()) {
+      case UNCHECKED_COMMAND -> List.of(entry.payload());
+      case COMMANDS, UNCHECKED_COMMANDS -> CatalogProtocol.decodeList(entry.payload());
+      case NAME_COUNT, NAMES -> List.of();
+    };
+  }
+
   private static Entry decode(LogEntryProto logged) {
     try {
       return Entry.decode(logged.getStateMachineLogEntry().getLogData().toByteArray());

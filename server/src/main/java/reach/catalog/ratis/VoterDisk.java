@@ -9,14 +9,17 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
+import reach.catalog.StateMachine;
 import reach.catalog.recovery.VoterReport;
 import reach.catalog.recovery.VoterReport.DiskState;
 import reach.catalog.recovery.Witness;
@@ -157,6 +160,26 @@ public final class VoterDisk implements Closeable {
       term = log.raiseTerm(fenceTerm);
     }
     return new VoterReport(diskState(), term, log.logged(), saved, witness);
+  }
+
+  /// The histories of a log that has never left era 0, where all began before release 0.6.0. Any
+  /// two such logs look alike by their terms. Call it before Ratis has started on this disk.
+  public Set<String> historiesOfEraZero(StateMachine machine) throws IOException {
+    if (log.logged().head().era() != 0) {
+      return Set.of();
+    }
+    var commands = new ArrayList<byte[]>();
+    for (RaftSegment segment : log.listSegments()) {
+      var _ =
+          segment.scan(
+              Files.readAllBytes(segment.path()),
+              logged -> {
+                if (logged.hasStateMachineLogEntry()) {
+                  commands.addAll(RatisStateMachine.commandsOf(logged));
+                }
+              });
+    }
+    return machine.historiesIn(checkpoint().map(Checkpoint::state), commands);
   }
 
   public boolean acceptsLoss() {

@@ -1,6 +1,8 @@
 package reach.catalog.recovery;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import reach.catalog.LogPosition;
 
 /// What one node remembers of the catalog, apart from any log that it keeps.
@@ -33,6 +35,19 @@ public record Witness(
   /// gives up its mark only once it has itself heard that a loss was accepted.
   public boolean binds(Witness other) {
     return !seen.equals(LogPosition.NONE) && !isForeignTo(other);
+  }
+
+  /// What to report beside a log of these histories. If they are another cluster's, the voter is of
+  /// that one, whatever the rest of its node remembers.
+  public Witness beside(Set<String> logged) {
+    boolean fits =
+        logged.isEmpty()
+            || history.isEmpty()
+            || logged.contains(history)
+            || ended.stream().anyMatch(logged::contains);
+    return fits
+        ? this
+        : new Witness(node, votes, Collections.min(logged), List.of(), LogPosition.NONE);
   }
 
   private boolean precedes(Witness other) {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import org.apache.commons.io.function.IOBiFunction;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ final class Supervisor implements Runnable {
   private final CountDownLatch stopped = new CountDownLatch(1);
   private volatile @Nullable RatisInstance current;
   private volatile @Nullable RecoveryProtocol recovering;
+  private volatile Set<String> logged = Set.of();
   private Deadline quietUntil = Deadline.after(Duration.ZERO);
 
   Supervisor(
@@ -83,7 +85,7 @@ final class Supervisor implements Runnable {
   }
 
   Witness witness() {
-    return marks.own();
+    return marks.own().beside(logged);
   }
 
   void stop() {
@@ -104,6 +106,7 @@ final class Supervisor implements Runnable {
   }
 
   private void runOn(VoterDisk disk) throws IOException {
+    logged = disk.historiesOfEraZero(machine);
     var recovery = new RecoveryProtocol(config.voters().size(), marks, beforeLoss, this::warn);
     recovering = recovery;
     // A lone voter elects itself without any message to filter, so it recovers before Ratis starts.
@@ -162,6 +165,7 @@ final class Supervisor implements Runnable {
 
   private void serve(RatisInstance ratis) throws IOException {
     recovering = null;
+    logged = Set.of();
     ratis.warmUpElections();
     String leader = "";
     Deadline scrub = Deadline.after(Timing.IDLE_PERIOD);
