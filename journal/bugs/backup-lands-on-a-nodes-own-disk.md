@@ -12,9 +12,10 @@
 
 If every node lacks the mount, as on one machine, they all see one bare folder and agree. So a gateway also remembers which mounts its backups went to, in `KnownMounts`, and refuses while one is away. For the first backup it goes by `/etc/fstab`.
 
-**Failed tries.** An independent test of the fix found both.
+**Failed tries.** Independent tests of the fix found these.
 
 - Mounts were first remembered for each place. After a backup to `MNT/2027-01` and an unmount, one to `MNT/2027-02` succeeded in the bare folder. The mount point alone is the key. `KnownMountsTest.aMountIsKnownForEveryFolderUnderItAndNoOther` shows it.
+- A mount that `/etc/fstab` names through a link was missed. `KnownMountsTest.theListMayNameItThroughALink` shows it.
 - The writer could first read its own part only if the layout had no other shard node or gateway, dead or alive. So with one shard node, one dead gateway failed every backup to a folder with `no other node could read back`. The only shard node is asked last, after the gateways. With a second shard node, the writer is never asked. `ReadBackTest` shows both.
 
 **What is left.** If the only shard node lacks a mount that it has never seen while every other gateway is down, it is like a cluster of one node. If every node lacks the mount and the coordinating gateway has never seen it and does not list it, nothing tells the folder from a place that is meant to be local. No test can show that, since the two are the same input.

@@ -8,6 +8,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import reach.archive.Archive;
+import reach.archive.ListName;
 import reach.archive.Pruning;
 
 /// `reach prune`.
@@ -46,13 +47,13 @@ public final class PruneCommand implements Runnable {
           .printf(
               "Deleted %s backups and %s chunks. The place now has the snapshots %s.%n",
               grouped(result.deletedBackups()), grouped(result.deletedChunks()), result.kept());
-      for (long snapshot : result.unreplaced()) {
+      for (ListName list : result.unreplaced()) {
         spec.commandLine()
             .getOut()
             .printf(
-                "Snapshot %d is kept too, as it has more pairs than the newest, and is another cluster's last backup or the last before a roll-back."
-                    + " Restore it with --snapshot, or give it up with `reach backup --take-over`.%n",
-                snapshot);
+                "Snapshot %1$d is kept too, as it has more pairs than the newest, and is another cluster's last backup or the last before a roll-back."
+                    + " Restore it with --snapshot %1$d --series %2$d, or give it up with `reach backup --take-over`.%n",
+                list.snapshot(), list.series());
       }
     }
   }

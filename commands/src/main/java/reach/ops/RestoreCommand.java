@@ -34,6 +34,13 @@ public final class RestoreCommand implements Runnable {
   private @Nullable Long snapshot;
 
   @Option(
+      names = "--series",
+      paramLabel = "S",
+      description =
+          "Which of the backups with that snapshot: the number that starts its list's name.")
+  private @Nullable Long series;
+
+  @Option(
       names = "--skip-unreadable-erasures",
       description = "Go on even if a later backup's erasures cannot be read, and so are undone.")
   private boolean skipErasures;
@@ -49,6 +56,9 @@ public final class RestoreCommand implements Runnable {
     }
     if (snapshot != null) {
       order.put("snapshot", snapshot);
+    }
+    if (series != null) {
+      order.put("series", series);
     }
     if (skipErasures) {
       order.put("skip_unreadable_erasures", true);

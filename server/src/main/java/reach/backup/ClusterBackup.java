@@ -112,7 +112,8 @@ final class ClusterBackup {
     // Read after the lists, so that only a roll-back can put it behind one of them.
     ManifestReader.Head head = job.insist(node.manifest()::head);
     long snapshot = head.snapshot();
-    long abandoned = start.abandonedSeries(snapshot);
+    long abandoned =
+        start.abandonedSeries(snapshot, earlier -> ask(new Command.FindBackup(earlier)) > 0);
     // Names are committed before the blocks that use them, so this brings all that are needed.
     node.syncNames(job);
     Optional<Backup> previous = start.previous();
@@ -132,7 +133,7 @@ final class ClusterBackup {
     var end = new Succession(archive, cluster);
     ManifestReader.ActiveSpec active = head.specAt(snapshot);
     var question = new Command.MatchCases(DigestCases.NONE.bits(), false);
-    long cases = job.insist(deadline -> node.manifest().submit(question, deadline)).number();
+    long cases = ask(question);
     long pairs = saved.stream().mapToLong(Backup.Group::pairs).sum();
     String restoredFrom = restore == null ? "" : restore.backup();
     var backup =
@@ -151,10 +152,15 @@ final class ClusterBackup {
       end.requireNotSuperseded();
       end.requireFilled(pairs, restoredFrom, abandoned);
     }
+    var _ = ask(new Command.NoteBackup(snapshot));
     readBackOwn(List.of(), archive.finish(backup, generation, abandoned));
     LOG.info("Backed up {} to {}", backup.id(), location.place());
     return new Result(
         snapshot, cluster, backup.pairs(), backup.bytes(), sentBytes.get() + writer.sentBytes());
+  }
+
+  private long ask(Command command) {
+    return job.insist(deadline -> node.manifest().submit(command, deadline)).number();
   }
 
   /// To another node, a prune looks like damage, or like a folder that is not shared.

@@ -49,7 +49,7 @@ final class ClusterRestore {
     this.job = job;
     manifest = node.manifest();
     location = order.location();
-    ListName list = archive.locate(order.snapshot());
+    ListName list = archive.locate(order.snapshot(), order.series());
     backup = archive.read(list);
     later = new LaterErasures(archive, list, order.insist());
   }

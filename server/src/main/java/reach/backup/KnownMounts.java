@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -38,10 +39,9 @@ record KnownMounts(Path memory, Path table, Path planned) {
     if (Files.notExists(table)) {
       return;
     }
-    Path existing = upFrom(place).filter(Files::exists).findFirst().orElseThrow();
-    Path real = existing.toRealPath().resolve(existing.relativize(place));
+    Path real = realPath(place);
     List<String> mounted = mountPoints(table);
-    List<String> expected = Files.isReadable(planned) ? mountPoints(planned) : List.of();
+    List<String> expected = plannedNear(place, real);
     for (Path folder : upFrom(real).toList()) {
       byte[] key = folder.toString().getBytes(UTF_8);
       Path note = memory.resolve(UUID.nameUUIDFromBytes(key).toString());
@@ -52,7 +52,7 @@ record KnownMounts(Path memory, Path table, Path planned) {
         }
       } else if (forget) {
         Files.deleteIfExists(note);
-      } else if (expected.contains(folder.toString()) && folder.getParent() != null) {
+      } else if (expected.contains(folder.toString())) {
         throw new Refusal(
             Reason.CONFLICT,
             "%s is not mounted, though %s lists it. Mount it, or take it out of that list."
@@ -64,6 +64,26 @@ record KnownMounts(Path memory, Path table, Path planned) {
                 .formatted(folder, place));
       }
     }
+  }
+
+  /// The real paths of the listed mounts that share a name with the place's folders. Others are not
+  /// looked at, as they may hang.
+  private List<String> plannedNear(Path place, Path real) throws IOException {
+    List<String> names =
+        Stream.concat(upFrom(place), upFrom(real)).map(each -> "/" + each.getFileName()).toList();
+    List<String> points = new ArrayList<>();
+    for (String point : Files.isReadable(planned) ? mountPoints(planned) : List.<String>of()) {
+      if (names.stream().anyMatch(point::endsWith)) {
+        points.add(realPath(Path.of(point)).toString());
+      }
+    }
+    return points;
+  }
+
+  /// Its end need not exist.
+  private static Path realPath(Path path) throws IOException {
+    Path existing = upFrom(path.toAbsolutePath()).filter(Files::exists).findFirst().orElseThrow();
+    return existing.toRealPath().resolve(existing.relativize(path.toAbsolutePath()));
   }
 
   private static List<String> mountPoints(Path list) throws IOException {

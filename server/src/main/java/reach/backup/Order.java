@@ -7,10 +7,16 @@ import reach.archive.Location;
 ///
 /// @param id tells it from other orders, so that a repeat asks how it stands
 /// @param snapshot for a restore, the backup to use in place of the newest
+/// @param series for a restore, which of the backups with that number
 /// @param insist for a backup, whether it may hide another cluster's; for a restore, whether to do
 ///   without later erasures that cannot be read
 public record Order(
-    Kind kind, String id, Location location, @Nullable Long snapshot, boolean insist) {
+    Kind kind,
+    String id,
+    Location location,
+    @Nullable Long snapshot,
+    @Nullable Long series,
+    boolean insist) {
   public enum Kind {
     BACKUP,
     RESTORE

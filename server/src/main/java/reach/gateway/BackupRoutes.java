@@ -44,6 +44,8 @@ record BackupRoutes(Backend.Backups backups) {
               S3,
               SKIP_ERASURES,
               new JsonBody.Flag(),
+              "series",
+              new JsonBody.Whole(1, Long.MAX_VALUE),
               "snapshot",
               new JsonBody.Whole(0, Long.MAX_VALUE)));
 
@@ -62,7 +64,9 @@ record BackupRoutes(Backend.Backups backups) {
     body.require("place");
     var location = new Location(body.text("place"), access(body));
     boolean insist = body.flag(kind == Order.Kind.BACKUP ? TAKE_OVER : SKIP_ERASURES);
-    var order = new Order(kind, body.text("id"), location, body.whole("snapshot"), insist);
+    var order =
+        new Order(
+            kind, body.text("id"), location, body.whole("snapshot"), body.whole("series"), insist);
     if (exchange.senderHasGone()) {
       throw new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
     }

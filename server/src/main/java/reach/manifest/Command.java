@@ -136,6 +136,13 @@ public sealed interface Command {
       long viewVersion, String backup, long snapshot, int specNumber, SketchSpec spec)
       implements Command {}
 
+  /// Remembers that a snapshot is about to be a backup. A catalog that has forgotten one of its
+  /// backups has been rolled back.
+  record NoteBackup(long snapshot) implements Command {}
+
+  /// Changes nothing. The outcome's number is 1 if that snapshot's backup is remembered, or else 0.
+  record FindBackup(long snapshot) implements Command {}
+
   /// Notes that all the pairs of one of the backup's groups are committed.
   record AdvanceRestore(long origin, int group) implements Command {}
 

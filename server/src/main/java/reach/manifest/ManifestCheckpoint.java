@@ -1,6 +1,7 @@
 package reach.manifest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -36,7 +37,8 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
           @Nullable TreeMap<String, Command.BootRequest> grantedBoots,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable History history,
       @JsonInclude(JsonInclude.Include.NON_NULL) BlockLog.@Nullable Numbering numbering,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long unusedThrough) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long unusedThrough,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Long> backedUp) {}
 
   /// Returns what encodes the log and the tables as they are now, whatever changes meanwhile.
   Supplier<byte[]> capture() {

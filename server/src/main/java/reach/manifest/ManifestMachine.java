@@ -44,6 +44,8 @@ public final class ManifestMachine implements StateMachine {
     }
   }
 
+  private static final int REMEMBERED_BACKUPS = 1_000;
+
   private final Watermark committed = new Watermark(0);
   private Layout layout;
   private Timeline timeline;
@@ -53,6 +55,7 @@ public final class ManifestMachine implements StateMachine {
   private TreeMap<String, Command.BootRequest> grantedBoots = new TreeMap<>();
   private long epoch;
   private long unusedThrough;
+  private TreeSet<Long> backedUp = new TreeSet<>();
 
   /// That of the command in hand.
   private long era;
@@ -272,6 +275,15 @@ public final class ManifestMachine implements StateMachine {
           change(ViewChanges.addToken(layout.view(), decidedOn, token));
       case Command.RevokeToken(Token token) ->
           change(ViewChanges.revokeToken(layout.view(), token));
+      case Command.NoteBackup(long snapshot) -> {
+        backedUp.add(snapshot);
+        if (backedUp.size() > REMEMBERED_BACKUPS) {
+          backedUp.removeFirst();
+        }
+      }
+      case Command.FindBackup(long snapshot) -> {
+        return Result.of(backedUp.contains(snapshot) ? 1 : 0);
+      }
       case Command.BeginRestore begin -> beginRestore(begin, strict);
       case Command.AdvanceRestore(long origin, int group) ->
           change(layout.view().withRestore(restoreAt(origin).withLoaded(group)));
@@ -505,7 +517,8 @@ public final class ManifestMachine implements StateMachine {
             new TreeMap<>(grantedBoots),
             history,
             numbering.equals(BlockLog.Numbering.PLAIN) ? null : numbering,
-            unusedThrough == 0 ? null : unusedThrough);
+            unusedThrough == 0 ? null : unusedThrough,
+            List.copyOf(backedUp));
     return new ManifestCheckpoint(fields, log, requests).capture();
   }
 
@@ -521,6 +534,7 @@ public final class ManifestMachine implements StateMachine {
     grantedBoots = Objects.requireNonNullElseGet(saved.fields().grantedBoots(), TreeMap::new);
     history = saved.fields().history();
     unusedThrough = Objects.requireNonNullElse(saved.fields().unusedThrough(), 0L);
+    backedUp = new TreeSet<>(Objects.requireNonNullElse(saved.fields().backedUp(), List.of()));
     checkInvariants();
   }
 }

@@ -53,6 +53,19 @@ class KnownMountsTest {
   }
 
   @Test
+  void theListMayNameItThroughALink(@TempDir Path temp) throws IOException {
+    Path mount = Files.createDirectories(temp.toRealPath().resolve("var/mnt/share"));
+    Path listed = Files.createSymbolicLink(temp.resolve("mnt"), mount.getParent()).resolve("share");
+    var mounts =
+        new KnownMounts(
+            temp.resolve("memory"),
+            Files.writeString(temp.resolve("mounts"), ROOT),
+            Files.writeString(temp.resolve("fstab"), "nas:/x " + listed + " nfs\n"));
+    assertThatThrownBy(() -> mounts.check(listed, false)).hasMessageContaining("not mounted");
+    assertThatThrownBy(() -> mounts.check(mount, false)).hasMessageContaining("not mounted");
+  }
+
+  @Test
   void aMountIsKnownForEveryFolderUnderItAndNoOther(@TempDir Path temp) throws IOException {
     Path mount = Files.createDirectory(temp.toRealPath().resolve("share"));
     Path table = Files.writeString(temp.resolve("mounts"), ROOT + "nas:/x " + mount + " nfs rw\n");

@@ -40,6 +40,17 @@ class RestoreTest {
   }
 
   @Test
+  void aBackupIsRememberedUntilTheCatalogIsRolledBack() {
+    apply(new Command.NoteBackup(5));
+    byte[] old = machine.save();
+    apply(new Command.NoteBackup(9));
+    assertThat(apply(new Command.FindBackup(9)).number()).isOne();
+    machine.restore(old);
+    assertThat(apply(new Command.FindBackup(9)).number()).isZero();
+    assertThat(apply(new Command.FindBackup(5)).number()).isOne();
+  }
+
+  @Test
   void onlyAnEmptyClusterIsRestoredInto() {
     apply(new Command.ActivateSpec(2, SPEC));
     byte[] afterRollout = machine.save();

@@ -105,6 +105,11 @@ public final class Archive implements AutoCloseable {
 
   /// The name of the list that [#find] reads.
   public ListName locate(@Nullable Long snapshot) {
+    return locate(snapshot, null);
+  }
+
+  /// @param series chooses among backups with one snapshot's number
+  public ListName locate(@Nullable Long snapshot, @Nullable Long series) {
     List<ListName> lists = lists();
     if (lists.isEmpty()) {
       throw new Refusal(
@@ -115,15 +120,17 @@ public final class Archive implements AutoCloseable {
     }
     return lists.reversed().stream()
         .filter(list -> snapshot == null || list.snapshot() == snapshot)
+        .filter(list -> series == null || list.series() == series)
         .findFirst()
         .orElseThrow(
             () ->
                 new Refusal(
                     Reason.CONFLICT,
-                    "%s has no backup of snapshot %d; its newest are of %s"
+                    "%s has no backup%s%s; its newest are of %s"
                         .formatted(
                             name,
-                            snapshot,
+                            snapshot == null ? "" : " of snapshot " + snapshot,
+                            series == null ? "" : " in series " + series,
                             lists.reversed().stream().limit(10).map(ListName::snapshot).toList())));
   }
 

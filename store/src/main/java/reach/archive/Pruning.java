@@ -37,7 +37,7 @@ public record Pruning(Archive archive) {
   /// @param kept the snapshots of the backups that are left, oldest first
   /// @param unreplaced those of them that are left only as [Backup#unreplaced]
   public record Result(
-      List<Long> kept, List<Long> unreplaced, int deletedBackups, int deletedChunks) {}
+      List<Long> kept, List<ListName> unreplaced, int deletedBackups, int deletedChunks) {}
 
   /// Keeps the newest backups. It deletes nothing unless those have all their chunks, and deletes
   /// no backup unless the newest can be read from end to end.
@@ -99,7 +99,7 @@ public record Pruning(Archive archive) {
     unneeded.forEach(archive::delete);
     return new Result(
         Stream.concat(unreplaced.stream(), kept.stream()).map(ListName::snapshot).toList(),
-        unreplaced.stream().map(ListName::snapshot).toList(),
+        unreplaced,
         dropped.size(),
         unneeded.size());
   }

@@ -3,6 +3,7 @@ package reach.archive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -82,12 +83,19 @@ public final class Succession {
   /// The newest backup's series if the cluster has been rolled back to before that backup, or 0.
   ///
   /// @param snapshot the cluster's newest, read after this object was made
-  public long abandonedSeries(long snapshot) {
+  /// @param remembered whether the cluster's catalog knows of a backup of a snapshot
+  public long abandonedSeries(long snapshot, LongPredicate remembered) {
     if (lists.isEmpty()) {
       return 0;
     }
     ListName newest = lists.getLast();
-    return newest.cluster().equals(cluster) && newest.snapshot() > snapshot ? newest.series() : 0;
+    if (!newest.cluster().equals(cluster)) {
+      return 0;
+    }
+    boolean noted = previous.filter(backup -> backup.format() > 1).isPresent();
+    boolean forgotten =
+        newest.snapshot() > snapshot || (noted && !remembered.test(newest.snapshot()));
+    return forgotten ? newest.series() : 0;
   }
 
   /// Refuses if another cluster has used the place since this one did.

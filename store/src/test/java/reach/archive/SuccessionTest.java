@@ -32,7 +32,7 @@ class SuccessionTest {
     Generation generation = Generation.join(archive);
     var writer = new ChunkWriter(archive, generation, List.of());
     Chunk store = new SavedStore(cluster, List.of()).save(writer);
-    long abandoned = new Succession(archive, cluster).abandonedSeries(snapshot);
+    long abandoned = new Succession(archive, cluster).abandonedSeries(snapshot, _ -> true);
     return archive.finish(
         new Backup(
             Backup.FORMAT,
@@ -76,7 +76,7 @@ class SuccessionTest {
       backUp("new", snapshot, 333 * snapshot);
       Pruning.Result result = new Pruning(archive).run(1);
       assertThat(result.kept()).containsExactly(60L, snapshot);
-      assertThat(result.unreplaced()).containsExactly(60L);
+      assertThat(result.unreplaced()).map(ListName::snapshot).containsExactly(60L);
       archive.find(60L).groups().getFirst().chunks(archive).forEach(archive::load);
     }
     backUp("new", 4, 1_000);
@@ -135,9 +135,11 @@ class SuccessionTest {
     ListName first = backUp("a", 11, 1_000);
     backUp("a", 21, 1_000);
     var rolledBack = new Succession(archive, "a");
-    assertThatThrownBy(() -> rolledBack.requireFilled(0, "", rolledBack.abandonedSeries(0)))
+    assertThatThrownBy(
+            () -> rolledBack.requireFilled(0, "", rolledBack.abandonedSeries(0, _ -> true)))
         .hasMessageContaining("cluster is empty");
-    assertThatThrownBy(() -> rolledBack.requireFilled(99, "", rolledBack.abandonedSeries(3)))
+    assertThatThrownBy(
+            () -> rolledBack.requireFilled(99, "", rolledBack.abandonedSeries(3, _ -> true)))
         .hasMessageContaining("has 1,000 pairs");
     backUp("a", 3, 100);
     backUp("a", 4, 1_000);
@@ -151,6 +153,15 @@ class SuccessionTest {
     backUp("a", 3, 500);
     backUp("a", 30, 600);
     assertThat(new Pruning(archive).run(1).kept()).containsExactly(21L, 30L);
+  }
+
+  @Test
+  void aKeptBackupCanBeNamedThoughANewerOneHasItsNumber() {
+    ListName old = backUp("old", 3, 1_000);
+    ListName newer = backUp("new", 3, 500);
+    assertThat(new Pruning(archive).run(1).unreplaced()).containsExactly(old);
+    assertThat(archive.locate(3L, old.series())).isEqualTo(old);
+    assertThat(archive.locate(3L, null)).isEqualTo(newer);
   }
 
   private List<Long> erasuresAfter(ListName restored, boolean skipUnreadable) {

@@ -104,6 +104,27 @@ class BackupPlaceIT extends WithCluster {
     assertThat(Outcome.of("prune", place, "--keep", 1).succeeded()).contains("Deleted 2 backups");
   }
 
+  @Test
+  void norDoesOneThatWasRolledBackAndHasPassedItsLastBackupsNumber() throws Exception {
+    Path place = temp.resolve("place");
+    up("--port", TestPorts.reserve(), "--nodes", 1).succeeded();
+    ingest("a");
+    down();
+    backUp("image", 0);
+    up().succeeded();
+    ingest("b");
+    run("backup", "--to", place).succeeded();
+
+    down();
+    restore("image", 0);
+    up().succeeded();
+    for (int batch = 0; batch < 3; batch++) {
+      ingest("a");
+    }
+    run("backup", "--to", place).succeeded();
+    assertThat(Outcome.of("prune", place, "--keep", 1).succeeded()).contains("Deleted 0 backups");
+  }
+
   /// Links hold a purge back. A named pipe stands for the mount, since reading one hangs.
   @Test
   void aNodeThatHangsInAPlaceGivesUpItsLinks() throws Exception {

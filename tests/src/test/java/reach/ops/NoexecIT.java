@@ -25,7 +25,7 @@ class NoexecIT extends WithCluster {
   @Test
   void nodesStartAndTakePairs() throws Exception {
     assumeTrue(Outcome.ofProcess(temp, "unshare", "-m", "true").exit() == 0, "it needs root");
-    var cache = Files.createDirectory(temp.resolve("a cache"));
+    var cache = Files.createDirectory(temp.resolve("a user's cache"));
     Outcome.ofProcess(
             Map.of("XDG_CACHE_HOME", cache.toString()),
             temp,
