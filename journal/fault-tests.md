@@ -393,3 +393,32 @@ All 441 batches that were acknowledged under that load were there, and the 13 th
 
 Each cluster then replaced a segment with 2.6 million households and again with 50,000, and erased 98,000 households. Two shard nodes were killed within a second of each change's acknowledgement.
 All 1,793 exact counts made meanwhile, pinned or not, were right for their snapshots. We did not confirm that a kill fell between two parts of a snapshot. `CrashTest` does that in one process.
+
+## The check of 0.6.0
+
+Each run had 8 nodes on 8 cores of its own, of a 32-core virtual machine whose load was 100 to 300. Seeds 124 and 301 had the options above.
+**No run gave a wrong answer or lost a change. Every one broke `SHORT_WAIT`,** which [stays open](bugs/one-failure-costs-over-three-seconds.md).
+
+| commit | run | faults | answers judged | worst error; quality | outcome |
+|---|---|---|---|---|---|
+| `9a428e6` | seed 1, standard | 14 | 15,682 | 0.84%; 99.1% | **Twice,** 4.7 and 9.5 s against 4.6. Those are of its first 9 minutes. We then profiled and stopped it, with no closing audit. |
+| `9a428e6` | seed 124 | 5 | 8,471 | 0.60%; 99.3% | **Once,** 15.1 s against 4.3, in the first fault. |
+| `9a428e6` | seed 301 | 12 | 19,114 | 0.93%; 99.4% | **Once,** 8.4 s against 4.5, in the first fault. |
+| `9a428e6` | seed 501: 80 planners, 3 minutes of single kills and pauses | 8 | 12,474 | 0.60%; 99.2% | **Twice,** 10.0 and 7.2 s against 4.9. |
+| the same, with up to 8 plans at once | seed 501 | 7 | 14,769 | 0.68%; 99.3% | **Twice,** 4.8 and 5.3 s against 4.7. |
+| just before `b938146`, with its change | seed 1, standard | 47 | 81,802 | 0.83%; 99.1% | **Five times,** 6.8 to 8.8 s against 4.7. Every other promise was kept. |
+
+A first start of seed 1 ended before any load, because the harness could not find its nodes under a path with `..` in it. Two trials, of 16 plans at once and of the quick compiler, were stopped before their checks.
+Seeds 124 and 301 were not run again, since their cause is not fixed. `restart_without_one` broke nothing in its three turns. Only calls with a timeout of 1 s are judged in it, and none took over 2.1 s, so we did not find the cause of one earlier 4.8 s.
+
+### Nodes that half work
+
+These faults had 4 planners and 200,000 households, and all 8 nodes shared busy cores.
+
+| nodes | seed | faults | outcome |
+|---|---|---|---|
+| 8 | 401 | `thin_link`, `network_outage`, `lossy_network`, `blocked_calls`, `blocked_leader`, `only_raft_reaches_leader`, and a hung and a failing disk under a gateway that votes | Passed. |
+| 8 | 403 | `dropped_packets`, `blocked_leader`, `shards_apart`, `leader_misses_one`, a hung log disk, and two voters' failing disks | Passed. The longest wait was 9.4 s, as packets began to be dropped. |
+| 8, on `9a428e6` | 405 | `leader_misses_one` and `only_raft_reaches_leader`, one in each run | **`PROGRESS` in both,** as they should: a node counted as dead, and nothing was answered for 2 minutes. |
+| 48 | 402 | none | Stopped, since it could not start at a load of 320. |
+| 48 | 402 | `network_outage`, and the start of a block | The outage passed. The harness then stalled and ran out of files, because it searched `/proc` anew for each of thousands of connections. One search now serves all. |

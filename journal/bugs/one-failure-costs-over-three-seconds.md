@@ -1,13 +1,33 @@
 # One failure can cost more than 3 s
 
-This bug is open.
+This bug is open. One of its causes is eased.
 
-**Found by** the fault harness, in seeds 1, 124 and 301 of [the check of 0.5.0](../fault-tests.md#the-check-of-050).
+**Found by** the fault harness, in seeds 1, 124 and 301 of [the check of 0.5.0](../fault-tests.md#the-check-of-050), and again in [that of 0.6.0](../fault-tests.md#the-check-of-060).
 
-**How it showed.** With one node killed or paused, the longest waits were 5.7 s against a limit of 4.5, 12.4 s against 4.0, and 4.4 s against 3.7.
+**How it showed.** With one node killed or paused, the longest waits were 9.5 s against a limit of 4.6, 15.1 s against 4.3, and 8.4 s against 4.5.
 
-**Cause.** The records point to saturated cores, and to no timeout. In seeds 124 and 301 the slow call was one of the first, sent to JVMs that were still compiling; with no fault such plans took up to 10.5 s. In seed 1 the planners had collected at one gateway, whose queue grew while a new JVM started on the same cores.
+**Causes.** Each long wait that we traced was a plan on saturated cores. None was a timeout or an election.
 
-**What was tried.** No fix. The hedging, polling and election code was read, and the stalls that were found there have their own entries. None of them matches these runs, which were not repeated for this entry.
+| cause | evidence |
+|---|---|
+| Cold JVMs | In seeds 124 and 301 the call was among the first, and the next pause cost 1.6 and 2.8 s. In seed 124, compiling still took two fifths of the cores after 40 s of plans. |
+| Planners pile up at one gateway | They ask again at once, so they collect at the slower one, which is often the one that has just restarted. It ran four plans at once, while the other had no queue. |
+| Dear plans | Plans over 200 segments of nearly one size try many near ties, and take up to four times as long as others. They were the longest call in all seven failures of seed 1. |
 
-**Test.** None. The wait depends on the machine's load, so no test fails for this reason deterministically. The harness's `SHORT_WAIT` verdict shows it.
+The harness's limit is 3 s over the p99 of calls that fit between faults. Those gaps last 2 s, so the limit is at most 5 s whatever the load. It was not changed.
+
+**What was tried.**
+
+| try | result |
+|---|---|
+| Up to 8 plans at once while many wait and half of their memory is free | Kept. A lone gateway answered about 45 plans a second where it had answered 30, and its median fell from 2.7 to 1.9 s. Its longest waits did not fall, since dear plans share the cores with more others. Seed 1 still fails. |
+| Up to 16 | Stopped early. The first plans took up to 7.8 s, and nothing suggested a gain over 8. |
+| Only the quick compiler, which bounds what compiler settings can give | Seed 124's first plans took 5.7 s and not 15.1. That still fails, and it [halves a warm gateway's speed](../cold-jvms.md). |
+| Plans of its own before a gateway reports ready | Not built. Seed 124's waits were still over 4.3 s after 30 s of real plans on all 8 cores, so each start would need more than that, and would take it from the nodes that serve. |
+| Passing waiting plans to an idle gateway | Not built. It is the next thing to try for seed 1, and would do nothing for the other two. |
+
+These are single runs, and other work on the machine's other cores changed their speed, so small differences mean nothing.
+
+**Cost.** With over 20 plans waiting, up to 8 run on a machine that ran 4 to 7. Cheap ones then wait less, and the dearest run longer.
+
+**Tests.** `QuerySchedulerTest.aGatewayThatGetsItsNeighboursPlannersRunsTheirPlansToo` covers the change. `ColdStartIT.aGatewayThatIsReadyHasRunThePlanner` shows the first cause, and is expected to fail.
