@@ -15,6 +15,9 @@
 Saved tables can list households of later snapshots, and when those snapshots are applied again after a crash, no log says that they were numbered. A replay without the tables then shifted every later
 number. No check of the replay would catch every such gap, so that way was taken out (`MendingTest.tablesAreMendedFromTheSameTablesAndNeverFromTheLogs`).
 
+The same test wrote one frame over the next, and lost a load's batch. A peer's frame was accepted if it equalled the damaged content, in case only the checksum was damaged, and misplaced bytes are some frame's content too.
+Now the recorded checksum must still agree in three of its four bytes (`MendingTest.aFrameThatLiesInAnothersPlaceIsNotTakenForIt`).
+
 **Options that lost.**
 
 - Taking each range of households from whichever copy can read it. That needs all three open at one snapshot, and a store with a damaged log or tables cannot be opened at all: its numbers have lost their fingerprints.
@@ -23,7 +26,9 @@ number. No check of the replay would catch every such gap, so that way was taken
 
 **Still open.** A group is lost if each copy has damage of a kind that cannot be mended. Runs are not taken from other copies, since each merges at its own times and no two have the same.
 Fetching the missing pairs by fingerprint instead needs a reader on a damaged store, at a snapshot that the mending store's runs may be behind or ahead of.
-`MendingTest.damageToBothListsAndRowsIsMendedFromAnotherDamagedCopy` is expected to fail. A lost index cannot be mended either, as it alone says which runs count and in what order.
+`MendingTest.damageToBothListsAndRowsIsMendedFromAnotherDamagedCopy` is expected to fail. Nor are frames whose checksums were lost with them, as in a zeroed sector
+(`MendingTest.aStretchOfALogThatIsZeroedComesFromAnotherDamagedCopy`). The peer's frames between the same two neighbours could fill the gap, but a copy that has forgotten other households gives
+other numbers in frames of the same length, so that would risk wrong pairs. A lost index cannot be mended either, as it alone says which runs count and in what order.
 
 **Cost.** While a node mends, it makes no other copy. Each damaged partition takes one scan of the other tree.
 

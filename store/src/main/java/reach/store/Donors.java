@@ -9,9 +9,19 @@ public interface Donors {
   ///
   /// @param recorded the CRC32C that the frame gives for its content
   /// @param found the CRC32C of the content as it is, which is right if the damage is elsewhere
-  record Wanted(int length, int recorded, int found) {}
+  record Wanted(int length, int recorded, int found) {
+    /// Whether a sound frame of that length and this CRC32C is the one. Bytes that were written in
+    /// the wrong place are some frame's content too. So the content as it is counts only if the
+    /// recorded checksum still vouches for it, in all but one byte.
+    public boolean isMetBy(int checksum) {
+      int difference = recorded ^ found;
+      boolean inOneByte =
+          difference >>> (Integer.numberOfTrailingZeros(difference) & -8) >>> 8 == 0;
+      return checksum == recorded || (checksum == found && inOneByte);
+    }
+  }
 
-  /// The content of a sound frame that has the length, and either checksum.
+  /// The content of a sound frame that [is the one][Wanted#isMetBy].
   Optional<byte[]> find(Wanted wanted);
 
   /// Whether every other copy is known to be damaged or gone, so that none will serve old pins.

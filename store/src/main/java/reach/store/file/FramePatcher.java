@@ -48,8 +48,7 @@ public final class FramePatcher implements AutoCloseable {
       end = endOf(at);
       if (end - at - Frames.OVERHEAD == wanted.length()) {
         Donors.Wanted own = describe(at, end);
-        if (own.found() == own.recorded()
-            && (own.found() == wanted.recorded() || own.found() == wanted.found())) {
+        if (own.found() == own.recorded() && wanted.isMetBy(own.found())) {
           return Optional.of(contentOf(at, end).toArray(JAVA_BYTE));
         }
       }

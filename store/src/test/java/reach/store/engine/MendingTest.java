@@ -6,6 +6,7 @@ import static reach.store.StoreContract.checkReader;
 import static reach.store.StoreContract.checkSteps;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +25,9 @@ import reach.store.PairModel;
 import reach.store.Scenario;
 import reach.store.SnapshotReader;
 import reach.store.Store;
+import reach.store.file.Disk;
+import reach.store.file.FramePatcher;
+import reach.store.file.Frames;
 import reach.store.file.StoreFile;
 import reach.store.run.Run;
 import reach.store.tree.TreeName;
@@ -93,6 +97,32 @@ class MendingTest {
         assertThat(file).hasBinaryContent(sound);
       }
     }
+    checkFrom(0);
+  }
+
+  @Test
+  void aFrameThatLiesInAnothersPlaceIsNotTakenForIt() throws IOException {
+    var file = new StoreFile(dir, StoreFile.Kind.LOG, 1);
+    var donor = new StoreFile(Files.createDirectory(other.resolve("twin")), StoreFile.Kind.LOG, 2);
+    byte[] first = Frames.frame(file, 0, new byte[] {1, 2, 3});
+    byte[] misplaced = ByteBuffer.allocate(2 * first.length).put(first).put(first).array();
+    Files.write(file.path(), misplaced);
+    Files.write(donor.path(), Frames.frame(donor, 0, new byte[] {1, 2, 3}));
+    try (var frames = FramePatcher.open(file, misplaced.length)) {
+      frames.patch(Disk.REAL, new Folders(List.of(donor.folder()), true));
+    }
+    assertThat(file.path()).hasBinaryContent(misplaced);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a frame that has lost its checksum cannot be told from another copy's",
+      withExceptions = Refusal.class)
+  void aStretchOfALogThatIsZeroedComesFromAnotherDamagedCopy() throws IOException {
+    Files.delete(other.resolve(IndexFormat.FILE));
+    Path file = inIndex(Index::generations).getFirst().log().file().path();
+    Files.write(file, new byte[(int) Files.size(file)]);
+    assertThat(mend(List.of(other), false)).isTrue();
     checkFrom(0);
   }
 
