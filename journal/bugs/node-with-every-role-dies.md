@@ -9,4 +9,5 @@
 
 **Cost.** With the default heap, such a node refuses further pairs at 32M households, and runs fewer large plans at once as it fills.
 
-**Test.** `FullHeapIT`.
+**Tests.** `FullHeapIT` fails without the lower limit, by the number of batches that it takes. `HeapSharesTest` fails if the households do not come out of the requests' share.
+No test fails if only the store's shares stay whole.

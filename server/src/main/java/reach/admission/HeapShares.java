@@ -9,13 +9,15 @@ public final class HeapShares {
   /// All requests, their answers and the work on them. With the default heap it holds the longest
   /// plan together with the most that a plan may work with. The households of a shard role on the
   /// same node come out of it.
-  public static final MemoryPool REQUESTS =
-      new MemoryPool(
-          () -> Math.max(HEAP_BYTES / 8, HEAP_BYTES / 16 * 10 - SharedHeap.householdBytes()));
+  public static final MemoryPool REQUESTS = new MemoryPool(HeapShares::requestBytes);
 
   /// The segments' sizes at pinned snapshots. As much again is left for the present sizes, which
   /// take 4 bytes for each segment.
   public static final long PINNED_SIZES_BYTES = HEAP_BYTES / 8;
 
   private HeapShares() {}
+
+  static long requestBytes() {
+    return Math.max(HEAP_BYTES / 8, HEAP_BYTES / 16 * 10 - SharedHeap.householdBytes());
+  }
 }

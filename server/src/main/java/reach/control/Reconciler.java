@@ -173,7 +173,8 @@ final class Reconciler {
             last.map(PreviousRound::silentLogs).orElse(List.of()),
             last.map(PreviousRound::backedUp).orElse(false),
             unservable().orElse(null),
-            last.isPresent() ? last.get().room().full() : manifest.full().orElse(null));
+            last.isPresent() ? last.get().room().full() : manifest.full().orElse(null),
+            last.map(round -> round.room().overfull()).orElseGet(manifest::overfull));
     return new Heartbeat(
         bulletin,
         state.boots().getOrDefault(node, 0L),

@@ -104,7 +104,7 @@ public final class BlockWriter {
     return manifest.whileServable(
         deadline,
         () -> {
-          long first = request.bringsHouseholds() ? manifest.requireRoom(request, deadline) : 0;
+          long first = manifest.requireRoom(request, deadline);
           if (first > 0) {
             return new Saved(first, true);
           }

@@ -382,7 +382,8 @@ public final class ManifestClient implements ManifestReader {
             old.silentLogs(),
             false,
             UNCHECKED,
-            old.full());
+            old.full(),
+            old.overfull());
     eras.incrementAndGet();
   }
 
@@ -455,17 +456,30 @@ public final class ManifestClient implements ManifestReader {
     return Optional.ofNullable(bulletin.full());
   }
 
-  /// Returns 0 if pairs may be added. Otherwise it refuses, unless the request is saved already:
-  /// that needs no room, and gets its [Verdict#firstSnapshot].
+  /// Whether they have none even for an erasure's or a restore's.
+  public boolean overfull() {
+    return bulletin.overfull();
+  }
+
+  /// Returns 0 if there is room for what a request brings. Otherwise it refuses, unless the request
+  /// is saved already: that needs no room, and gets its [Verdict#firstSnapshot].
   public long requireRoom(ChangeRequest request, Deadline deadline) {
-    String cause = bulletin.full();
-    if (cause == null) {
+    Bulletin heard = bulletin;
+    String cause = heard.full();
+    boolean spared =
+        request.effect() instanceof ChangeRequest.Erase
+            || request.effect() instanceof ChangeRequest.Restored;
+    if (cause == null || !(spared ? heard.overfull() : request.bringsHouseholds())) {
       return 0;
     }
     long first =
         request.key() == null ? 0 : judge(request, deadline).verdicts().getFirst().firstSnapshot();
     if (first == 0) {
-      throw new Refusal(Reason.UNAVAILABLE, "no pairs can be added, because " + cause);
+      throw new Refusal(
+          Reason.UNAVAILABLE,
+          (spared ? "no household can be erased or restored" : "no pairs can be added")
+              + ", because "
+              + cause);
     }
     return first;
   }

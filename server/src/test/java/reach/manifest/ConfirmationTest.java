@@ -99,6 +99,23 @@ class ConfirmationTest {
     assertThat(manifest.requireRoom(adds(2, 2), soon())).isZero();
   }
 
+  @Test
+  void erasuresAndRestoresAreRefusedOnlyWhileANodeIsOverfull() {
+    var full = new Bulletin("n0", Progress.START, 0, List.of(), false, null, "n1 is full");
+    var overfull =
+        new Bulletin("n0", Progress.START, 0, List.of(), false, null, "n1 is full", true);
+    for (var effect : List.of(new ChangeRequest.Erase(), new ChangeRequest.Restored(1))) {
+      var request = new ChangeRequest(null, effect);
+      manifest.hear(overfull);
+      assertThatThrownBy(() -> manifest.requireRoom(request, soon()))
+          .hasMessageContaining("n1 is full");
+      assertThat(manifest.requireRoom(ChangeRequest.PLAIN, soon())).as("a removal").isZero();
+
+      manifest.hear(full);
+      assertThat(manifest.requireRoom(request, soon())).isZero();
+    }
+  }
+
   private static ChangeRequest adds(long name, long digest) {
     var key = new IdempotencyKey(name, 0, digest);
     return new ChangeRequest(key, null, List.of(ChangeRequest.Kind.ADDS), null, null);

@@ -1,0 +1,31 @@
+package reach.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reach.change.PairBatch;
+import reach.sketch.Household;
+import reach.sketch.Sharding;
+import reach.store.Store;
+import reach.store.engine.LsmStore;
+
+class HeapSharesTest {
+  private static final int HOUSEHOLDS = 10_000;
+
+  @Test
+  void theHouseholdsOfAShardRoleComeOutOfTheRequestsShare(@TempDir Path dir) throws IOException {
+    var batch = new PairBatch();
+    for (int number = 0; number < HOUSEHOLDS; number++) {
+      batch.add(Household.of("h" + number), 0);
+    }
+    try (Store store = LsmStore.open(dir, "test/0")) {
+      long before = HeapShares.requestBytes();
+      store.apply(List.of(batch.slices(new Sharding(1, 1))[0]));
+      assertThat(before - HeapShares.requestBytes()).isGreaterThanOrEqualTo(26L * HOUSEHOLDS);
+    }
+  }
+}
