@@ -19,6 +19,9 @@ replicas apply like any other. An empty cluster stays at 0. Commands of earlier 
 - That try also gave 410 to a client that halves the range from 0 to find a batch's first snapshot, as the fault harness does. Answering the gap as empty would answer an old cluster's plans with 200.
   So a count in the gap is refused as naming segments with no pair, which is true, and a plan gets 410. The last 100,000 numbers are simply empty, for clients that count back.
 
+**A fault of the fix,** found by an independent test of it: the first skip also drew on the era. A cluster that went back to an image of its installation then landed above its backups half of the time, so the
+place did not see the roll-back, and a prune deleted them. The first number now comes from the name alone.
+
 **Not taken.** Adding an offset in the gateway would give logs, backups and answers different numbers. Skipping at every new era would also cover losses that nobody notices, but would put
 numbers that cannot be pinned between any two that a client saw across a restart.
 

@@ -392,7 +392,7 @@ public final class ManifestMachine implements StateMachine {
     log.restartAt(origin);
     timeline = timeline.from(origin, new ActiveSpec(begin.specNumber(), origin, begin.spec()));
     change(layout.view().withRestore(restore));
-    skip(strict);
+    skip(strict, era);
   }
 
   /// A loss that is news renames the cluster, and ends every pin, also those that name no cluster.
@@ -404,23 +404,24 @@ public final class ManifestMachine implements StateMachine {
     }
     barEarlierFences(strict);
     if (strict && log.snapshot() > 0) {
-      skip(true);
+      skip(true, era);
       timeline = timeline.from(log.snapshot(), newestSpec());
     }
   }
 
-  /// An empty cluster stays at snapshot 0, which is the same in all.
+  /// An empty cluster stays at snapshot 0, which is the same in all. Its first number comes from
+  /// its name alone, so that a place of backups can tell by the numbers that it has gone back.
   private void skipIfFirst(boolean strict) {
     if (log.snapshot() == 0) {
-      skip(strict);
+      skip(strict, 0);
       unusedThrough = Math.max(0, log.snapshot() - Skip.RUN_UP);
     }
   }
 
-  private void skip(boolean strict) {
+  private void skip(boolean strict, long salt) {
     if (strict) {
       clusterName()
-          .ifPresent(name -> log.skipTo(new Slot(Skip.from(log.snapshot(), name, era), era)));
+          .ifPresent(name -> log.skipTo(new Slot(Skip.from(log.snapshot(), name, salt), era)));
     }
   }
 

@@ -18,11 +18,11 @@ public final class Skip {
 
   private Skip() {}
 
-  /// Every voter finds the same, and yet it is random, since a cluster's name and its eras are. It
-  /// uses at most an eighth of the numbers that are left.
-  static long from(long snapshot, String cluster, long era) {
+  /// Every voter finds the same, and yet it is random, since a cluster's name is. It uses at most
+  /// an eighth of the numbers that are left.
+  static long from(long snapshot, String cluster, long salt) {
     long choices = Math.clamp((LIMIT - snapshot) / 8, 1, WIDEST_CHOICE);
-    long random = mix(snapshot ^ mix(era));
+    long random = mix(snapshot ^ mix(salt));
     for (int i = 0; i < cluster.length(); i++) {
       random = mix(random ^ cluster.charAt(i));
     }

@@ -1,6 +1,7 @@
 package reach.manifest;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
 import java.util.List;
@@ -30,7 +31,9 @@ class MonitorTokenTest {
     config.voters().forEach(voter -> network.join(voter.rpc()));
     secret =
         new Administration(manifest).createToken("monitor", Token.Role.PLANNER, () -> {}, soon());
+    manifest.head(Deadline.after(Duration.ofMinutes(1)));
     catalog.setDown(true);
+    await().until(manifest::tokensAreOld);
   }
 
   @Test

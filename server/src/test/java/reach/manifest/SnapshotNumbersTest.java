@@ -61,6 +61,19 @@ class SnapshotNumbersTest {
   }
 
   @Test
+  void aClusterThatGoesBackToEmptyUnseenDoesNotSeemToBeAheadOfItsBackups() {
+    ManifestMachine machine = founded("first");
+    byte[] installed = machine.save();
+    commit(machine);
+    long backedUp = commit(machine);
+    for (int era = 1; era < 20; era++) {
+      machine.restore(installed);
+      machine.enter(era);
+      assertThat(commit(machine)).isLessThan(backedUp);
+    }
+  }
+
+  @Test
   void restoresOfOneBackupAtOneOriginUseOtherNumbers() {
     var numbers = new HashSet<Long>();
     for (int cluster = 0; cluster < 1_000; cluster++) {

@@ -43,6 +43,17 @@ class StoppedVotersTokenTest {
   }
 
   @Test
+  void itIsRefusedAtOnceWhileMostVotersAreOnlySilent() {
+    play(
+        cluster -> {
+          cluster.node("n0").kill();
+          isolate(cluster);
+          cluster.passSeconds(1);
+          assertThat(accepts(cluster)).isFalse();
+        });
+  }
+
+  @Test
   void itIsRefusedIfItWasRevokedWhileTheNodeWasAwayAndAllWhoKnowHaveStopped() {
     play(
         cluster -> {
