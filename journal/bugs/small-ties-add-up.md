@@ -33,9 +33,11 @@ Chance raises that gain, so both dropped the segment that truly leads. Both now 
 | Stakes alone | They missed the states and bands. |
 | Screen the path in the sample's own greedy order | That puts the loser of the tie first again, and hides the rivals. |
 | Follow further ties for as long as a screen shows any | Dense data always has more. It nearly doubled the mean plan on flat data, for under 0.3% of reach. |
-| Follow them only once a replay has paid | The first may pay nothing until the screen adds the better side. One random catalog got 93%. |
+| Follow them only once a replay has gained | The first may lose reach until the screen adds the better side. So a fall counts too. |
+| Go on until the stakes are small | The benchmark's live rows make overlaps dense. A third of its plans then took about 40 rounds, not 6, and gained 0.3% at most. Three turns that do not move the reach now end it. |
+| Count only the steps in doubt | A later pick then led the next draft by chance, and the states lost again. |
 
-**Still open.** The counts have an allowance, and stop after 24 turns. No fix can do without one: exact greedy depends on every pair of every racer,
+**Still open.** The counts have an allowance, and stop after 24 turns, or after three that change nothing. No fix can do without one: exact greedy depends on every pair of every racer,
 and 30 s do not suffice to read them all at each step. A screen that goes by rows also shows an unlisted racer at a small step only about half the time.
 
 **Cost.** On 100M wide pairs in one process, one plan in ten settles ties, and the mean plan takes 14% more CPU.

@@ -26,6 +26,12 @@ final class Replay {
   /// set the plan's course, so only this many turns follow such races.
   private static final int LOOSE_TURNS = 4;
 
+  /// Dense data has large stakes at every step, and yet reaches the same whoever wins. So it ends
+  /// once this many turns together have not [moved][#moves] the reach.
+  private static final int QUIET_TURNS = 3;
+
+  private static final double MOVE = 0.005;
+
   /// Picks after the sample's fixed ones.
   ///
   /// @param places on the shortlist
@@ -98,8 +104,16 @@ final class Replay {
     return new Replay(context, list, allowance).run(loose ? LOOSE_TURNS : 0);
   }
 
+  /// Whether two reaches differ enough to show that the ties matter. A fall shows it too, as exact
+  /// greedy's path may go on with segments that are not listed yet.
+  static boolean moves(long from, long to) {
+    return (double) Math.abs(to - from) > MOVE * (double) from;
+  }
+
   private Optional<Path> run(int looseTurns) {
     Optional<Path> last = Optional.empty();
+    long reach = 0;
+    int movedAt = 0;
     for (int turn = 0; turn < MAX_TURNS; turn++) {
       int[] draft = draft();
       int[] picks = picks(draft);
@@ -120,8 +134,12 @@ final class Replay {
               : (double) atStake <= Stakes.TOLERATED * sample.rate() * (double) path.reach();
       int[] racers = doubted.stream().toArray();
       last = Optional.of(path);
+      if (moves(reach, path.reach())) {
+        reach = path.reach();
+        movedAt = turn;
+      }
       if (settled
-          || turn == MAX_TURNS - 1
+          || turn == Math.min(movedAt + QUIET_TURNS, MAX_TURNS - 1)
           || !allowance.spend(SegmentLists.join(picks, segments(racers)), 0)) {
         break;
       }
@@ -134,7 +152,8 @@ final class Replay {
         passing -= stakes[steps];
       }
       kept = Arrays.copyOf(draft, steps);
-      count(racers);
+      // A later pick that was left uncounted could lead the next draft by chance alone.
+      count(SegmentLists.join(racers, Arrays.copyOfRange(draft, steps, draft.length)));
     }
     return last;
   }

@@ -19,7 +19,6 @@ final class Ties {
   private static final int MAX_RACERS = 20_000;
 
   private static final int MAX_REPLAYS = 4;
-  private static final double PAYING = 1.01;
 
   private final Context context;
   private final Picker picker;
@@ -125,14 +124,13 @@ final class Ties {
       if (path.isEmpty()) {
         return;
       }
-      long best = paths.stream().mapToLong(p -> p.counts().reach()).reduce(reach, Math::max);
+      long before = paths.isEmpty() ? reach : paths.getLast().counts().reach();
       paths.add(outcome(list.get(), path.get()));
-      boolean paying =
-          paths.size() == 1 || (double) paths.getLast().counts().reach() > PAYING * (double) best;
+      boolean moved = Replay.moves(before, path.get().reach());
       last = path.get().asPlan(list.get(), context.problem.slots());
       int[] more;
       try {
-        more = paths.size() < MAX_REPLAYS ? rivals(last, paying) : new int[0];
+        more = paths.size() < MAX_REPLAYS ? rivals(last, moved) : new int[0];
       } catch (ColumnTooLong tooLong) {
         more = new int[] {tooLong.segment};
       }
@@ -154,9 +152,9 @@ final class Ties {
 
   /// The unlisted segments that may beat a path's steps, unless together they could not matter.
   ///
-  /// @param paying whether further ties count. Dense data always has more, so they do only while
-  ///   settling them pays.
-  private int[] rivals(Plan plan, boolean paying) {
+  /// @param moved whether settling ties has just moved the reach. Dense data always has more ties,
+  ///   and slight rivals, so those count only then.
+  private int[] rivals(Plan plan, boolean moved) {
     Screen screen = new Screen(context, plan);
     Optional<Ranking> scouted = screen.scout(plan);
     if (scouted.isPresent()) {
@@ -164,9 +162,9 @@ final class Ties {
     }
     Steps steps = new Steps(plan);
     Screen.Found found = screen.run(plan, steps);
-    double seen =
-        found.result().excess() + (paying ? steps.atStake() / Math.max(1, plan.value()) : 0);
-    return seen <= Stakes.TOLERATED * found.chance()
+    double excess = found.result().excess();
+    double ties = steps.atStake() / Math.max(1, plan.value());
+    return (moved ? excess + ties <= Stakes.TOLERATED * found.chance() : excess <= Stakes.TOLERATED)
         ? new int[0]
         : SegmentLists.join(picker.mostPromising(found.result().near()), racersIn(found.result()));
   }
