@@ -19,6 +19,10 @@ import reach.study.Lab;
 /// Three rows cover everyone that is left, and exact greedy takes them. A column that is three
 /// households smaller than the first crosses them, and after it two lesser columns beat the rows.
 class NearTieTest {
+  /// Small samples, with a shortlist and an allowance that hold every racer.
+  private static final Budgets ROOMY_LIST =
+      new Budgets(500, 133, 64, 15_000, 4_000_000, 1_800_000, 3_000_000, 1_500, 5_000);
+
   @TempDir Path dir;
   private final SetSystem data = new SetSystem();
 
@@ -69,8 +73,7 @@ class NearTieTest {
     data.add("bought", bought);
     IntStream.range(0, 520).forEach(i -> data.add("resold/" + i, bought));
     addHalves("z/", 2_000, 1_200, 2);
-    checkPlanOf(
-        2, new Budgets(500, 20, 64, 600_000, 4_000_000, 1_800_000, 3_000_000, 1_500, 5_000));
+    checkPlanOf(2, ROOMY_LIST);
   }
 
   /// A band shares only a fiftieth with a state, but once one is picked the other bands lead.
@@ -90,23 +93,16 @@ class NearTieTest {
     checkPlanOf(51, Budgets.of(Ask.seeded(0)));
   }
 
-  /// Exact greedy covers the regions with half of its slots, and fills the rest with segments that
+  /// Exact greedy covers the regions with two slots to spare, and fills those with segments that
   /// the plan had no use for.
   @Test
   void betterSideMayLeaveSlotsToFill() throws IOException {
-    int[] bought = data.fresh(400);
+    int[] bought = data.fresh(510);
     data.add("bought", bought);
     IntStream.range(0, 520).forEach(i -> data.add("resold/" + i, bought));
-    IntStream.range(0, 12).forEach(i -> addHalves("region/" + i + "/", 10_000 + 50 * i, 8, 3));
-    IntStream.range(0, 100).forEach(i -> data.add("small/" + i, data.fresh(60)));
-    PlanRequest request = Ask.plan(40).noneOf("bought").request();
-    try (Lab lab = new Lab(data.source(), dir)) {
-      for (long seed = 0; seed < 4; seed++) {
-        Lab.Score score = lab.score(request, Ask.seeded(seed));
-        assertThat(score.quality()).as("quality at seed %d", seed).isGreaterThan(0.99);
-        assertThat(score.answer().segments()).hasSize(40).allMatch(pick -> pick.gain() > 0);
-      }
-    }
+    IntStream.range(0, 12).forEach(i -> addHalves("region/" + i + "/", 3_000 + 15 * i, 8, 2));
+    IntStream.range(0, 10).forEach(i -> data.add("small/" + i, data.fresh(500)));
+    checkPlanOf(26, ROOMY_LIST, 0.995);
   }
 
   /// As [#manySmallTiesDoNotAddUp], but with bounds so low that the racers cannot be counted.

@@ -29,6 +29,10 @@ class ScaledBoundsTest {
     return LongStream.range(0, Long.getLong("reach.catalogs", 40));
   }
 
+  static LongStream fewerSeeds() {
+    return seeds().limit(seeds().count() * 2 / 5);
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void localCatalog(long seed) throws IOException {
@@ -49,6 +53,13 @@ class ScaledBoundsTest {
   void catalogOfNearTies(long seed) throws IOException {
     TieCatalog catalog = new TieCatalog(seed, 150_000);
     check(catalog.data.source(), catalog.ask, Ask.seeded(seed), SCALE / 5);
+  }
+
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void catalogOfBlocks(long seed) throws IOException {
+    BlockCatalog catalog = new BlockCatalog(seed);
+    check(catalog.data.source(), catalog.ask, Ask.seeded(seed), SCALE);
   }
 
   /// The sample for each pick keeps its size, as the noise depends on it.
