@@ -19,8 +19,11 @@ households that were erased in upper case. One case for all lengths would refuse
 every good one for good, and the Kafka consumer stopped. Such a digest settles nothing (`DigestCaseTest.aDigestWithLettersOfBothCasesSettlesNothing`). It was then stored as written
 if it came first, and counted apart from its folded form. Folding it needs a case that is not yet known, so it is refused, with the remedy, unless it is meant as written (`anEarlyDigestInMixedCaseIsNotCountedApart`). The consumer folds it.
 
-**Digests from earlier releases.** Only fingerprints are stored, and they do not show a case. But a batch has its IDs. So while a length has no case, `CaseGuard` asks the shards for up to 256 KiB of the batch's digests in
-both cases, and settles the one of which they hold more. That first batch takes two rounds, and gets 503 while a group is missing.
+**Digests from earlier releases.** Only fingerprints are stored, and they do not show a case. But a batch has its IDs. So while a length has no case, `CaseGuard` asks the shards for up to 128 KiB of the batch's digests in
+both cases, and refuses it if they hold more in the other. That first batch takes two rounds for each length, and gets 503 while a group is missing.
+
+At first the case that the shards held was settled at once. An independent test of the fix removed 50 upper-case strays from a lower-case cluster, and its usual feed was refused for good. A batch's own IDs
+are no fair sample, so what the shards say holds for that batch alone. The test also found that one length could fill the sample. Each has its own.
 
 **Open.** If the shards hold none of them, the batch settles its own case, which may be the wrong one. Asking with every later batch would make all ingest wait for the shards, and for good, since a hit may be
 a household that came since. Households that are already stored in both cases count twice until one is removed. `aFirstBatchOfOtherHouseholdsDoesNotSettleAnotherCaseThanIsStored` is expected to fail.

@@ -49,6 +49,12 @@ public record DigestCases(long bits) {
     return new DigestCases(bits | (later.bits & ~mixed & ~lengths()));
   }
 
+  /// Leaves out the lengths for which the other has another case.
+  public DigestCases agreeingWith(DigestCases other) {
+    var differing = new DigestCases((bits ^ other.bits) & other.lengths());
+    return new DigestCases(bits & ~differing.lengths());
+  }
+
   /// Whether it has a case for each of the other's lengths.
   public boolean hasLengthsOf(DigestCases other) {
     return (other.bits & ~lengths()) == 0;

@@ -1,15 +1,13 @@
 package reach.gateway;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.stream.Collectors.groupingBy;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
 import reach.base.Deadline;
 import reach.base.DigestCases;
 import reach.base.IdRules;
-import reach.base.Reason;
-import reach.base.Refusal;
+import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
 import reach.sketch.Household;
 
@@ -36,42 +34,33 @@ final class CaseGuard {
 
   /// Refuses a batch in another case than the cluster's, before its segments use up names. The
   /// catalog has the last word as the batch commits.
-  void check(DigestCases checked, DigestSample sample, Deadline deadline) {
+  ChangeRequest.Digests check(DigestCases checked, DigestSample sample, Deadline deadline) {
     Known last = known;
     if (sample.unsettled().isEmpty()
         && (checked.equals(DigestCases.NONE)
             || (last.cluster.equals(cluster.get()) && last.cases.includes(checked)))) {
-      return;
+      return new ChangeRequest.Digests(checked, sample.added());
     }
-    DigestCases settled = match(DigestCases.NONE, false, deadline);
-    var byLength =
-        sample.unsettled().stream()
-            .filter(id -> !settled.hasLengthsOf(caseOf(id)))
-            .collect(groupingBy(String::length));
-    byLength.values().forEach(ids -> settleByWhatIsStored(ids, deadline));
-    var _ = (byLength.isEmpty() ? settled : match(DigestCases.NONE, false, deadline)).with(checked);
+    DigestCases cases = settled(deadline);
+    for (List<String> ids : sample.unsettled()) {
+      if (!cases.hasLengthsOf(caseOf(ids.getFirst()))) {
+        cases = cases.orElse(storedCase(ids, deadline));
+      }
+    }
+    var _ = cases.with(checked);
+    return new ChangeRequest.Digests(checked, sample.added().agreeingWith(cases));
   }
 
   /// Releases before 0.6.0 noted no case, but the shards show in which they hold these households.
-  private void settleByWhatIsStored(List<String> ids, Deadline deadline) {
+  /// That settles nothing, since they may be strays.
+  private DigestCases storedCase(List<String> ids, Deadline deadline) {
     int lower = held(ids, IdRules::foldDigest, deadline);
     int upper = held(ids, IdRules::raiseDigest, deadline);
     if (lower == upper) {
-      return;
+      return DigestCases.NONE;
     }
     String id = ids.getFirst();
-    try {
-      var _ =
-          match(
-              caseOf(lower > upper ? IdRules.foldDigest(id) : IdRules.raiseDigest(id)),
-              true,
-              deadline);
-    } catch (Refusal refusal) {
-      // Another batch may have settled it meanwhile.
-      if (refusal.reason() != Reason.MALFORMED) {
-        throw refusal;
-      }
-    }
+    return caseOf(lower > upper ? IdRules.foldDigest(id) : IdRules.raiseDigest(id));
   }
 
   private int held(List<String> ids, UnaryOperator<String> spelling, Deadline deadline) {
@@ -84,9 +73,9 @@ final class CaseGuard {
     return new DigestCases(IdRules.caseBits(id.getBytes(US_ASCII), 0, id.length()));
   }
 
-  private DigestCases match(DigestCases cases, boolean settles, Deadline deadline) {
+  private DigestCases settled(Deadline deadline) {
     String name = cluster.get();
-    var command = new Command.MatchCases(cases.bits(), settles);
+    var command = new Command.MatchCases(DigestCases.NONE.bits(), false);
     var all = new DigestCases(backend.manifest().submit(command, deadline).number());
     known = new Known(name, all);
     return all;

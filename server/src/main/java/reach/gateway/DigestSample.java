@@ -3,18 +3,23 @@ package reach.gateway;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import reach.base.DigestCases;
 import reach.base.IdRules;
 
 /// The digests and UUIDs among one batch's households: the cases of those that it adds, and some of
 /// those whose length has no case yet. Not thread-safe.
 final class DigestSample {
-  private static final int MOST_BYTES = 256 << 10;
+  private static final int MOST_BYTES_OF_A_LENGTH = 128 << 10;
 
   private final DigestCases settled;
-  private final List<String> unsettled = new ArrayList<>();
-  private int keptBytes;
+
+  /// By each length's place in [DigestCases#bits].
+  private final Map<Integer, List<String>> unsettled = new TreeMap<>();
+
   private long added;
 
   DigestSample(DigestCases settled) {
@@ -24,9 +29,12 @@ final class DigestSample {
   void add(byte[] bytes, int from, int length, boolean removes) {
     long bits = IdRules.caseBits(bytes, from, length);
     added |= removes ? 0 : bits;
-    if (bits != 0 && keptBytes < MOST_BYTES && !settled.hasLengthsOf(new DigestCases(bits))) {
-      unsettled.add(new String(bytes, from, length, US_ASCII));
-      keptBytes += length;
+    if (bits != 0 && !settled.hasLengthsOf(new DigestCases(bits))) {
+      List<String> kept =
+          unsettled.computeIfAbsent(Long.numberOfTrailingZeros(bits) / 2, _ -> new ArrayList<>());
+      if (kept.size() * length < MOST_BYTES_OF_A_LENGTH) {
+        kept.add(new String(bytes, from, length, US_ASCII));
+      }
     }
   }
 
@@ -34,7 +42,8 @@ final class DigestSample {
     return new DigestCases(added);
   }
 
-  List<String> unsettled() {
-    return unsettled;
+  /// A list for each length.
+  Collection<List<String>> unsettled() {
+    return unsettled.values();
   }
 }

@@ -146,14 +146,13 @@ final class Ingest {
         guard.check(() -> backend.dictionary().sync(deadline));
       }
       DigestCases checked = rules == null ? DigestCases.NONE : rules.digestCases();
-      cases.check(checked, sample, deadline);
+      ChangeRequest.Digests digests = cases.check(checked, sample, deadline);
       PairBatch pairs = batch.finish(deadline);
       Sliced sliced =
           load == LIVE
               ? new Sliced(
                   BlockParts.of(pairs.slices(sharding)), idempotency.request(null, batch.kinds()))
               : staged(pairs, load, idempotency);
-      var digests = new ChangeRequest.Digests(checked, sample.added());
       return new Sliced(sliced.parts, sliced.request.with(digests));
     }
   }

@@ -150,14 +150,30 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
-  void digestsThatAnEarlierReleaseStoredSettleTheCaseOnceABatchNamesOne() {
+  void digestsThatAnEarlierReleaseStoredRefuseABatchThatNamesThemInTheOtherCase() {
     server.storedEarlier.add(Household.of(upper(DIGEST)));
     server.storedEarlier.add(Household.of(DEVICE));
     assertThat(problem(add(server, "", "a".repeat(64) + "\ns," + DIGEST), 400))
         .contains("--upper-case");
-    problem(add(server, "", "a".repeat(64)), 400);
+    json(add(server, "?verbatim_ids=true", DIGEST), 200);
     json(add(server, "", upper(DIGEST)), 200);
+    problem(add(server, "", "a".repeat(64)), 400);
     assertThat(problem(remove(upper(DEVICE)), 400)).contains("--fold-case");
+  }
+
+  @Test
+  void straysThatAnEarlierReleaseStoredSettleNothingAsTheyAreRemovedOrMet() {
+    server.storedEarlier.add(Household.of(upper(DIGEST)));
+    problem(add(server, "", DIGEST), 400);
+    json(remove(upper(DIGEST)), 200);
+    server.storedEarlier.clear();
+    json(add(server, "", DIGEST), 200);
+  }
+
+  @Test
+  void manyDigestsOfOneLengthHideNoneOfAnother() {
+    server.storedEarlier.add(Household.of(upper(DEVICE)));
+    problem(add(server, "", (DIGEST + "\ns,").repeat(5_000) + DEVICE), 400);
   }
 
   @Test
