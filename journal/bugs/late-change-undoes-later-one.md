@@ -49,11 +49,13 @@ them before any renewed its fence, so they cannot bar each other, and the wait d
 |---|---|
 | Bar only changes that touch the same pairs | A filter that tells two batches of 100,000 rows apart needs over a billion bits, in the catalog's log. Segments are too coarse, as feeds share them. |
 | One change at a time, in order of arrival | Eight lanes of eight senders would wait for 63 commits each. |
-| Keep the refused body at the gateway, and only ask its sender to confirm | It saves an upload, but the confirmation can be held too, and needs the same turn. |
 | Take each sender's word for when its change began | A consumer reads its mark before the messages that it sends. |
 
 A waiting change holds room in its gateway, which the turn's own change may need. So it gets 429 as soon as any other request waits for room. A client's own changes
 do not bar each other (`sender`), or a load with eight lanes would send everything twice. Settings take no turns: they are rare, and each refusal means that another has succeeded.
+
+At first every repeat was a whole upload. An independent test of the fix loaded at 12 Mbit/s beside one removal every 2 s. The eight repeats shared the link and outlasted the turn, so the load failed, and
+the removals waited for 15 s. A gateway now keeps an overtaken batch (`KeptBatches`), and the repeat has no body. It is judged by its own fence like any other. Sending one batch at a time would still have doubled the bytes.
 
 **A deletion in a shared block.** An independent test of clients found that a held add and a later deletion could share a block. The catalog judged them in that order, and passed both. But a store
 applies a block's shared records first, so the add came last. A deletion has a block to itself. The other shared records are a load's end, which had one already, and its list of segments, whose order does not matter.
@@ -72,8 +74,8 @@ later change. In the first case they must be saved. So no fix is possible, short
 
 ## Cost
 
-One more round trip for each change, and a second upload after a 412. Senders whose changes could undo each other send nearly every one twice, and wait for one turn. A sender that
-goes in its turn holds the opposite changes up for about a second, or at most 16. A batch that takes longer than that to send is refused while opposite changes keep coming.
+One more round trip for each change, and a second upload after a 412. Senders whose changes could undo each other are refused nearly every one once, and wait for one turn. A sender that
+goes in its turn holds the opposite changes up for about a second, or at most 16. A sender that repeats the whole body, and takes longer than that, is refused while opposite changes keep coming. Kept batches take up to 1/16 of a gateway's heap.
 
 A client that closes its sending side before the answer gets 503, and one that pipelines a
 request behind a change may have its connection closed after the first answer. Queries have both rules too.

@@ -11,5 +11,9 @@ public final class Headers {
   /// Holds a change's [Fence].
   public static final String FENCE = "Reach-Fence";
 
+  /// Comes with a batch's 412. Given as the query parameter `kept` at the same gateway, it stands
+  /// for the batch's body and other parameters.
+  public static final String KEPT = "Reach-Kept";
+
   private Headers() {}
 }

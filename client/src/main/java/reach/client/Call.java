@@ -50,6 +50,12 @@ record Call(
     return new Call(method, path, contentType, body, timeout, key, next);
   }
 
+  /// Stands for this batch at the gateway that has kept it.
+  Call kept(String id) {
+    String query = "/v1/batches?kept=" + ReachClient.encode(id);
+    return new Call(method, query, contentType, new Upload(new byte[0]), timeout, key, fence);
+  }
+
   Call withRandomKey() {
     return withKey(UUID.randomUUID().toString());
   }

@@ -26,6 +26,7 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import reach.api.Fence;
+import reach.api.Headers;
 import reach.base.Deadline;
 import reach.base.Pools;
 import reach.base.Reason;
@@ -41,6 +42,9 @@ final class Failover {
   private static final Duration TICK = Duration.ofMillis(50);
 
   private static final Duration RECONNECT_AFTER = Duration.ofSeconds(10);
+
+  /// Buffers on the way hide whether a body is still moving, so it is given this long besides.
+  private static final int SLOWEST_BYTES_A_SECOND = 8 << 10;
 
   private final Supplier<HttpClient> connect;
   private final Pulses pulses = new Pulses();
@@ -76,6 +80,7 @@ final class Failover {
     Deadline deadline = Deadline.after(call.timeout());
     Fence unanswered = null;
     boolean made = false;
+    Kept kept = null;
     try {
       for (int overtaken = 0; ; overtaken++) {
         Fence fence = null;
@@ -84,8 +89,15 @@ final class Failover {
           Answer mark = race.run();
           fence =
               sender.fence(WireForm.read(mark.body(), Mark.class).mark(), unanswered, overtaken);
-          race = new Race(call.withFence(fence), repeatable, deadline);
-          Answer answer = (repeatable ? race : race.startingAt(mark.gateway())).run();
+          if (kept != null) {
+            race = new Race(call.withFence(fence).kept(kept.id()), true, deadline);
+            race.isTypical = false;
+            race.startingAt(kept.gateway());
+          } else {
+            race = new Race(call.withFence(fence), repeatable, deadline);
+            race = repeatable ? race : race.startingAt(mark.gateway());
+          }
+          Answer answer = race.run();
           made = true;
           return answer.body();
         } catch (Refusal refusal) {
@@ -93,6 +105,7 @@ final class Failover {
             unanswered = fence;
           }
           if (fence != null && refusal.reason() == Reason.OVERTAKEN) {
+            kept = race.kept;
             continue;
           }
           if (unanswered == null || race.refusedForGood) {
@@ -144,6 +157,9 @@ final class Failover {
 
   record Mark(long mark) {}
 
+  /// A batch that was overtaken, and need not be uploaded again.
+  private record Kept(URI gateway, String id) {}
+
   /// @param fresh the HTTP client that was made for it, if any
   private record Attempt(
       URI gateway,
@@ -180,6 +196,11 @@ final class Failover {
 
     /// Whether it ended with a refusal that every other attempt gets too.
     private boolean refusedForGood;
+
+    /// Whether its wait tells how long others at its endpoint will take.
+    private boolean isTypical = true;
+
+    private @Nullable Kept kept;
 
     Race(Call call, boolean repeatable, Deadline deadline) {
       this.call = call;
@@ -235,12 +256,9 @@ final class Failover {
               && pulses.hasStopped(only.gateway(), gateways.all(), http));
     }
 
-    /// Whether no gateway was left to ask for long, and none is taking more of the body.
+    /// Whether no gateway was left to ask for long.
     private boolean isAllSilent() {
-      return reconnect.passed()
-          && askAnother.passed()
-          && call.body().idleFor().compareTo(RECONNECT_AFTER) > 0
-          && !running.isEmpty();
+      return reconnect.passed() && askAnother.passed() && !running.isEmpty();
     }
 
     private boolean isAsked(URI gateway) {
@@ -275,8 +293,8 @@ final class Failover {
       running.add(attempt);
       var unused = response.whenComplete((answer, failure) -> finished.add(attempt));
       askAnother = Deadline.after(gateways.patience(call.endpoint()).multipliedBy(running.size()));
-      reconnect =
-          Deadline.after(RECONNECT_AFTER.multipliedBy(1L << Math.min(freshClients.size(), 10)));
+      Duration quiet = RECONNECT_AFTER.plusSeconds(call.body().length() / SLOWEST_BYTES_A_SECOND);
+      reconnect = Deadline.after(quiet.multipliedBy(1L << Math.min(freshClients.size(), 10)));
     }
 
     private void avoidRunning() {
@@ -302,9 +320,14 @@ final class Failover {
         freshClients.remove(fresh);
         adopt(fresh);
       }
-      if (response.statusCode() / 100 == 2) {
+      boolean succeeded = response.statusCode() / 100 == 2;
+      kept =
+          response.headers().firstValue(Headers.KEPT).map(id -> new Kept(gateway, id)).orElse(null);
+      if (isTypical && (succeeded || kept != null)) {
         Duration wait = Duration.ofNanos(deadline.clock().nanos() - attempt.startNanos());
         gateways.answered(gateway, call.endpoint(), wait);
+      }
+      if (succeeded) {
         return new Answer(gateway, response);
       }
       Refusal refusal = WireForm.refusal(response);

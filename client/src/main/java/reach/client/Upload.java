@@ -3,8 +3,6 @@ package reach.client;
 import java.io.InputStream;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.time.Duration;
-import reach.base.Clock;
 
 /// The body of one call, which lets go of its bytes when the call ends.
 ///
@@ -15,21 +13,19 @@ final class Upload implements AutoCloseable {
   private static final byte[] NOTHING = {};
 
   private volatile byte[] bytes;
-  private volatile long lastReadNanos = Clock.SYSTEM.nanos();
 
   Upload(byte[] bytes) {
     this.bytes = bytes;
+  }
+
+  int length() {
+    return bytes.length;
   }
 
   BodyPublisher publisher() {
     return bytes.length == 0
         ? BodyPublishers.noBody()
         : BodyPublishers.fromPublisher(BodyPublishers.ofInputStream(Reader::new), bytes.length);
-  }
-
-  /// How long it is since any attempt sent more of it.
-  Duration idleFor() {
-    return Duration.ofNanos(Clock.SYSTEM.nanos() - lastReadNanos);
   }
 
   /// An attempt that is still sending then ends short of its stated length, and so fails.
@@ -49,7 +45,6 @@ final class Upload implements AutoCloseable {
 
     @Override
     public int read(byte[] into, int offset, int length) {
-      lastReadNanos = Clock.SYSTEM.nanos();
       byte[] from = bytes;
       if (at >= from.length) {
         return -1;

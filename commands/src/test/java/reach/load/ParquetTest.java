@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.apache.parquet.format.CompressionCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +120,24 @@ class ParquetTest {
                 .boxed()
                 .flatMap(i -> IntStream.range(i, 3 * i).mapToObj(s -> s + ">" + i))
                 .toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void codecThatIsNotShippedIsNamed(int column) throws Exception {
+    Path path = write("SELECT 'a' AS segment, 'h' AS household, 'text' AS note", "");
+    byte[] file =
+        ParquetBytes.withFooter(
+            Files.readAllBytes(path),
+            footer ->
+                footer
+                    .row_groups
+                    .getFirst()
+                    .columns
+                    .get(column)
+                    .meta_data
+                    .setCodec(CompressionCodec.LZO));
+    assertThat(Loaded.bytes(file).refusal()).contains("LZO");
   }
 
   @Test

@@ -29,7 +29,8 @@ final class DigestSample {
   void add(byte[] bytes, int from, int length, boolean removes) {
     long bits = IdRules.caseBits(bytes, from, length);
     added |= removes ? 0 : bits;
-    if (bits != 0 && !settled.hasLengthsOf(new DigestCases(bits))) {
+    // One in mixed case can neither settle a case nor be held to one.
+    if (Long.bitCount(bits) == 1 && !settled.hasLengthsOf(new DigestCases(bits))) {
       List<String> kept =
           unsettled.computeIfAbsent(Long.numberOfTrailingZeros(bits) / 2, _ -> new ArrayList<>());
       if (kept.size() * length < MOST_BYTES_OF_A_LENGTH) {

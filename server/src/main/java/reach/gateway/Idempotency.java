@@ -38,6 +38,7 @@ final class Idempotency {
   private final @Nullable String name;
   private final @Nullable Fence fence;
   private final HashStream64 digest = Hashing.xxh3_64().hashStream();
+  private @Nullable IdempotencyKey repeated;
 
   /// @param parameters those that the query may have. Any other is refused, since a change that
   ///   ignored it could do what its sender did not mean.
@@ -108,6 +109,17 @@ final class Idempotency {
     return new ChangeRequest(key(), effect, List.of(kinds), fence, null);
   }
 
+  /// Makes this request stand for an earlier one under its key, and returns that with this fence.
+  ChangeRequest repeating(ChangeRequest first) {
+    IdempotencyKey own = key();
+    IdempotencyKey its = first.key();
+    require(
+        fence != null && own != null && its != null && own.name().equals(its.name()),
+        "a kept batch is repeated with its own Idempotency-Key and a new fence");
+    repeated = its;
+    return first.behind(fence);
+  }
+
   /// Saves the change, unless its sender goes before it can be committed.
   Saved append(BlockParts parts, ChangeRequest request, Deadline deadline) {
     return new TurnTaking(backend.manifest(), exchange)
@@ -146,8 +158,8 @@ final class Idempotency {
   }
 
   private @Nullable IdempotencyKey key() {
-    if (name == null) {
-      return null;
+    if (name == null || repeated != null) {
+      return repeated;
     }
     HashValue128 hash = Hashing.xxh3_128().hashBytesTo128Bits(name.getBytes(UTF_8));
     return new IdempotencyKey(

@@ -17,14 +17,17 @@ import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import reach.admission.AdmissionQueue;
 import reach.api.BatchOption;
+import reach.api.Headers;
 import reach.base.Deadline;
 import reach.base.DigestCases;
 import reach.base.IdRules;
+import reach.base.Reason;
 import reach.base.Refusal;
 import reach.change.Change;
 import reach.change.PairBatch;
 import reach.change.SliceFormat;
 import reach.cluster.NodeConfig;
+import reach.gateway.KeptBatches.Sliced;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
@@ -60,6 +63,8 @@ final class Ingest {
   private final Sharding sharding;
   private final ChangeIds loads;
   private final CaseGuard cases;
+  private final ClusterName cluster;
+  private final KeptBatches kept = new KeptBatches();
   private final Path scratch;
   private final Counter acknowledged;
 
@@ -69,10 +74,9 @@ final class Ingest {
 
   record Receipt(long snapshot, int pairs) {}
 
-  private record Sliced(BlockParts parts, ChangeRequest request) {}
-
   Ingest(NodeConfig config, Backend backend, ClusterName cluster, MeterRegistry meters) {
     this.backend = backend;
+    this.cluster = cluster;
     sharding = config.sharding();
     loads = ChangeIds.ofLoads(cluster);
     cases = new CaseGuard(backend, cluster);
@@ -81,6 +85,10 @@ final class Ingest {
   }
 
   Reply accept(Exchange exchange) throws IOException {
+    String keptId = exchange.context().queryParam("kept");
+    if (keptId != null) {
+      return repeat(exchange, keptId);
+    }
     String type = exchange.context().header("Content-Type");
     if (type != null && !type.equals(UNLABELLED) && !CSV.matcher(type).matches()) {
       throw Problem.unsupported(
@@ -91,25 +99,54 @@ final class Ingest {
     long expectedBytes = Batch.FIXED_BYTES + (long) expectedRows * Batch.BYTES_PER_ROW;
     var idempotency = new Idempotency(exchange, backend, PARAMETERS);
     var rows = new AtomicInteger(UNREAD);
-    Saved saved;
+    Sliced sliced;
     try {
-      Sliced sliced =
-          exchange.parse(expectedBytes, () -> read(exchange, expectedRows, idempotency, rows));
-      exchange.reservation().shrinkTo(COPIES_IN_FLIGHT * sliced.parts.bytes());
-      Deadline deadline = exchange.deadline();
-      saved =
-          rows.get() == 0 && sliced.request.key() == null && sliced.request.effect() == null
-              ? new Saved(backend.manifest().markedSnapshot(deadline), false)
-              : idempotency.append(sliced.parts, sliced.request, deadline);
+      sliced = exchange.parse(expectedBytes, () -> read(exchange, expectedRows, idempotency, rows));
     } catch (Refusal refusal) {
       // A fault of the body itself is found in every copy.
       if (rows.get() == UNREAD) {
         throw refusal;
       }
-      saved = idempotency.settle(refusal);
+      return receipt(idempotency.settle(refusal), rows.get());
     }
-    acknowledged.increment(saved.replayed() ? 0 : rows.get());
-    return Idempotency.reply(saved, new Receipt(saved.snapshot(), rows.get()));
+    exchange.reservation().shrinkTo(COPIES_IN_FLIGHT * sliced.parts().bytes());
+    return save(sliced, idempotency, exchange);
+  }
+
+  /// Saves a batch that was overtaken here, behind this request's fence.
+  private Reply repeat(Exchange exchange, String id) throws IOException {
+    var idempotency = new Idempotency(exchange, backend, "kept");
+    idempotency.skipBody();
+    Sliced first =
+        kept.find(id, cluster.get())
+            .orElseThrow(
+                () -> new Refusal(Reason.OVERTAKEN, "this batch is not kept here; send it whole"));
+    var again = new Sliced(first.parts(), idempotency.repeating(first.request()), first.rows());
+    exchange.reservation().growTo(COPIES_IN_FLIGHT * again.parts().bytes());
+    Reply reply = save(again, idempotency, exchange);
+    kept.drop(id);
+    return reply;
+  }
+
+  private Reply save(Sliced batch, Idempotency idempotency, Exchange exchange) {
+    ChangeRequest request = batch.request();
+    try {
+      Deadline deadline = exchange.deadline();
+      return receipt(
+          batch.rows() == 0 && request.key() == null && request.effect() == null
+              ? new Saved(backend.manifest().markedSnapshot(deadline), false)
+              : idempotency.append(batch.parts(), request, deadline),
+          batch.rows());
+    } catch (Refusal refusal) {
+      return refusal.reason() == Reason.OVERTAKEN
+          ? Problem.of(refusal).toReply().with(Headers.KEPT, kept.keep(batch, cluster.get()))
+          : receipt(idempotency.settle(refusal), batch.rows());
+    }
+  }
+
+  private Reply receipt(Saved saved, int rows) {
+    acknowledged.increment(saved.replayed() ? 0 : rows);
+    return Idempotency.reply(saved, new Receipt(saved.snapshot(), rows));
   }
 
   /// @param rows gets their number, once the whole body has been read
@@ -151,9 +188,11 @@ final class Ingest {
       Sliced sliced =
           load == LIVE
               ? new Sliced(
-                  BlockParts.of(pairs.slices(sharding)), idempotency.request(null, batch.kinds()))
-              : staged(pairs, load, idempotency);
-      return new Sliced(sliced.parts, sliced.request.with(digests));
+                  BlockParts.of(pairs.slices(sharding)),
+                  idempotency.request(null, batch.kinds()),
+                  rows.get())
+              : staged(pairs, load, idempotency, rows.get());
+      return new Sliced(sliced.parts(), sliced.request().with(digests), rows.get());
     }
   }
 
@@ -169,14 +208,14 @@ final class Ingest {
     return loads.snapshotOf(ids.getFirst(), exchange.deadline());
   }
 
-  private Sliced staged(PairBatch pairs, long load, Idempotency idempotency) {
+  private Sliced staged(PairBatch pairs, long load, Idempotency idempotency, int rows) {
     RoaringBitmap segments = pairs.segments();
     new ChangeSize(segments.getLongCardinality(), pairs.size(), sharding).check("the load");
     byte[] shared = SliceFormat.write(new Change.Declare(load, segments.toArray()));
     return new Sliced(
         new BlockParts(shared, pairs.slices(sharding, load)),
-        idempotency.request(
-            new ChangeRequest.Stage(load, LoadContents.of(pairs.size(), segments))));
+        idempotency.request(new ChangeRequest.Stage(load, LoadContents.of(pairs.size(), segments))),
+        rows);
   }
 
   /// One upload's use of the parsers' cores. It holds one only while it has something to parse, and

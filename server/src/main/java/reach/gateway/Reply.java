@@ -1,6 +1,7 @@
 package reach.gateway;
 
 import io.javalin.http.Context;
+import java.util.HashMap;
 import java.util.Map;
 import reach.base.Json;
 
@@ -19,6 +20,12 @@ record Reply(int status, Map<String, String> headers, byte[] body) {
 
   static Reply of(int status, String contentType, byte[] body) {
     return new Reply(status, Map.of("Content-Type", contentType), body);
+  }
+
+  Reply with(String header, String value) {
+    var all = new HashMap<>(headers);
+    all.put(header, value);
+    return new Reply(status, all, body);
   }
 
   void writeHead(Context context) {

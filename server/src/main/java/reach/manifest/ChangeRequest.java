@@ -73,6 +73,10 @@ public record ChangeRequest(
     return new ChangeRequest(key, effect, kinds, fence, mark, waitedAt, digests);
   }
 
+  public ChangeRequest behind(@Nullable Fence renewed) {
+    return new ChangeRequest(key, effect, kinds, renewed, noAddsSince, waitedAt, digests);
+  }
+
   public ChangeRequest waitingSince(long mark) {
     return new ChangeRequest(key, effect, kinds, fence, noAddsSince, mark, digests);
   }

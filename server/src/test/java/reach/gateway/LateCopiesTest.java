@@ -1,11 +1,13 @@
 package reach.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -14,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +28,7 @@ import reach.api.ChangeLimits;
 import reach.api.Fence;
 import reach.base.Deadline;
 import reach.change.Change;
+import reach.client.ReachClient;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
@@ -308,6 +312,54 @@ class LateCopiesTest extends WithGateway {
     long snapshot = json(server.send(again), 200).get("snapshot").asLong();
     other.join();
     assertThat(server.machine.progress().snapshot()).isEqualTo(snapshot + 1);
+  }
+
+  @Test
+  void theClientUploadsAnOvertakenBatchOnceHoweverOftenItIsOvertaken() {
+    Runnable remove = stage(Kind.ADD).later;
+    var overtakes = new AtomicInteger();
+    server.beforeAppend =
+        new Runnable() {
+          @Override
+          public void run() {
+            server.beforeAppend = () -> {};
+            remove.run();
+            server.beforeAppend = overtakes.incrementAndGet() < 2 ? this : () -> {};
+          }
+        };
+    URI url = server.request("").build().uri();
+    byte[] csv = PAIRS.getBytes(UTF_8);
+    // A body that is sent again would be the spoilt one.
+    server.beforeQueue = () -> Arrays.fill(csv, (byte) ',');
+    try (var client = new ReachClient(List.of(url), TestGateway.TOKEN)) {
+      assertThat(client.ingest(csv).pairs()).isEqualTo(2);
+    }
+    assertThat(overtakes).hasValue(2);
+    assertThat(server.saved().getLast().segment()).startsWith("a/");
+  }
+
+  @Test
+  void aKeptBatchIsHeldToItsKeyAndItsFence() {
+    Case staged = stage(Kind.ADD);
+    HttpRequest.Builder whole = fenced(staged.change);
+    staged.later.run();
+    HttpRequest.Builder held = fenced(repeat(whole, server.send(whole)));
+    problem(sendChangingNothing(held.copy().setHeader("Idempotency-Key", "other")), 400);
+    staged.later.run();
+
+    HttpRequest.Builder again = repeat(whole, sendChangingNothing(held));
+    assertThat(sendChangingNothing(fenced(held)).headers().firstValue("Reach-Kept")).isEmpty();
+    String answer = json(server.send(fenced(again)), 200).toString();
+    assertThat(json(sendChangingNothing(whole), 200)).hasToString(answer);
+  }
+
+  private HttpRequest.Builder repeat(HttpRequest.Builder whole, HttpResponse<String> refusal) {
+    problem(refusal, 412);
+    String id = refusal.headers().firstValue("Reach-Kept").orElseThrow();
+    return whole
+        .copy()
+        .uri(refusal.uri().resolve("/v1/batches?kept=" + id))
+        .POST(BodyPublishers.noBody());
   }
 
   @Test

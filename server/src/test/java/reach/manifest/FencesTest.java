@@ -140,6 +140,8 @@ class FencesTest {
       }
     }
     assertThat(made).hasSizeGreaterThan(100);
+    // Nobody is starved: each change that was under way at half time has been made.
+    assertThat(senders).allMatch(left -> waitedMillis > 0 || left == null || left.beganAt > 1_500);
     return made;
   }
 
@@ -158,6 +160,17 @@ class FencesTest {
   @Test
   void amongBusySendersNoChangeIsOvertakenTwice() {
     assertThat(run(2, 0)).extracting(client -> client.overtaken).containsOnly(0, 1);
+  }
+
+  @Test
+  void anEndlessLineOfNewSendersCannotStarveAnother() {
+    var slow = new Client(List.of(ADDS), 0);
+    int steps = 0;
+    while (!slow.step(0, 0)) {
+      assertThat(++steps).isLessThan(5);
+      commit(change(REMOVES, new Fence(mark(), mark(), 0)));
+    }
+    assertThat(slow.overtaken).isOne();
   }
 
   @Test

@@ -173,10 +173,12 @@ class LateRequestsIT extends WithCluster {
   void theConsumerLeavesEachLengthOfDigestInItsOwnCase() throws Exception {
     String device = "123E4567-E89B-12D3-A456-42661417400";
     String email = "b36a83".repeat(10) + "955";
+    // A batch in both cases settles neither, which leaves them as an earlier release did.
     Path earlier =
         Files.writeString(
             temp.resolve("earlier.csv"),
-            "segment,household\ndevices,%s1\ndevices,%s2\n".formatted(device, device));
+            "segment,household\ndevices,%s1\ndevices,%s2\nother,%s\n"
+                .formatted(device, device, new UUID(-1, 0)));
     run("load", "--verbatim-ids", earlier).succeeded();
     publish(Stream.of(message("odd", "A" + email.substring(1) + 0, "add")));
     consumer(gateway);
