@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +21,13 @@ class AmbiguousNamesTest {
   private void write(String path) throws IOException {
     Files.writeString(
         Files.createDirectories(folder.resolve(path)).resolve("x.csv"), "household\nh1\n");
+  }
+
+  @Test
+  @ExpectedToFail(value = "it looks like a second partition", withExceptions = AssertionError.class)
+  void aPartitionBelowAnotherMayBeMoreOfItsValue() throws IOException {
+    write("segment=demo/age=25");
+    assertThat(Loaded.files(folder).pairs()).doesNotContain("demo>h1");
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.io.TempDir;
 
 class KnownMountsTest {
@@ -63,6 +64,16 @@ class KnownMountsTest {
             Files.writeString(temp.resolve("fstab"), "nas:/x " + listed + " nfs\n"));
     assertThatThrownBy(() -> mounts.check(listed, false)).hasMessageContaining("not mounted");
     assertThatThrownBy(() -> mounts.check(mount, false)).hasMessageContaining("not mounted");
+  }
+
+  @Test
+  @ExpectedToFail(value = "it looks like a local folder", withExceptions = AssertionError.class)
+  void aMountThatIsNeitherListedNorSeenIsMissed(@TempDir Path temp) throws IOException {
+    Path bare = Files.createDirectory(temp.resolve("share"));
+    Path table = Files.writeString(temp.resolve("mounts"), ROOT);
+    var mounts = new KnownMounts(temp.resolve("memory"), table, table);
+    assertThatThrownBy(() -> mounts.check(bare.resolve("reach"), false))
+        .hasMessageContaining("is not mounted");
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.DigestCases;
 import reach.sketch.SketchSpec;
 
@@ -162,6 +163,16 @@ class SuccessionTest {
     assertThat(new Pruning(archive).run(1).unreplaced()).containsExactly(old);
     assertThat(archive.locate(3L, old.series())).isEqualTo(old);
     assertThat(archive.locate(3L, null)).isEqualTo(newer);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it looks like a cluster that was loaded again",
+      withExceptions = AssertionError.class)
+  void aLargerStrangerDoesNotGetAnothersBackupsPruned() {
+    backUp("first", 21, 1_000);
+    backUp("stranger", 3, 2_000);
+    assertThat(new Pruning(archive).run(1).kept()).contains(21L);
   }
 
   private List<Long> erasuresAfter(ListName restored, boolean skipUnreadable) {
