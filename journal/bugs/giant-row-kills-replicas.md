@@ -19,3 +19,5 @@ tables, how much they have changed since it opened. Past 262,144 records it take
 **Cost.** Long rows are not cached, and not read ahead.
 
 **Test.** `BoundedHeapTest`, in the case `HOUSEHOLD_IN_EVERY_SEGMENT`. `OvertakenQueryTest` erases and deletes just after a query has opened.
+
+**A failed run.** That test first had a heap of 56 MiB, of which the idle store took most, and it failed in the full suite. The commit that added it fails alike with the full class path, and passes with 64 MiB. Without the fix it fails with 128 MiB too, so it has 80.

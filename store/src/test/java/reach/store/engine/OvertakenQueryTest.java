@@ -40,7 +40,7 @@ class OvertakenQueryTest {
 
   @Test
   void aCountFitsASmallHeapThoughItsGiantIsErasedMeanwhile() throws Exception {
-    OwnProcess.run("-Xmx56m", OvertakenQueryTest.class, dir.toString());
+    OwnProcess.run("-Xmx80m", OvertakenQueryTest.class, dir.toString());
   }
 
   @Test
