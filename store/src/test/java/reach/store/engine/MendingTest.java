@@ -72,7 +72,7 @@ class MendingTest {
   void anyOneRunOfListsOrRowsIsMadeAgainWithoutAnotherCopy() throws IOException {
     List<Run> runs = inIndex(Index::liveRuns);
     assertThat(runs).hasSizeGreaterThan(10);
-    for (int round = 0; round < runs.size(); round++) {
+    for (int round = 0; round < 2 * runs.size(); round++) {
       List<Run> now = inIndex(Index::liveRuns);
       Path file = now.get(round % now.size()).file().path();
       if (round % 3 == 0) {
@@ -91,7 +91,7 @@ class MendingTest {
     for (Generation generation : inIndex(Index::generations)) {
       Path file = generation.log().file().path();
       byte[] sound = Files.readAllBytes(file);
-      for (int at = 0; at < sound.length; at += at < 16 || at > sound.length - 16 ? 1 : 23) {
+      for (int at = 0; at < sound.length; at += at < 16 || at > sound.length - 16 ? 1 : 7) {
         flip(file, at);
         assertThat(mend(List.of(other), false)).isTrue();
         assertThat(file).hasBinaryContent(sound);
@@ -144,6 +144,9 @@ class MendingTest {
     assertThatThrownBy(() -> mend(List.of(), true)).hasMessageContaining("nothing else has");
     assertThat(mend(List.of(twin), true)).isTrue();
     checkFrom(0);
+
+    Files.delete(file);
+    assertThatThrownBy(() -> mend(List.of(twin), true)).hasMessageContaining("nothing else has");
   }
 
   @Test
@@ -196,7 +199,7 @@ class MendingTest {
   private void checkFrom(long oldest) throws IOException {
     try (Store store = Stores.open(dir, LIMITS, 2)) {
       store.verify();
-      for (long snapshot = model.snapshots(); snapshot >= oldest; snapshot -= 3) {
+      for (long snapshot = oldest; snapshot <= model.snapshots(); snapshot++) {
         try (SnapshotReader reader = store.read(snapshot)) {
           checkReader(reader, model, new Random(snapshot));
         }
