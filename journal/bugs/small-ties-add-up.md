@@ -16,10 +16,14 @@ steps of 3%, one tie at a time, and among listed segments. It never found out wh
 doubt. A count stays good until a pick takes some of that segment, so any number of separate ties cost two more rounds. The path is screened for
 unlisted segments, and kept if it reaches more. `Ties` does this only if the ties could matter, by either of two signs.
 
-- `Stakes`: racers overlap picks without being their copies. This also sees a tie whose better side goes on off the list.
-- `Ceiling`: a Lagrangian bound cannot show that the plan is within 2.5% of the best choice from its list. This sees states and bands, whose
-  overlaps are those of unrelated segments. On the benchmark's wide data the bound is usually under 1%. If it holds for unlisted
-  segments too, by their sizes, nothing is at stake.
+- `Stakes`: at a step with 8% of the reach, a racer that was left out overlaps the pick without being its copy. Its side may go on off the list.
+- `Ceiling`: the list holds a choice that covers 2.5% more of the sample. A Lagrangian bound usually rules that out. If not, greedy runs once more,
+  and favours the columns that the bound's passes chose. This sees many small ties, and states and bands.
+
+**The first form was far too dear,** and was in the main line for half an hour. It counted whenever the stakes of all steps were high, or the bound was not
+near. Both are true of most dense data. On the benchmark, whose live rows make overlaps dense, plans fell from about 90 a second to 17, and the p99 of
+rounds rose from 12 to 80, for the same quality. An independent test saw half of 80 planners get 429 over 1,000 unrelated segments. The trials before it
+had used the loaded pairs alone. Suspicion is now not enough: the sample must show a better choice, or the step must be large.
 
 **The same mistake elsewhere.** Screens ruled segments out whose size was below a pick's sampled gain, and `Unrivalled` skipped such steps.
 Chance raises that gain, so both dropped the segment that truly leads. Both now allow for the noise.
@@ -35,11 +39,14 @@ Chance raises that gain, so both dropped the segment that truly leads. Both now 
 | Follow further ties for as long as a screen shows any | Dense data always has more. It nearly doubled the mean plan on flat data, for under 0.3% of reach. |
 | Follow them only once a replay has gained | The first may lose reach until the screen adds the better side. So a fall counts too. |
 | Go on until the stakes are small | The benchmark's live rows make overlaps dense. A third of its plans then took about 40 rounds, not 6, and gained 0.3% at most. Three turns that do not move the reach now end it. |
+| Fewer turns, passing over racers that are picked a little later | States and bands after 12 first picks got 86%, and one random catalog 94.6%. |
 | Count only the steps in doubt | A later pick then led the next draft by chance, and the states lost again. |
 
-**Still open.** The counts have an allowance, and stop after 24 turns, or after three that change nothing. No fix can do without one: exact greedy depends on every pair of every racer,
+**Still open.** The counts have an allowance, and stop after 24 turns, or after three that change nothing. States and bands after 12 tied first picks so got 86% in 2 of 24 seeds.
+Small ties whose better sides go on off the list give no sign. No fix can do without a bound: exact greedy depends on every pair of every racer,
 and 30 s do not suffice to read them all at each step. A screen that goes by rows also shows an unlisted racer at a small step only about half the time.
 
-**Cost.** On 100M wide pairs in one process, one plan in ten settles ties, and the mean plan takes 14% more CPU.
+**Cost.** In one process, on 12M wide pairs with 24M live ones, 4 of 100 plans count ties. The mean plan scans 2% more, makes 4.6 rounds and not 4.4, and takes
+about a fifth more CPU, mostly for the bound.
 
 **Tests.** `NearTieTest`, whose `norDoTiesWhoseRacersAreTooLargeToCount` is expected to fail, and `ScaledBoundsTest.catalogOfNearTies`.

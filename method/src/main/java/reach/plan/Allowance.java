@@ -5,11 +5,8 @@ import java.util.Arrays;
 /// The pairs that one plan may still have counted to settle its ties. It goes by sizes, so that
 /// neither the sharding nor the stores' caches can change a pick.
 final class Allowance {
-  /// It starts at this many times what a shortlist holds, or the population if that is more, as a
-  /// cluster grows with its households.
-  private static final int LISTS = 16;
-
-  private static final int POPULATIONS = 8;
+  /// It starts at this many times what a shortlist holds, however large the data is.
+  private static final int LISTS = 8;
 
   /// What a segment costs besides its pairs, and a pair that the gateway walks, in pairs.
   private static final int SEGMENT_COST = 300;
@@ -21,9 +18,7 @@ final class Allowance {
 
   Allowance(Context context) {
     this.context = context;
-    left =
-        Math.max(
-            (long) LISTS * context.budgets.heldPairs(), POPULATIONS * context.problem.population());
+    left = (long) LISTS * context.budgets.heldPairs();
   }
 
   long left() {

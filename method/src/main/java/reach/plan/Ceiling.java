@@ -22,10 +22,7 @@ final class Ceiling {
 
   private static final int HELD_OFTEN = ONE / 5;
 
-  private static final int MAX_PASSES = 40;
-
-  /// Once the listed segments are shown to be near, this many passes try to show it for all.
-  private static final int FURTHER_PASSES = 3;
+  private static final int MAX_PASSES = 20;
 
   /// The passes may walk this many times the pairs that a shortlist can hold.
   private static final int LISTS = 8;
@@ -33,11 +30,18 @@ final class Ceiling {
   /// The bound is near if it is within this share of the plan. The plan's overfit comes on top.
   private static final double NEAR = 0.025;
 
-  /// Which choices were shown to be near the plan.
+  /// A guess at the best choice must beat the plan by this factor.
+  private static final double BETTER = 1.025;
+
+  /// What a column's gain counts for besides, if it was among the dearest in every later pass.
+  private static final float FAVOUR = 1;
+
   enum Shown {
-    NONE,
-    LISTED,
-    ALL
+    /// No choice from the whole pool is far better than the plan.
+    SAFE,
+    /// Some choice from the list is.
+    BEATEN,
+    NEITHER
   }
 
   private final Context context;
@@ -84,7 +88,7 @@ final class Ceiling {
     Arrays.setAll(
         sums, place -> weighted(place, (long) ONE * list.column(place).households().length));
     if (withUnlisted(dearest()) <= near) {
-      return Shown.ALL;
+      return Shown.SAFE;
     }
     context.memory.hold(Memory.Use.SCREEN, 2L * Integer.BYTES * plan.sample().index.size());
     holders = new int[plan.sample().index.size()];
@@ -92,24 +96,41 @@ final class Ceiling {
     prices =
         Arrays.stream(holders).map(n -> n == 0 ? ONE : n == 1 ? HELD_ONCE : HELD_OFTEN).toArray();
     long passes = (long) LISTS * context.budgets.heldPairs() / (list.pairs() + 1);
-    Shown shown = Shown.NONE;
-    for (int pass = 0, last = (int) Math.min(passes, MAX_PASSES); pass < last; pass++) {
+    int last = (int) Math.min(passes, MAX_PASSES);
+    int[] chosen = new int[list.size()];
+    for (int pass = 0; pass < last; pass++) {
       context.memory.checkpoint();
       Arrays.setAll(sums, this::priceOf);
       int[] places = dearest();
       long lacking = Arrays.stream(prices).mapToLong(price -> ONE - price).sum();
       long bound = lacking + Arrays.stream(places).mapToLong(place -> sums[place]).sum();
-      if (lacking + withUnlisted(places) <= near) {
-        return Shown.ALL;
+      if (bound <= near) {
+        return lacking + withUnlisted(places) <= near ? Shown.SAFE : Shown.NEITHER;
       }
-      if (bound <= near && shown == Shown.NONE) {
-        shown = Shown.LISTED;
-        last = Math.min(last, pass + 1 + FURTHER_PASSES);
+      for (int place : places) {
+        chosen[place] += pass;
       }
       choose(places);
-      reprice(Math.max(0, bound - own));
+      reprice(bound - own);
     }
-    return shown;
+    return guess(chosen, last * (last - 1) / 2) > BETTER * plan.value()
+        ? Shown.BEATEN
+        : Shown.NEITHER;
+  }
+
+  /// The value of greedy's picks if it favours the columns that were often the dearest. The bound
+  /// stays high on most dense data, where a mix of fractions beats any real choice.
+  private double guess(int[] chosen, int most) {
+    float[] weights = new float[list.size()];
+    for (int place = 0; place < weights.length; place++) {
+      weights[place] =
+          list.column(place).weight() * (1 + FAVOUR * chosen[place] / Math.max(1, most));
+    }
+    return plan.sample().fixedCovered()
+        + list.greedy(weights, plan.slots(), context.problem.byName()).stream()
+            .mapToDouble(
+                pick -> (double) pick.households().length * list.column(pick.column()).weight())
+            .sum();
   }
 
   private long priceOf(int place) {

@@ -198,7 +198,7 @@ final class Planner {
       }
       if (rough || picker.isStage(plan)) {
         if (settled) {
-          ties.staged();
+          ties.passed();
           plan = picker.nextStage(plan);
         }
         continue;

@@ -25,10 +25,6 @@ final class RowSample {
 
   private static final double DEVIATIONS = 2.5;
 
-  /// At a step with this share of the reach, one tie can decide a plan, so all that may be in the
-  /// race are suspects.
-  private static final double DECISIVE = 0.08;
-
   /// What a row costs besides its pairs, in pairs.
   private static final double ROW_COST = 80;
 
@@ -95,7 +91,7 @@ final class RowSample {
       double least =
           races ? Math.max(bars[bars.length - 1], Calibration.leastInRace(plan, step)) : bar;
       double racing =
-          races && bar >= DECISIVE * value
+          races && bar >= Stakes.DECISIVE * value
               ? least - DEVIATIONS * Math.sqrt(bar * (weight - 1))
               : bar;
       double deviation = Math.sqrt(bar * (checking && weight > 1 ? weight - 1 : weight));

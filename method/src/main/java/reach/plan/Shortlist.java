@@ -136,7 +136,11 @@ final class Shortlist {
 
   /// Greedy's picks after the sample's fixed ones.
   List<Greedy.Pick> greedy(int slots, IntComparator byName) {
-    return Greedy.pick(copy(), weights(), sample.index.size(), slots, tieOrder(byName));
+    return greedy(weights(), slots, byName);
+  }
+
+  List<Greedy.Pick> greedy(float[] weights, int slots, IntComparator byName) {
+    return Greedy.pick(copy(), weights, sample.index.size(), slots, tieOrder(byName));
   }
 
   /// Greedy's picks as [LocalSearch] leaves them, in greedy's order.

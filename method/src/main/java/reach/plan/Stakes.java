@@ -9,6 +9,9 @@ final class Stakes {
   /// Races are left uncalled while they put this share of the reach at stake in all.
   static final double TOLERATED = 0.035;
 
+  /// At a step with this share of the reach, one tie can cost 5%.
+  static final double DECISIVE = 0.08;
+
   /// A segment may truly lead if it is within this many deviations of the pick.
   static final double DEVIATIONS = 3;
 

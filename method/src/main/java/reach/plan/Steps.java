@@ -1,6 +1,7 @@
 package reach.plan;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import reach.sketch.Columns;
 
 /// Labels each sampled household with the step that covered it, so that one pass over a column
@@ -69,9 +70,13 @@ final class Steps {
     }
   }
 
-  /// The sampled households that the columns whose lead was found put at stake.
-  double atStake() {
-    return (double) Arrays.stream(stakes).asLongStream().sum();
+  /// The sampled households that the columns whose lead was found put at stake, at the steps that
+  /// have some share of the reach.
+  double atStake(double share) {
+    return IntStream.range(0, stakes.length)
+        .filter(step -> bars[step] >= share * value)
+        .mapToDouble(step -> stakes[step])
+        .sum();
   }
 
   float lowestBar() {

@@ -1,5 +1,6 @@
 package reach.plan;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -9,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
 
-/// Notes what the near ties that a plan's screens see put at stake. If that is too much, it finds
-/// the path that exact greedy takes through them. For one plan.
+/// Looks in a plan's screens for signs that its near ties matter. If there are any, it finds the
+/// path that exact greedy takes through them. For one plan.
 ///
 /// That path may go on with segments that the plan had no use for, so it is screened too, and
 /// followed again with those that may beat its steps.
@@ -26,16 +27,16 @@ final class Ties {
   /// The racers that screens saw, the latest first.
   private int[] racers = new int[0];
 
-  /// The households at stake in the stages that are fixed, in the plan of the last screen, and in
-  /// the worst plan that has passed.
-  private double inStages;
+  /// Whether a segment that a plan left out may have won a [decisive][Stakes#DECISIVE] step, in the
+  /// plan of the last screen and in any that has passed. Its side may go on with unlisted segments,
+  /// so no shortlist shows where it leads.
+  private boolean lastInDoubt;
 
-  private double inLast;
-  private double atStake;
+  private boolean inDoubt;
 
-  /// Whether some shortlist may have held a far better choice than its plan. Then even slight
-  /// overlaps may matter: one age band that is picked among states makes the other bands the best.
-  private boolean loose;
+  /// Whether some shortlist held a far better choice than its plan. Then even slight overlaps may
+  /// matter: one age band that is picked among states makes the other bands the best.
+  private boolean beaten;
 
   /// The threshold at which no choice of segments was shown to be far better than a plan. That says
   /// nothing of later plans on a larger sample, as the smaller one may have been overfitted.
@@ -47,9 +48,6 @@ final class Ties {
   }
 
   void screened(Plan plan, Steps steps, Comparison.Result result) {
-    if (plan.sample().fixed.length == context.problem.include().length) {
-      inStages = 0;
-    }
     if (plan.sample().threshold.equals(safeAt)) {
       return;
     }
@@ -57,36 +55,35 @@ final class Ties {
     // On every household, greedy has called the races of the listed segments rightly.
     if (!plan.sample().threshold.isWhole() && !plan.hasSpareSlots() && plan.slots() > 1) {
       Ceiling.Shown shown = Ceiling.of(context, plan);
-      if (shown == Ceiling.Shown.ALL && plan.slots() == context.problem.slots()) {
+      if (shown == Ceiling.Shown.SAFE && plan.slots() == context.problem.slots()) {
         safeAt = plan.sample().threshold;
         return;
       }
-      boolean near = shown != Ceiling.Shown.NONE;
-      loose |= !near;
+      boolean far = shown == Ceiling.Shown.BEATEN;
+      beaten |= far;
+      IntOpenHashSet picks = new IntOpenHashSet(plan.picks());
       for (int i = 0; i < plan.list().size(); i++) {
+        if (picks.contains(plan.list().wanted[i])) {
+          continue;
+        }
         Steps.Lead lead = steps.lead(plan.list().column(i));
-        if (lead.contests() || (!near && lead.deviations() > -2 * Stakes.DEVIATIONS)) {
+        if (lead.contests() || (far && lead.deviations() > -2 * Stakes.DEVIATIONS)) {
           listed.add(plan.list().wanted[i], lead.deviations(), 0);
         }
       }
     }
     racers = SegmentLists.join(listed.best(MAX_RACERS), racersIn(result), racers);
     racers = SegmentLists.first(racers, MAX_RACERS);
-    inLast = steps.atStake() / plan.sample().rate();
+    lastInDoubt = steps.atStake(Stakes.DECISIVE) > Stakes.TOLERATED * plan.value();
   }
 
   private static int[] racersIn(Comparison.Result result) {
     return result.contesting().best(MAX_RACERS);
   }
 
-  /// The last plan that was screened is a stage, and is now fixed.
-  void staged() {
-    inStages += inLast;
-  }
-
   /// The last plan that was screened has passed.
   void passed() {
-    atStake = Math.max(atStake, inStages + inLast);
+    inDoubt |= lastInDoubt;
   }
 
   /// Exact greedy's path with its exact counts, if the ties could matter and can be settled. It is
@@ -98,7 +95,7 @@ final class Ties {
     double tolerated = Stakes.TOLERATED * (double) reach;
     if (plan.sample().threshold.equals(safeAt)
         || most - (double) reach <= tolerated
-        || (atStake <= tolerated && !loose)) {
+        || !(inDoubt || beaten)) {
       return Optional.empty();
     }
     List<Outcome> paths = new ArrayList<>();
@@ -120,7 +117,8 @@ final class Ties {
             plan.picks(), racers, plan.list().segments(), context.problem.pool().largest());
     for (Plan last = plan; allowance.covers(last.picks()); ) {
       Optional<Shortlist> list = picker.listOfAll(last, field);
-      Optional<Replay.Path> path = list.flatMap(held -> Replay.of(context, held, allowance, loose));
+      Optional<Replay.Path> path =
+          list.flatMap(held -> Replay.of(context, held, allowance, beaten));
       if (path.isEmpty()) {
         return;
       }
@@ -163,7 +161,7 @@ final class Ties {
     Steps steps = new Steps(plan);
     Screen.Found found = screen.run(plan, steps);
     double excess = found.result().excess();
-    double ties = steps.atStake() / Math.max(1, plan.value());
+    double ties = steps.atStake(0) / Math.max(1, plan.value());
     return (moved ? excess + ties <= Stakes.TOLERATED * found.chance() : excess <= Stakes.TOLERATED)
         ? new int[0]
         : SegmentLists.join(picker.mostPromising(found.result().near()), racersIn(found.result()));

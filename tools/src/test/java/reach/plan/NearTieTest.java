@@ -93,6 +93,20 @@ class NearTieTest {
     checkPlanOf(51, Budgets.of(Ask.seeded(0)));
   }
 
+  /// No bound holds among unrelated segments of one size, and every step is a race. Counting them
+  /// all made 80 such plans at once too slow to answer.
+  @Test
+  void unrelatedSegmentsAreNotCountedExactly() throws IOException {
+    int[] all = data.fresh(500_000);
+    Random random = new Random(1);
+    IntStream.range(0, 600).forEach(i -> data.add("s/" + i, SetSystem.some(all, 5_000, random)));
+    try (Lab lab = new Lab(data.source(), dir)) {
+      Lab.Score score = lab.score(Ask.plan(100).request(), Ask.seeded(0));
+      assertThat(score.quality()).isGreaterThan(0.98);
+      assertThat(score.answer().sketch().scannedPairs()).isLessThan(600 * 5_000);
+    }
+  }
+
   /// Exact greedy covers the regions with two slots to spare, and fills those with segments that
   /// the plan had no use for.
   @Test
