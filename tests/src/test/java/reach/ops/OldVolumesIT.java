@@ -35,7 +35,7 @@ class OldVolumesIT extends WithRollback {
 
   private void expectWaitAndRecovery() throws Exception {
     start(0, 1, 2);
-    awaitCause(0, "are silent, such as n3");
+    awaitLastingWaitFor("n3");
     kill(0);
     restore("latest", 0);
     start(0, 3);

@@ -66,7 +66,7 @@ class StrayDisksIT extends WithRollback {
     restore("old", 0, 1, 2);
 
     start(0, 1, 2);
-    awaitCause(0, "are silent, such as n3");
+    awaitLastingWaitFor("n3");
     start(3);
     awaitRefusal(0, LOST + ": n3 has seen");
 

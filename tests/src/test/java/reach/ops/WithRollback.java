@@ -43,6 +43,16 @@ abstract class WithRollback extends WithCluster {
     restore(label, voters);
   }
 
+  /// Voters wait up to 10 s for a silent node in any case, and give the same cause.
+  void awaitLastingWaitFor(String node) {
+    String cause = "are silent, such as " + node;
+    awaitCause(0, cause);
+    await()
+        .during(Duration.ofSeconds(15))
+        .atMost(WAIT)
+        .until(() -> get(0, "/readyz").body().contains(cause));
+  }
+
   void awaitCount(long households, String... segments) {
     await()
         .atMost(WAIT)
