@@ -4,6 +4,9 @@
 
 **How it showed.** Folders were copied from a running cluster and put back, and the loss was accepted. One pinned count then had two answers, and lost pairs appeared under a new segment.
 
+It was staged again on four processes, with the stray as the last replica up. An exact count of 100 households gave 107, and `status` was healthy. Now it gets 503.
+Two earlier stagings seemed to hold, as their counts covered the whole population, which caps an answer.
+
 **Cause.** A replica was known only by its snapshot's number. The leader compared that with its own, and only until batches were first found servable. Once the catalog had used
 the number again, no comparison could tell. The node's commit mark proved nothing, since it was copied before the replica.
 

@@ -56,11 +56,11 @@ class HistoryIT extends WithCluster {
     assertThat(snapshot()).isZero();
     ingestOnce("new");
 
-    assertThat(run("plan", "-k", 1, "--snapshot", old).err())
+    assertThat(launch("plan", "-k", 1, "--snapshot", old).err())
         .containsAnyOf("never had snapshot " + old, "does not exist yet");
-    assertThat(run("plan", "-k", 1, "--snapshot", 1).err()).contains("never had snapshot 1");
+    assertThat(launch("plan", "-k", 1, "--snapshot", 1).err()).contains("never had snapshot 1");
     for (long empty : List.of(0L, snapshot() - 1, snapshot() - 1_000)) {
-      assertThat(run("plan", "-k", 1, "--snapshot", empty).succeeded()).doesNotContain("new");
+      assertThat(launch("plan", "-k", 1, "--snapshot", empty).succeeded()).doesNotContain("new");
     }
   }
 
