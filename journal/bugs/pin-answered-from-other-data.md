@@ -25,6 +25,6 @@ place did not see the roll-back, and a prune deleted them. The first number now 
 **Not taken.** Adding an offset in the gateway would give logs, backups and answers different numbers. Skipping at every new era would also cover losses that nobody notices, but would put
 numbers that cannot be pinned between any two that a client saw across a restart.
 
-**Cost.** Numbers have up to 14 digits. Each gateway fetches the sizes afresh after a skip, and a replica's lag is huge until it has crossed one. Numbers repeat by chance about once in 17 million pins.
+**Cost.** Numbers have up to 14 digits. Each gateway fetches the sizes afresh after a skip, and a shard node's own metric of its lag is huge until it has crossed one. Numbers repeat by chance about once in 17 million pins.
 
 **Test.** `SnapshotNumbersTest`, `SlotsTest` and `HistoryIT.aRebuiltClusterAnswersNoPinOfTheOldOne`.

@@ -137,7 +137,7 @@ final class Statuses {
         observation.answers().containsKey(name),
         observation.boot(name),
         ready,
-        Math.max(0, newest - slowest),
+        observation.manifest().log().from(slowest).blocks().size(),
         draining,
         draining && groups.isEmpty() && !blockHolders.contains(name),
         groups.size(),

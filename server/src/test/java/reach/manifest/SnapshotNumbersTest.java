@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.runtime.Versioned;
 import reach.sketch.SketchSpec;
 
@@ -113,6 +114,21 @@ class SnapshotNumbersTest {
     BlockPage page = machine.page(kept.snapshot());
     assertThat(BlockPage.fromBytes(page.toBytes())).isEqualTo(page);
     assertThat(page.last()).isEqualTo(machine.progress().snapshot());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "once the log is truncated past a replica, a stray cannot be told from an old one",
+      withExceptions = AssertionError.class)
+  void aLostSlotIsToldFromAKeptOneAfterTheLogIsTruncatedPastBoth() {
+    ManifestMachine machine = founded("first");
+    machine.enter(7);
+    var kept = new Slot(commit(machine), 7);
+    machine.enter(9);
+    var lost = new Slot(commit(machine), 7);
+    apply(machine, new Command.Truncate(0, commit(machine)));
+
+    assertThat(has(machine, lost)).isNotEqualTo(has(machine, kept));
   }
 
   private static boolean has(ManifestMachine machine, Slot slot) {
