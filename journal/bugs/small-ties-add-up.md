@@ -49,4 +49,4 @@ and 30 s do not suffice to read them all at each step. A screen that goes by row
 **Cost.** In one process, on 12M wide pairs with 24M live ones, 4 of 100 plans count ties. The mean plan scans 2% more, makes 4.6 rounds and not 4.4, and takes
 about a fifth more CPU, mostly for the bound.
 
-**Tests.** `NearTieTest`, whose `norDoTiesWhoseRacersAreTooLargeToCount` is expected to fail, and `ScaledBoundsTest.catalogOfNearTies`.
+**Tests.** `NearTieTest`, in which three cases of what is still open are expected to fail, and `ScaledBoundsTest.catalogOfNearTies`.

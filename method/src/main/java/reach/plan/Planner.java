@@ -406,8 +406,7 @@ final class Planner {
     }
     long reach = outcome.counts().reach();
     double most = Math.min(mostReach(), plan.sample().householdsAtMost() / plan.sample().rate());
-    return ties.settle(plan, reach, most)
-        .map(this::filled)
+    return ties.settle(plan, reach, most, this::filled)
         .filter(path -> path.counts().reach() > outcome.counts().high())
         .orElse(outcome);
   }

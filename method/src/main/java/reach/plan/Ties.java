@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -86,12 +87,12 @@ final class Ties {
     inDoubt |= lastInDoubt;
   }
 
-  /// Exact greedy's path with its exact counts, if the ties could matter and can be settled. It is
-  /// short if it has covered all that the screens showed.
+  /// Exact greedy's path with its exact counts, if the ties could matter and can be settled.
   ///
   /// @param reach the plan's
   /// @param most what no plan can exceed
-  Optional<Outcome> settle(Plan plan, long reach, double most) {
+  /// @param fill completes a path that is short, as it has covered all that the screens showed
+  Optional<Outcome> settle(Plan plan, long reach, double most, UnaryOperator<Outcome> fill) {
     double tolerated = Stakes.TOLERATED * (double) reach;
     if (plan.sample().threshold.equals(safeAt)
         || most - (double) reach <= tolerated
@@ -99,15 +100,23 @@ final class Ties {
       return Optional.empty();
     }
     List<Outcome> paths = new ArrayList<>();
+    withinBounds(() -> replay(plan, reach, paths));
+    List<Outcome> filled = new ArrayList<>();
+    paths.reversed().stream()
+        .max(Comparator.comparingLong(path -> path.counts().reach()))
+        .ifPresent(best -> withinBounds(() -> filled.add(fill.apply(best))));
+    return filled.stream().findFirst();
+  }
+
+  /// A plan that has passed its checks is not refused because further work outgrew a bound.
+  private static void withinBounds(Runnable work) {
     try {
-      replay(plan, reach, paths);
+      work.run();
     } catch (Refusal refusal) {
-      // A plan that has passed its checks is not refused because a further one outgrew a bound.
       if (refusal.reason() != Reason.TOO_LARGE) {
         throw refusal;
       }
     }
-    return paths.reversed().stream().max(Comparator.comparingLong(path -> path.counts().reach()));
   }
 
   private void replay(Plan plan, long reach, List<Outcome> paths) {

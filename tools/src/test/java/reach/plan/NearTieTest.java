@@ -79,17 +79,8 @@ class NearTieTest {
   /// A band shares only a fiftieth with a state, but once one is picked the other bands lead.
   @Test
   void raceAfterASmallPickMaySetThePlansCourse() throws IOException {
-    int[] bought = data.fresh(500);
-    data.add("bought", bought).add("first", data.fresh(15_000));
-    int[] all = data.fresh(500_000);
-    IntStream.range(0, 50)
-        .forEach(
-            i -> data.add("state/" + i, Arrays.copyOfRange(all, 10_000 * i, 10_000 * (i + 1))));
-    IntArrays.shuffle(all, new Random(1));
-    IntStream.range(0, 37)
-        .forEach(
-            i ->
-                data.add("band/" + i, bought, Arrays.copyOfRange(all, 9_900 * i, 9_900 * (i + 1))));
+    data.add("first", data.fresh(15_000));
+    addStatesAndBands(9_900);
     checkPlanOf(51, Budgets.of(Ask.seeded(0)));
   }
 
@@ -131,6 +122,32 @@ class NearTieTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "nothing on the shortlist shows that such ties matter, so they are not counted",
+      withExceptions = AssertionError.class)
+  void norDoSmallTiesWhoseBetterSidesGoOnOffTheList() throws IOException {
+    int[] bought = data.fresh(1_810);
+    data.add("bought", bought);
+    IntStream.range(0, 520).forEach(i -> data.add("resold/" + i, bought));
+    IntStream.range(0, 12).forEach(i -> addRows(i + "/", bought, 1_800, 1_500));
+    checkPlanOf(36, ROOMY_LIST, 0.95);
+  }
+
+  /// Each turn settles one of the first picks, which does not move the reach.
+  @Test
+  @ExpectedToFail(
+      value = "counting ends after three turns that change nothing",
+      withExceptions = AssertionError.class)
+  void raceAfterManyTiedPicksMaySetThePlansCourse() throws IOException {
+    int[] all = addStatesAndBands(9_980);
+    Random random = new Random(2);
+    IntStream.range(0, 20)
+        .forEach(
+            i -> data.add("first/" + i, SetSystem.some(all, 10_000, random), data.fresh(5_000)));
+    checkPlanOf(70, Budgets.of(Ask.seeded(0)), 0.95);
+  }
+
+  @Test
   void betterSideMayLookLikeThePick() throws IOException {
     data.add("bought", data.fresh(100));
     int[] women = data.fresh(200_000);
@@ -153,6 +170,21 @@ class NearTieTest {
         assertThat(quality).as("quality at seed %d", seed).isGreaterThanOrEqualTo(0.95);
       }
     }
+  }
+
+  /// Returns the households of 50 states of 10,000, which 37 smaller bands cross.
+  private int[] addStatesAndBands(int band) {
+    int[] bought = data.fresh(500);
+    data.add("bought", bought);
+    int[] all = data.fresh(500_000);
+    IntStream.range(0, 50)
+        .forEach(
+            i -> data.add("state/" + i, Arrays.copyOfRange(all, 10_000 * i, 10_000 * (i + 1))));
+    IntArrays.shuffle(all, new Random(1));
+    IntStream.range(0, 37)
+        .forEach(
+            i -> data.add("band/" + i, bought, Arrays.copyOfRange(all, band * i, band * (i + 1))));
+    return all;
   }
 
   /// Two halves of some households, and random models of them that are smaller by `gap`.
@@ -178,16 +210,20 @@ class NearTieTest {
         data.add("first/" + i + "/" + copy, first);
       }
     }
+    addRows("", bought, row, laterRows);
+  }
+
+  private void addRows(String prefix, int[] bought, int row, int laterRows) {
     int[] all = data.fresh(row + 2 * laterRows);
-    data.add("row/0", Arrays.copyOf(all, row));
-    data.add("row/1", Arrays.copyOfRange(all, row, row + laterRows));
-    data.add("row/2", Arrays.copyOfRange(all, row + laterRows, all.length));
+    data.add(prefix + "row/0", Arrays.copyOf(all, row));
+    data.add(prefix + "row/1", Arrays.copyOfRange(all, row, row + laterRows));
+    data.add(prefix + "row/2", Arrays.copyOfRange(all, row + laterRows, all.length));
     IntArrays.shuffle(all, new Random(1));
     int lesser = row * 43 / 60;
     int both = lesser + row * 28 / 60;
-    data.add("lesser", Arrays.copyOfRange(all, 0, lesser), bought);
-    data.add("least", Arrays.copyOfRange(all, lesser, both), bought);
-    data.add("column", Arrays.copyOfRange(all, both, both + row - 3), bought);
+    data.add(prefix + "lesser", Arrays.copyOfRange(all, 0, lesser), bought);
+    data.add(prefix + "least", Arrays.copyOfRange(all, lesser, both), bought);
+    data.add(prefix + "column", Arrays.copyOfRange(all, both, both + row - 3), bought);
   }
 
   private void check(int before) throws IOException {
