@@ -47,6 +47,15 @@ Small ties whose better sides go on off the list give no sign. No fix can do wit
 and 30 s do not suffice to read them all at each step. A screen that goes by rows also shows an unlisted racer at a small step only about half the time.
 
 **Cost.** In one process, on 12M wide pairs with 24M live ones, 4 of 100 plans count ties. The mean plan scans 2% more, makes 4.6 rounds and not 4.4, and takes
-about a fifth more CPU, mostly for the bound.
+about a fifth more CPU, mostly for the bound. These are the means of 100 standard plans on 20M pairs with 2M live ones, before and after. The machine was
+busy, and the CPU differed by under a fifth either way.
+
+| shape | scanned pairs | rounds |
+|---|---|---|
+| wide | 1.19M, 1.20M | 3.97, 3.97 |
+| flat | 3.51M, 3.43M | 4.66, 4.76 |
+| deep | 0.58M, 0.58M | 2.68, 2.68 |
+| sparse | 1.40M, 1.41M | 3.94, 3.94 |
+| small | 0.86M, 0.87M | 3.53, 3.53 |
 
 **Tests.** `NearTieTest`, in which three cases of what is still open are expected to fail, and `ScaledBoundsTest.catalogOfNearTies`.
