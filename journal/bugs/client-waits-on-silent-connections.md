@@ -12,7 +12,7 @@ everyone is not asked twice. When no gateway is left to ask, and for 10 s nothin
 connections. The earlier attempts go on, as they may only be slow. If the new client is answered first, it replaces the old.
 
 **Failed try.** An upload counted as silent once the JDK had read none of it for 10 s. An independent test of the fix found that on a slow link megabytes were still draining from buffers. Every batch was sent again, and a load saved
-nothing. The wait now grows by a second for each 8 KiB. So a connection that dies under a large upload still costs the whole timeout, though the read of the fence before it finds one that is dead already.
+nothing. The wait now grows by a second for each 8 KiB. Another test found that this passed the timeout for ordinary batches, so it stops at three quarters of that. A link that needs longer than that gets its uploads twice.
 
 **Cost.** A client with a slow call asks for `/healthz` twice a second. A call that takes far longer than usual is sent once more after 10 s, and again after twice as long each time.
 

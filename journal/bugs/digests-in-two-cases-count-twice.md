@@ -24,6 +24,8 @@ both cases, and refuses it if they hold more in the other. That first batch take
 
 At first the case that the shards held was settled at once. An independent test of the fix removed 50 upper-case strays from a lower-case cluster, and its usual feed was refused for good. A batch's own IDs
 are no fair sample, so what the shards say holds for that batch alone. The test also found that one length could fill the sample. Each has its own.
+A further test then had a file refused, while a later batch of it, with only new households, settled the wrong case. So a batch that would add 200 or more stored households in the other case settles theirs. A batch of new ones
+that commits before that still wins.
 
 **Open.** If the shards hold none of them, the batch settles its own case, which may be the wrong one. Asking with every later batch would make all ingest wait for the shards, and for good, since a hit may be
 a household that came since. Households that are already stored in both cases count twice until one is removed. `aFirstBatchOfOtherHouseholdsDoesNotSettleAnotherCaseThanIsStored` is expected to fail.

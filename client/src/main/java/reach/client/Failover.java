@@ -293,7 +293,7 @@ final class Failover {
       running.add(attempt);
       var unused = response.whenComplete((answer, failure) -> finished.add(attempt));
       askAnother = Deadline.after(gateways.patience(call.endpoint()).multipliedBy(running.size()));
-      Duration quiet = RECONNECT_AFTER.plusSeconds(call.body().length() / SLOWEST_BYTES_A_SECOND);
+      Duration quiet = reconnectAfter(call);
       reconnect = Deadline.after(quiet.multipliedBy(1L << Math.min(freshClients.size(), 10)));
     }
 
@@ -371,6 +371,13 @@ final class Failover {
       return new Refusal(
           Reason.UNAVAILABLE, lastFailure == null ? silence : silence + "; " + lastFailure);
     }
+  }
+
+  /// As late as a slow link may need, but in time for the new attempt to finish.
+  static Duration reconnectAfter(Call call) {
+    Duration slowest = RECONNECT_AFTER.plusSeconds(call.body().length() / SLOWEST_BYTES_A_SECOND);
+    Duration latest = call.timeout().multipliedBy(3).dividedBy(4);
+    return slowest.compareTo(latest) < 0 ? slowest : latest;
   }
 
   private static Duration retryAfter(HttpResponse<byte[]> response) {

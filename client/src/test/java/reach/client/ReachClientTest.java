@@ -240,6 +240,12 @@ class ReachClientTest {
   }
 
   @Test
+  void aLargeUploadGetsTimeToDrainAndStillANewConnectionBeforeItsTimeout() {
+    var batch = new Call("POST", "/v1/batches", Call.CSV, new byte[8 << 20], Duration.ofMinutes(2));
+    assertThat(Failover.reconnectAfter(batch)).isEqualTo(Duration.ofSeconds(90));
+  }
+
+  @Test
   void aPausedGatewayIsLeftHoweverLongAnswersUsuallyTake() {
     var asked = new AtomicInteger();
     Function<Request, Reply> pausesTheFirst =

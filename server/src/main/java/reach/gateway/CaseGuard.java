@@ -7,6 +7,8 @@ import java.util.function.UnaryOperator;
 import reach.base.Deadline;
 import reach.base.DigestCases;
 import reach.base.IdRules;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
 import reach.sketch.Household;
@@ -18,6 +20,8 @@ import reach.sketch.Household;
 final class CaseGuard {
   /// A case never changes while the cluster keeps its name.
   private record Known(String cluster, DigestCases cases) {}
+
+  private static final int MORE_THAN_STRAYS = 200;
 
   private final Backend backend;
   private final ClusterName cluster;
@@ -44,7 +48,7 @@ final class CaseGuard {
     DigestCases cases = settled(deadline);
     for (List<String> ids : sample.unsettled()) {
       if (!cases.hasLengthsOf(caseOf(ids.getFirst()))) {
-        cases = cases.orElse(storedCase(ids, deadline));
+        cases = cases.orElse(storedCase(ids, sample.added(), deadline));
       }
     }
     var _ = cases.with(checked);
@@ -52,15 +56,32 @@ final class CaseGuard {
   }
 
   /// Releases before 0.6.0 noted no case, but the shards show in which they hold these households.
-  /// That settles nothing, since they may be strays.
-  private DigestCases storedCase(List<String> ids, Deadline deadline) {
+  /// A few may be strays. But many settle it if the batch would add them in the other case, or a
+  /// later batch of the same file, with only new households, would settle that one.
+  private DigestCases storedCase(List<String> ids, DigestCases added, Deadline deadline) {
     int lower = held(ids, IdRules::foldDigest, deadline);
     int upper = held(ids, IdRules::raiseDigest, deadline);
     if (lower == upper) {
       return DigestCases.NONE;
     }
     String id = ids.getFirst();
-    return caseOf(lower > upper ? IdRules.foldDigest(id) : IdRules.raiseDigest(id));
+    DigestCases stored = caseOf(lower > upper ? IdRules.foldDigest(id) : IdRules.raiseDigest(id));
+    if (Math.max(lower, upper) >= MORE_THAN_STRAYS + 10 * Math.min(lower, upper)
+        && !added.agreeingWith(stored).equals(added)) {
+      settle(stored, deadline);
+    }
+    return stored;
+  }
+
+  private void settle(DigestCases stored, Deadline deadline) {
+    try {
+      backend.manifest().submit(new Command.MatchCases(stored.bits(), true), deadline);
+    } catch (Refusal refusal) {
+      // Another batch may have settled it meanwhile.
+      if (refusal.reason() != Reason.MALFORMED) {
+        throw refusal;
+      }
+    }
   }
 
   private int held(List<String> ids, UnaryOperator<String> spelling, Deadline deadline) {

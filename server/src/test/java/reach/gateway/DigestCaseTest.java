@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -167,6 +168,18 @@ class DigestCaseTest extends WithGateway {
     problem(add(server, "", DIGEST), 400);
     json(remove(upper(DIGEST)), 200);
     server.storedEarlier.clear();
+    json(add(server, "", DIGEST), 200);
+  }
+
+  @Test
+  void aFileThatIsRefusedForItsCaseDoesNotSettleItWithItsNewHouseholds() {
+    List<String> stored =
+        IntStream.range(0, 300).mapToObj(n -> "a".repeat(60) + (1000 + n)).toList();
+    stored.stream().map(Household::of).forEach(server.storedEarlier::add);
+    problem(
+        add(server, "", String.join("\ns,", stored.stream().map(DigestCaseTest::upper).toList())),
+        400);
+    problem(add(server, "", upper(DIGEST)), 400);
     json(add(server, "", DIGEST), 200);
   }
 
