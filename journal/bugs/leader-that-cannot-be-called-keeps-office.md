@@ -17,7 +17,8 @@ The fix also missed three neighbours among seven log nodes that could not call t
 **The same mistake elsewhere.** [A gateway that could call nobody](gateway-that-can-call-nobody-stays-ready.md) went by heartbeats too.
 
 **A leader that only Raft connected** still stayed. It heard no reports, so it had no standard. But a leader that keeps office has a majority in Raft, and that majority can elect another with its vote. So one whose pings reach no majority for four rounds now steps down without a standard.
-If the voters all cannot call each other, the cluster may well be working, so the wait between such handovers is the long one unless the leader reaches no node at all.
+At first it took the long wait between handovers unless it reached no node at all, since a cluster whose voters cannot call each other may be working. An independent test of that fix left the leader one shard node just after a handover, and nothing was answered for 291 s.
+The wait is now always the short one, so voters that all cannot call each other hold an election about every 10 s.
 
 **A leader that missed a few nodes** stayed too, and their data was moved as if they were dead. It now counts as slow once another voter has had more nodes for 10 s, which is longer than connections take to come back after a cut. That voter must not be slow itself, or a slow disk on one
 voter and a broken link on the others would make all of them slow. Without deputies every node is asked, and not eight of each role. With them, the leader's own link to a node does not matter.
@@ -27,4 +28,4 @@ Relaying heartbeats through a follower lost again: the node would count as alive
 
 **Cost.** Each voter makes one small call a second to every node, or about 30 where there are deputies. A large cut costs about 5 s and an election, and a small one that lasts 14 s costs an election.
 
-**Tests.** `HandoverPolicyTest.aLeaderThatCannotBeCalledHandsOver`, `aLeaderThatIsCutOffFromTheLogNodesHandsOverAndSaysWhy`, `aVoterThatCannotBeElectedIsNoStandardForTheLeadersLinks`, `aLeaderThatCanNeitherCallNorBeCalledHandsOver`, `aLeaderThatKeepsMissingOneNodeHandsOverOnce`, `LinkProbeTest` and `DeputiesGoneTest.aReplicaLeavesThreeLogNodesThatCannotFollowTheLeader`.
+**Tests.** `HandoverPolicyTest.aLeaderThatCannotBeCalledHandsOver`, `aLeaderThatIsCutOffFromTheLogNodesHandsOverAndSaysWhy`, `aVoterThatCannotBeElectedIsNoStandardForTheLeadersLinks`, `aLeaderThatCanNeitherCallNorBeCalledHandsOver`, `aLeaderThatKeepsMissingOneNodeHandsOverOnce`, `aRecentHandoverHoldsALeaderWithOneNeighbourDownOnlyBriefly`, `LinkProbeTest` and `DeputiesGoneTest.aReplicaLeavesThreeLogNodesThatCannotFollowTheLeader`.

@@ -22,8 +22,8 @@ import reach.base.Clock;
 /// leader waits for long, unless it has first been quick in office.
 ///
 /// A voter that is cut off, by its [Links], counts as slow too. The cluster may be down for as long
-/// as it leads, so its wait is short. One that only misses a few nodes, or a leader that reaches
-/// too few voters to compare itself, is slow in the ordinary way.
+/// as it leads, so its wait is short. So is that of a leader which reaches too few voters to
+/// compare itself. One that only misses a few nodes is slow in the ordinary way.
 final class HandoverPolicy {
   static final int SAMPLES = 4;
   static final Duration PROVEN_AFTER = Duration.ofSeconds(30);
@@ -111,10 +111,9 @@ final class HandoverPolicy {
     if (missed.isEmpty()) {
       missedNoneNanos = clock.nanos();
     }
-    cutOff = findCutOff().or(() -> alone.filter(_ -> sample.links.total() <= 1));
+    cutOff = findCutOff().or(() -> alone);
     slowness =
         cutOff
-            .or(() -> alone)
             .or(this::findSlowness)
             .or(() -> missed.filter(_ -> since(missedNoneNanos).compareTo(FEW_MISSED_FOR) >= 0));
     if (!leads || cutOff.isEmpty()) {

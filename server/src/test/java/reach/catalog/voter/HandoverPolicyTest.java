@@ -162,11 +162,20 @@ class HandoverPolicyTest {
   }
 
   @Test
-  void votersThatCannotCallEachOtherHandOverOnlyOnceEachInFiveMinutes() {
+  void votersThatCannotCallEachOtherHandOverOnlyEveryTenSeconds() {
     assertThat(run(10, _ -> QUICK)).isEmpty();
     blocked = (from, to) -> from < 5 && to < 5;
-    assertThat(run(25, _ -> QUICK)).hasSize(5);
-    assertThat(run(270, _ -> QUICK)).isEmpty();
+    assertThat(run(10, _ -> QUICK)).as("none has heard of the last").hasSize(5);
+    assertThat(run(300, _ -> QUICK)).hasSizeBetween(27, 30);
+    blocked = (_, _) -> false;
+    assertThat(run(60, _ -> QUICK)).isEmpty();
+  }
+
+  @Test
+  void aRecentHandoverHoldsALeaderWithOneNeighbourDownOnlyBriefly() {
+    assertThat(run(10, voter -> voter == 0 ? SLOW : QUICK)).hasSize(1);
+    blocked = (from, to) -> (from == 1 && to != 5) || (to == 1 && from != 5);
+    assertThat(run(15, _ -> QUICK)).hasSize(1);
   }
 
   @Test
