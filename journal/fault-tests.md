@@ -422,3 +422,7 @@ These faults had 4 planners and 200,000 households, and all 8 nodes shared busy 
 | 8, on `9a428e6` | 405 | `leader_misses_one` and `only_raft_reaches_leader`, one in each run | **`PROGRESS` in both,** as they should: a node counted as dead, and nothing was answered for 2 minutes. |
 | 48 | 402 | none | Stopped, since it could not start at a load of 320. |
 | 48 | 402 | `network_outage`, and the start of a block | The outage passed. The harness then stalled and ran out of files, because it searched `/proc` anew for each of thousands of connections. One search now serves all. |
+| 48 | 402 | the same | The outage passed. The harness then ran out of heap, since the 600 MiB that we gave the nodes applied to it too. |
+| 48 | 402 | 19 faults: `deputies_cut_off`, and every kind above except the outage | Passed, with 4,287 answers. Calls waited up to [27 s](bugs/plans-wait-without-deputies.md) with the deputies cut off from the voters, and 30 s while a gateway's disk hung. Otherwise the longest was 9.4 s. |
+
+The 48 nodes had 72 groups, so hubs and relays, and small heaps and the quick compiler to fit the machine. The draw never cut the deputies off from the shard nodes; an independent test's script did, and passed.

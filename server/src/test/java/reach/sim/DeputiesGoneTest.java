@@ -5,15 +5,19 @@ import static reach.sim.ScenarioTest.play;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.BlockPage;
 import reach.runtime.Deputies;
+import reach.runtime.DeputyCalls;
+import reach.runtime.Hedger;
 import reach.runtime.Versioned;
 import reach.sim.Cluster.Shape;
 
@@ -76,6 +80,53 @@ class DeputiesGoneTest {
           cluster.network.heal();
           cluster.clients.busy = true;
         });
+  }
+
+  /// With the delay of a call for names, and deputies that answer pings but hold the call.
+  @Test
+  @ExpectedToFail(
+      value = "an attempt that is open when the 20 s end runs to its own timeout",
+      withExceptions = TooLate.class)
+  void aNodeTurnsToTheVotersWithinTwentySeconds() {
+    var tookNanos = new AtomicLong();
+    play(
+        LARGE,
+        cluster -> {
+          cluster.clients.busy = false;
+          for (SimNode deputy : deputies(cluster)) {
+            deputy
+                .host
+                .transport()
+                .serve(
+                    "held",
+                    (request, _) -> {
+                      deputy.host.scheduler().pause(Duration.ofSeconds(10));
+                      return request;
+                    });
+          }
+          SimNode caller = cluster.nodes.getLast();
+          long start = cluster.world.nanos();
+          var calls = new DeputyCalls(caller.host.config(), caller.host.hedger());
+          calls.noteClusterRuns();
+          var deadline = caller.process.after(Duration.ofSeconds(30));
+          var call = new Hedger.Call("held", new byte[0], Duration.ofMillis(800), deadline);
+          caller
+              .process
+              .pool("caller", 1)
+              .execute(
+                  () -> tookNanos.set(calls.ask(call, _ -> start, cluster.world::nanos) - start));
+          cluster.passSeconds(30);
+          cluster.clients.busy = true;
+        });
+    Duration took = Duration.ofNanos(tookNanos.get());
+    assertThat(took).isBetween(Duration.ofSeconds(19), Duration.ofSeconds(28));
+    if (took.toSeconds() > 20) {
+      throw new TooLate();
+    }
+  }
+
+  private static final class TooLate extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   /// The deputies also relay the heartbeats, so the leader is slow to say which nodes are silent.
