@@ -38,7 +38,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A plan in a local target stopped far short of `k`](bugs/plan-stops-short-in-target.md)
 - [A plan among 16,000 disjoint segments was never answered](bugs/plan-among-disjoint-segments-never-ends.md)
 - [With a high `sketch_pairs`, "exact greedy" dropped a third of the pool](bugs/small-pool-cut-short.md)
-- [A small pool of many tiny segments is dear](bugs/small-pool-of-many-segments-is-dear.md)
+- [A small pool of many tiny segments was too dear for 80 planners](bugs/small-pool-of-many-segments-is-dear.md)
 - [Counting a plan exactly changed its picks](bugs/exact-count-changes-picks.md)
 - [Estimates were shown as exact, or above a known size](bugs/estimates-shown-as-exact.md)
 - [A near tie at a large step gave 81% of greedy](bugs/near-tie-leads-plan-astray.md)
@@ -51,7 +51,9 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Names decided who in a crowded tie was tried, which gave 75% of greedy](bugs/crowded-tie-is-cut-by-name.md)
 - [A look-alike hid a near tie, which gave 91% of greedy](bugs/look-alike-hides-near-tie.md)
 - [One long column got a plan refused that could be answered](bugs/plan-refused-after-long-column.md)
-- [Many small ties add up to 88% of greedy (open)](bugs/small-ties-add-up.md)
+- [Near ties that no sample can call gave 75% to 88% of greedy](bugs/small-ties-add-up.md)
+- [The random catalogs did not hit every bound](bugs/random-catalogs-missed-some-bounds.md)
+- [`DensityTest` failed once on a busy machine](bugs/density-test-fails-by-chance.md)
 
 ### Segment names
 
@@ -73,11 +75,15 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A damaged commit mark let a node of an abandoned line rejoin](bugs/damaged-mark-mixes-two-lines.md)
 - [Batches that waited through the voters' restart were acknowledged unchecked](bugs/batch-acknowledged-on-an-old-bulletin.md)
 - [A gateway that had just started could count copies by the founders](bugs/new-gateway-counts-copies-by-the-founders.md)
-- [A snapshot that was answered from but never acknowledged can get other contents](bugs/answered-snapshot-is-not-marked.md)
-- [A replica that is ahead of the catalog is used](bugs/replica-ahead-is-used.md)
-- [Some copies of a voter's files pass for whole](bugs/old-copies-pass-for-whole.md)
+- [A snapshot that was answered from but never acknowledged could get other contents](bugs/answered-snapshot-is-not-marked.md)
+- [A replica that was ahead of the catalog was used](bugs/replica-ahead-is-used.md)
+- [Some copies of a voter's files passed for whole](bugs/old-copies-pass-for-whole.md)
 - [A node that was drained while dead halts a rebuilt cluster](bugs/drained-node-halts-rebuilt-cluster.md)
 - [A voter stayed out for good if the leader changed while it fetched a checkpoint](bugs/voter-stuck-after-leader-changes-mid-fetch.md)
+- [An accepted loss could give up the log of a voter that was slow to start](bugs/accepted-loss-ignores-slow-voter.md)
+- [One node's folder could run on two machines](bugs/one-folder-runs-twice.md)
+- [The catalog can stay down with nothing lost](bugs/restarted-voter-waits-for-the-others.md)
+- [Three copies that were damaged in different places were all lost](bugs/three-damaged-copies-are-all-lost.md)
 
 ### Late and repeated requests
 
@@ -111,6 +117,9 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [The Kafka consumer drops good messages](bugs/kafka-consumer-drops-good-messages.md)
 - [Streams held back or dropped their first rows, and named pipes sent nothing](bugs/streams-hold-back-first-rows.md)
 - [Mistakes that load, or match nothing](bugs/mistakes-that-load-or-match-nothing.md)
+- [A fraction of a second was read as a counter](bugs/fraction-read-as-a-counter.md)
+- [A partition's value was cut at an unescaped slash](bugs/partition-cut-at-a-slash.md)
+- [Whole rows were taken for households](bugs/whole-rows-taken-for-households.md)
 
 ### Backups
 
@@ -128,6 +137,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [S3 keys went over plain HTTP, and a profile could choose the server](bugs/s3-keys-and-endpoints.md)
 - [A restore left out later erasures when the mount went away](bugs/restore-forgets-erasures-when-mount-goes.md)
 - [A roll-back hid a later backup's erasures from a restore](bugs/roll-back-hides-a-later-backups-erasures.md)
+- [A restore that was given up began when a paused gateway woke](bugs/abandoned-restore-comes-back.md)
+- [A repeated restore succeeded without the later backups' erasures](bugs/repeated-restore-skips-erasures.md)
 
 ### Memory
 
@@ -138,6 +149,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [One household in every segment let a few counts kill all three replicas](bugs/giant-row-kills-replicas.md)
 - [Plans and searches over millions of segments of one size killed a gateway](bugs/tied-sizes-kill-gateway.md)
 - [Idle connections took 1.1 GB of a gateway's heap](bugs/idle-connections-fill-gateway-heap.md)
+- [Could the table of sizes outgrow a message?](bugs/size-table-against-the-message-cap.md)
+- [A small heap ran out with few households](bugs/small-heap-on-many-cores.md)
 
 ### Outages and waits
 
@@ -151,11 +164,16 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Plans kept waiting once the deputies were gone](bugs/plans-wait-without-deputies.md)
 - [Blocks were reported lost with all their holders up](bugs/blocks-reported-lost-with-all-holders-up.md)
 - [One failure can cost more than 3 s](bugs/one-failure-costs-over-three-seconds.md)
+- [A client waited on a paused gateway, or on dead connections](bugs/client-waits-on-silent-connections.md)
+- [A dead shard node whose group has nowhere to go pins the log](bugs/dead-node-with-no-successor-pins-the-log.md)
+- [Two damaged copies on full disks waited for each other](bugs/two-damaged-copies-wait-for-each-other.md)
+- [A purge could wait for two pin periods](bugs/purge-waits-two-pin-periods.md)
 
 ### Access
 
 - [A revoked token worked for as long as it held a request open](bugs/revoked-token-holds-request-open.md)
 - [A secret in the access log, an open folder, and credentials that outlived their end](bugs/secrets-and-expired-credentials.md)
+- [A node's key could not be revoked](bugs/leaked-node-key-cannot-be-revoked.md)
 
 ### The page
 
@@ -169,6 +187,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [`/readyz` was 200 on a shard node that was far behind](bugs/ready-while-behind.md)
 - [`down` succeeded and left a node running](bugs/down-leaves-node-running.md)
 - [`check` passed an overwritten name log, and a damaged half-converted replica](bugs/check-passes-damage.md)
+- [No node started where `/tmp` was mounted `noexec`](bugs/noexec-temporary-folder-stops-nodes.md)
 
 ### The manual
 
