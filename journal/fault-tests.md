@@ -426,3 +426,19 @@ These faults had 4 planners and 200,000 households, and all 8 nodes shared busy 
 | 48 | 402 | 19 faults: `deputies_cut_off`, and every kind above except the outage | Passed, with 4,287 answers. Calls waited up to [27 s](bugs/plans-wait-without-deputies.md) with the deputies cut off from the voters, and 30 s while a gateway's disk hung. Otherwise the longest was 9.4 s. |
 
 The 48 nodes had 72 groups, so hubs and relays, and small heaps and the quick compiler to fit the machine. The draw never cut the deputies off from the shard nodes; an independent test's script did, and passed.
+
+### Were the changed tests as strict?
+
+Every test that changed after `9a428e6` was read by a checker who had written none of them. The harness's limits, seeds and workloads are unchanged. The table has the doubtful ones.
+
+| test | finding |
+|---|---|
+| `MonitorTokenTest` | As strict. Each case fails without the condition that it guards. Its accepted token moved to `StoppedVotersTokenTest`. |
+| `OvertakenQueryTest` | As strict. With 80 MiB it still runs out of heap without its fix. |
+| `FencesTest` | Its test of starvation fails without turns. The random run excused starvation when turns are cut short, and no longer does. |
+| `ParquetTest` | LZO replaced Brotli as the codec that is refused, in two columns. It now also tries the documented remedy. |
+| `LateRequestsIT`, `DigestCaseIT` | They stage an earlier release's digests by a batch in both cases, and nothing showed that this settles neither. `DigestCaseTest` now does. |
+| `ReachClientTest` | It checked the wait before a new connection only at its cap. It now checks the least and the slope too. |
+| `HistoryIT` | Nothing showed that a plan prints the segment which the empty pins must lack. It now does. |
+| `HandoverPolicyTest` | **Looser, on purpose.** Voters that cannot call each other hand over every 10 s, and not every five minutes, since the longer hold left a cluster without answers. The new rate is bounded on both sides, and a slow leader's five minutes are still tested. |
+| `NearTieTest` | As strict. Its data and bounds are the same, and only new cases that are expected to fail use 95%. |

@@ -239,10 +239,12 @@ class ReachClientTest {
     assertThat(client.snapshot()).isEqualTo(7);
   }
 
-  @Test
-  void aLargeUploadGetsTimeToDrainAndStillANewConnectionBeforeItsTimeout() {
-    var batch = new Call("POST", "/v1/batches", Call.CSV, new byte[8 << 20], Duration.ofMinutes(2));
-    assertThat(Failover.reconnectAfter(batch)).isEqualTo(Duration.ofSeconds(90));
+  @ParameterizedTest
+  @CsvSource({"0,10", "256,42", "8192,90"})
+  void anUploadGetsTimeToDrainAndStillANewConnectionBeforeItsTimeout(int kib, int seconds) {
+    var batch =
+        new Call("POST", "/v1/batches", Call.CSV, new byte[kib << 10], Duration.ofMinutes(2));
+    assertThat(Failover.reconnectAfter(batch)).isEqualTo(Duration.ofSeconds(seconds));
   }
 
   @Test

@@ -138,6 +138,9 @@ class ParquetTest {
                     .meta_data
                     .setCodec(CompressionCodec.LZO));
     assertThat(Loaded.bytes(file).refusal()).contains("LZO");
+    if (column == 2) {
+      assertThat(Loaded.bytes(file, "--ignore-column=note").saved()).containsExactly("a>h");
+    }
   }
 
   @Test

@@ -14,6 +14,8 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -148,6 +150,15 @@ class DigestCaseTest extends WithGateway {
   void digestsThatWereStoredUncheckedSettleTheCaseToo() {
     json(add(server, "?verbatim_ids=true", upper(DIGEST)), 200);
     problem(add(server, "", DIGEST), 400);
+  }
+
+  /// The tests with real processes rely on this to stage what an earlier release left.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUncheckedBatchInBothCasesSettlesNeither(boolean nextIsUpper) {
+    json(add(server, "?verbatim_ids=true", upper(DIGEST) + "\ns," + "a".repeat(64)), 200);
+    json(add(server, "", (nextIsUpper ? "B" : "b").repeat(64)), 200);
+    problem(add(server, "", (nextIsUpper ? "c" : "C").repeat(64)), 400);
   }
 
   @Test

@@ -141,7 +141,7 @@ class FencesTest {
     }
     assertThat(made).hasSizeGreaterThan(100);
     // Nobody is starved: each change that was under way at half time has been made.
-    assertThat(senders).allMatch(left -> waitedMillis > 0 || left == null || left.beganAt > 1_500);
+    assertThat(senders).allMatch(left -> left == null || left.beganAt > 1_500);
     return made;
   }
 

@@ -62,6 +62,7 @@ class HistoryIT extends WithCluster {
     for (long empty : List.of(0L, snapshot() - 1, snapshot() - 1_000)) {
       assertThat(launch("plan", "-k", 1, "--snapshot", empty).succeeded()).doesNotContain("new");
     }
+    assertThat(launch("plan", "-k", 1, "--snapshot", snapshot()).succeeded()).contains("new");
   }
 
   @Test
