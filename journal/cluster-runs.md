@@ -68,7 +68,7 @@ The tail fell by a third or more in every pair, and throughput did not clearly m
 | 996, 200 | 2B wide; deep | `297ceb6` | 62; 42 | 4.1; 7.2 | No role was over half busy at the median. |
 
 On 98 nodes with 2B pairs, the wide run had a median of 1.8 s, and 18 plans a second with a p99 of 9.3 s for new targets. The deep one had 2.1 s, and 26 with 8.6 s. They loaded at 8.0M and 5.6M pairs a second.
-[A later entry](dense-replicas.md) takes up the 20B.
+[A later entry](dense-replicas.md) takes up the 20B. The deep answers of 996 machines were not compared with exact greedy, because the checking machine ran out of memory.
 
 ## What each change gained
 

@@ -67,7 +67,7 @@ The run found two faults, which spoiled the measurement straight after the load.
 | Eight shard nodes were killed for memory, with heaps of 1 GB. | Our new direct reads went into a buffer on the heap. JDK 25 reads through an aligned temporary one, and drops that without freeing it unless `malloc` happened to align it. One node held 1.9 GB of them. | The scrub reads into native memory of its own. |
 | The load fell from 17M pairs a second to under 4M, and the leader's core was full. | Two slow replicas kept 34,000 blocks in the log. Each of 80 log nodes' audits read them all, under the manifest's lock. | The manifest indexes blocks by holder. The load was back at 17M after the voters restarted with it. But it had begun to recover as the log shrank, so **the gain is not shown.** |
 
-No test covers the leak, and the runs of one store did not show it. It needs files of over half the memory, and bad luck with `malloc`.
+The runs of one store did not show the leak. It needs files of over half the memory, and bad luck with `malloc`. `DirectInputTest` covers it. Two more replicas were still catching up at the end of that measurement, and the later build lost no node.
 
 While the leader was saturated and three log nodes were dead, `status` once said that no node held a block, and that batches were refused. The block's three holders were up, the message was gone within half a minute, and the load
 ended with every batch acknowledged. We did not find the cause. A holder counts only while its last audit found nothing missing, so audits that raced with new blocks are the likely one.
