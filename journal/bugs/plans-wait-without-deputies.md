@@ -20,8 +20,8 @@ of the leader has ended within the last 3 s, and refuses otherwise. So all nodes
 **A paused deputy** could cost a batch with new names 8 s, which had been written into the promise of 3 s. The delay is that long because in a flood of names every deputy has a queue. Pings tell a queue from a pause, so a call to one node with a delay of over 1.5 s now pings the candidates,
 and moves on when its node is silent and another is not. That also covers a deputy's own call to a paused voter, and the caveat is gone.
 
-**What is left.** On 48 nodes with the deputies cut off from the voters, plans waited up to 22 s, but batches up to 27 s. An attempt that is open when the 20 s end runs to its own timeout, which is 6.2 s for names. That fits the figure, but we did not trace those batches.
-`DeputiesGoneTest.aNodeTurnsToTheVotersWithinTwentySeconds` shows the overrun, and is expected to fail. Ending each attempt with the trust has not been tried.
+**The overrun.** On 48 nodes with the deputies cut off from the voters, plans waited up to 22 s, but batches up to 27 s. An attempt that was open when the 20 s ended ran to its own timeout, which is 6.2 s for names. That fits the figure, but we did not trace those batches.
+Each attempt now ends with the trust (`DeputiesGoneTest.aNodeTurnsToTheVotersWithinTwentySeconds`). The run on 48 nodes was not repeated.
 
 **Cost.** None while the deputies work. While over 32 nodes are dead, the leader tries to connect to each in every round. After 20 s without a leader, idle log nodes turn to the voters, as busy ones did.
 

@@ -73,12 +73,14 @@ public final class DeputyCalls {
 
   private byte[] askOnce(Hedger.Call call) {
     Duration delay = hedger.delayOf(call);
+    Duration trusted = trust.left(call.method(), patience());
     // Deputies that have lost the node's trust still get a brief chance to win it back.
-    Duration attempt =
-        isTrusted(call.method())
-            ? delay.multipliedBy(DELAYS_PER_ATTEMPT).plus(SILENT_TRUST)
-            : delay;
-    Deadline deadline = call.deadline().atMost(attempt);
+    Deadline deadline =
+        trusted.isPositive()
+            ? call.deadline()
+                .atMost(delay.multipliedBy(DELAYS_PER_ATTEMPT).plus(SILENT_TRUST))
+                .atMost(trusted)
+            : call.deadline().atMost(delay);
     byte[] reply =
         hedger.callOne(
             deputies,
@@ -89,7 +91,11 @@ public final class DeputyCalls {
   }
 
   private boolean isTrusted(String method) {
-    return trust.holds(method, areSilent() ? SILENT_TRUST : Deputies.TRUST);
+    return trust.holds(method, patience());
+  }
+
+  private Duration patience() {
+    return areSilent() ? SILENT_TRUST : Deputies.TRUST;
   }
 
   private boolean areSilent() {

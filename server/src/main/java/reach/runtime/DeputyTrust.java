@@ -42,12 +42,18 @@ final class DeputyTrust {
 
   /// Whether a call that is under way should go on waiting for the deputies.
   synchronized boolean holds(String method, Duration patience) {
+    return left(method, patience).isPositive();
+  }
+
+  /// How much longer it should; zero if the node has given up.
+  synchronized Duration left(String method, Duration patience) {
     long now = clock.nanos();
     long waited = now - waitingSince.computeIfAbsent(method, _ -> now);
-    if (waited >= patience.toNanos() * (clusterRuns ? 1 : STARTING_FACTOR)) {
+    long left = patience.toNanos() * (clusterRuns ? 1 : STARTING_FACTOR) - waited;
+    if (left <= 0) {
       gaveUpAt.put(method, now);
     }
-    return !isLost();
+    return isLost() ? Duration.ZERO : Duration.ofNanos(left);
   }
 
   synchronized boolean isLost() {

@@ -9,7 +9,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
@@ -84,9 +83,6 @@ class DeputiesGoneTest {
 
   /// With the delay of a call for names, and deputies that answer pings but hold the call.
   @Test
-  @ExpectedToFail(
-      value = "an attempt that is open when the 20 s end runs to its own timeout",
-      withExceptions = TooLate.class)
   void aNodeTurnsToTheVotersWithinTwentySeconds() {
     var tookNanos = new AtomicLong();
     play(
@@ -120,13 +116,7 @@ class DeputiesGoneTest {
         });
     Duration took = Duration.ofNanos(tookNanos.get());
     assertThat(took).isBetween(Duration.ofSeconds(19), Duration.ofSeconds(28));
-    if (took.toSeconds() > 20) {
-      throw new TooLate();
-    }
-  }
-
-  private static final class TooLate extends AssertionError {
-    private static final long serialVersionUID = 1;
+    assertThat(took.toSeconds()).isLessThanOrEqualTo(20);
   }
 
   /// The deputies also relay the heartbeats, so the leader is slow to say which nodes are silent.
