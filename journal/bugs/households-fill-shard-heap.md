@@ -46,8 +46,7 @@ household with no pair cancel, whoever has the number. What matters is that no s
 | A restoring node held a whole saved group beside its own. | It opens the saved store for a range of buckets at a time. | `BoundedHeapTest.aRestoreNeedsLittleHeapBesideTheNodesOwnHouseholds` |
 | A group that had to move could fill its new node. | It stays, and the log keeps its blocks, as when no disk has room. | `CapacityTest.aGroupThatMustMoveFillsNoNode` |
 
-**Still open.** A leader that has heard from no shard node at all knows no limit (`CapacityTest.householdsAreBoundedUnderALeaderThatHasHeardNoShardNode`, expected to fail).
-The limits would have to be in the catalog.
+A new leader [did not know the limits](new-leader-knows-no-household-limit.md).
 
 **Cost.** A full cluster refuses pairs of households that it knows, too. Some nodes that lived a little over the limit need a larger heap before they take more.
 A sweep stops applying while it rebuilds the table's index. A restore of a group of over about a million households reads its tables several times. A long outage of a whole group can stop adds.

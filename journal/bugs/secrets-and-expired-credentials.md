@@ -12,8 +12,7 @@
 **The revoked token.** Asking the voters that still run fails when those that saw the revocation are the ones that stopped. So each node also keeps a 5 s trust in its tokens. Only a read of the catalog
 starts it. Heartbeats prolong it, and so does seeing that most voters have stopped, but neither revives it, since a heartbeat can wait out a pause.
 
-A node that is away for less than those 5 s, in which a token is revoked and every voter that knows stops, still accepts it. Closing that would make each revocation wait out the 5 s whenever a node is silent.
-`StoppedVotersTokenTest.afterAShortAbsenceItIsRefusedEvenIfAllWhoKnowHaveStopped` is expected to fail.
+A node that was away for less than those 5 s [still accepted it](revoked-token-outlives-a-short-absence.md).
 
 **Cost.** If voters hang before they die, or a node is paused while they are down, only the founding token reads its metrics until they return. All certificates from one `configure` end together, so a cluster whose alert was ignored stops at that moment, and not at its next restart.
 

@@ -5,11 +5,14 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
+import reach.manifest.Bulletin;
 
 /// Keeps the shard nodes from being sent more households than their heaps hold. It remembers what
 /// nodes last said, since one that is silent or behind must later take all that its groups have.
@@ -27,6 +30,9 @@ final class Capacity {
 
   /// And by the rows of a batch, which alone can take a small node that far.
   private static final int OVERFULL_HOUSEHOLDS = 1_000_000;
+
+  /// The limit of a node with a heap of 256 MB, presumed while no leader has heard of any.
+  private static final long UNHEARD_LIMIT = 2_500_000;
 
   /// @param full why no pairs may be added; absent if they may
   /// @param overfull whether not even an erasure or a restore may bring more households
@@ -51,13 +57,30 @@ final class Capacity {
   private final Map<String, Long> limits = new HashMap<>();
   private final Map<Integer, GroupHouseholds> groups = new HashMap<>();
   private boolean anyFull;
+  private Bulletin.@Nullable Room inherited;
+
+  /// Goes by an earlier leader's figures for the nodes and groups that it does not hear of.
+  void takeOver(Bulletin.Room room) {
+    inherited = room;
+    groups.values().forEach(GroupHouseholds::doubt);
+  }
+
+  /// What the next leader should [take over][#takeOver].
+  Optional<Bulletin.Room> room() {
+    return limits.isEmpty()
+        ? Optional.ofNullable(inherited)
+        : Optional.of(new Bulletin.Room(smallestLimit(), largestGroup()));
+  }
 
   Verdict update(Observation observation) {
     for (String node : observation.answers().keySet()) {
       observation.shard(node).ifPresent(shard -> limits.put(node, shard.households().limit()));
     }
     observation.groups().forEach(group -> of(group).update(observation));
-    long largest = groups.values().stream().mapToLong(GroupHouseholds::households).max().orElse(0);
+    if (groups.values().stream().allMatch(GroupHouseholds::isKnown)) {
+      inherited = null;
+    }
+    long largest = largestGroup();
     SortedMap<String, Load> loads = new TreeMap<>();
     long[] bytesAfter = bytesAfterEach(observation.manifest().log());
     for (int group : observation.groups().toArray()) {
@@ -68,7 +91,7 @@ final class Capacity {
         load.held += counted.households();
         load.coming += counted.isOpen() ? unapplied : 0;
         load.stranded += counted.isOpen() ? 0 : unapplied;
-        load.guessed += counted.isKnown() ? 0 : largest;
+        load.guessed += counted.isKnown() ? 0 : largest - counted.households();
       }
     }
     return verdict(loads);
@@ -148,9 +171,23 @@ final class Capacity {
     return !overfills(numbers, 0, limitOf(node));
   }
 
-  /// A node that this leader has not heard from is taken to be like the smallest that it has.
+  /// A node that this leader has not heard from is taken to be like the smallest that is known.
   private long likelyLimitOf(String node) {
-    return limits.getOrDefault(node, limits.values().stream().reduce(Long.MAX_VALUE, Math::min));
+    return limits.getOrDefault(node, smallestLimit());
+  }
+
+  private long smallestLimit() {
+    return Stream.concat(
+            limits.values().stream(),
+            Stream.ofNullable(inherited).map(Bulletin.Room::smallestLimit))
+        .reduce(Math::min)
+        .orElse(UNHEARD_LIMIT);
+  }
+
+  private long largestGroup() {
+    return groups.values().stream()
+        .mapToLong(GroupHouseholds::households)
+        .reduce(inherited == null ? 0 : inherited.largestGroup(), Math::max);
   }
 
   private long limitOf(String node) {

@@ -91,7 +91,12 @@ final class GroupHouseholds {
     return open;
   }
 
-  /// Whether any keeper has told this leader of it.
+  /// Notes that it may have grown under another leader.
+  void doubt() {
+    known = false;
+  }
+
+  /// Whether any keeper has told this leader of it since it took over.
   boolean isKnown() {
     return known;
   }

@@ -76,6 +76,7 @@ final class Reconciler {
     if (continuousUntil.passed()) {
       List.of(silentLogs, goneLogs, goneShards).forEach(FailureDetector::reset);
       last = Optional.empty();
+      manifest.room().ifPresent(capacity::takeOver);
     }
     List<Member> nodes = state.layout().members();
     var answers =
@@ -174,7 +175,8 @@ final class Reconciler {
             last.map(PreviousRound::backedUp).orElse(false),
             unservable().orElse(null),
             last.isPresent() ? last.get().room().full() : manifest.full().orElse(null),
-            last.map(round -> round.room().overfull()).orElseGet(manifest::overfull));
+            last.map(round -> round.room().overfull()).orElseGet(manifest::overfull),
+            capacity.room().orElse(null));
     return new Heartbeat(
         bulletin,
         state.boots().getOrDefault(node, 0L),

@@ -21,12 +21,14 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.manifest.ManifestReader.ActiveSpec;
 import reach.runtime.Timing;
-import reach.runtime.Versioned;
 import reach.sketch.SketchSpec;
 
 /// What an operator asks of the catalog: rollouts, tokens, drains and the cluster's status.
 public record Administration(ManifestClient manifest, @Nullable Sender sender) {
   private static final Logger LOG = LoggerFactory.getLogger(Administration.class);
+
+  private static final String UNMARKED =
+      "the change is in force, but voters on old disks could undo it. Repeat it";
 
   /// The client for whom a setting is changed.
   ///
@@ -130,28 +132,23 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
     return Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
   }
 
+  /// Returns once no node will accept the token again, even if the voters then stop.
   public void revokeToken(String name, Deadline deadline) {
     Optional<Token> token =
         tokens(deadline).stream().filter(candidate -> candidate.name().equals(name)).findAny();
     if (token.isEmpty()) {
+      var notice = new RevocationNotice(manifest);
       mark("no token has that name, but its revocation may not be safe yet. Repeat it", deadline);
+      notice.give(deadline);
       throw new Refusal(Reason.NOT_FOUND, "there is no token named " + name);
     }
+    submit(new Command.RevokeToken(token.get()), deadline);
+    var notice = new RevocationNotice(manifest);
     try {
-      submitAndMark(new Command.RevokeToken(token.get()), deadline);
+      mark(UNMARKED, deadline);
       LOG.info("Revoked the token {}", name);
     } finally {
-      announceTokens(deadline);
-    }
-  }
-
-  /// A status takes a round of heartbeats. So every node in reach knows that its tokens are old,
-  /// even if the voters stop before it can fetch the new ones.
-  private void announceTokens(Deadline deadline) {
-    try {
-      askStatus(deadline.atMost(Timing.BRIEF_TIMEOUT));
-    } catch (Refusal refusal) {
-      LOG.info("not every node has been told of a revocation yet: {}", refusal.detail());
+      notice.give(deadline);
     }
   }
 
@@ -197,12 +194,7 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
         throw new Refusal(Reason.UNAVAILABLE, describeOutage(silent));
       }
     }
-    return manifest.retrying(deadline, Reason.UNAVAILABLE, () -> askStatus(deadline));
-  }
-
-  private ClusterStatus askStatus(Deadline deadline) {
-    return Versioned.read(
-        manifest.askLeader(ClusterStatus.METHOD, new byte[0], deadline), ClusterStatus.class);
+    return manifest.retrying(deadline, Reason.UNAVAILABLE, () -> manifest.askStatus(deadline));
   }
 
   private String describeOutage(List<String> silent) {
@@ -218,12 +210,16 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
   /// Commits a change, so that an operator can act on a cluster that is short of log nodes. But it
   /// is confirmed only once it is marked.
   private Outcome submitAndMark(Command command, Deadline deadline) {
+    Outcome outcome = submit(command, deadline);
+    mark(UNMARKED, deadline);
+    return outcome;
+  }
+
+  private Outcome submit(Command command, Deadline deadline) {
     if (sender != null && sender.hasGone().getAsBoolean()) {
       throw new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
     }
-    Outcome outcome = manifest.submit(command, sender == null ? null : sender.request(), deadline);
-    mark("the change is in force, but voters on old disks could undo it. Repeat it", deadline);
-    return outcome;
+    return manifest.submit(command, sender == null ? null : sender.request(), deadline);
   }
 
   private void mark(String otherwise, Deadline deadline) {

@@ -34,9 +34,9 @@ public record Authenticator(ManifestClient manifest) {
       if (manifest.hearsLeader()) {
         var _ = manifest.catalogAnswers(deadline);
       }
-    } else if (manifest.leaderSilence().compareTo(manifest.longestSilence().dividedBy(4)) > 0
+    } else if (manifest.leaderSilence().compareTo(manifest.longestSilence().dividedBy(5)) > 0
         && mostHaveStopped(manifest.pingVoters(deadline))) {
-      manifest.tokenTrust().prolong();
+      manifest.tokenTrust().sawVotersStopped();
     }
     return Timing.UPKEEP_PERIOD;
   }
@@ -76,7 +76,7 @@ public record Authenticator(ManifestClient manifest) {
         > manifest.voterCount() / 2;
   }
 
-  /// The trust leaves a few seconds open, of which the voters that still run may know.
+  /// The voters that still run may know of a revocation that was never confirmed.
   private boolean anotherKnowsMore(Set<String> silent, Deadline deadline) {
     Deadline quick = deadline.atMost(Timing.QUICK_TIMEOUT);
     var replies =

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 ///   could
 /// @param full why the shard nodes have no room for more households; absent if they have
 /// @param overfull whether they have none even for an erasure's or a restore's
+/// @param room what the next leader goes by until it hears a shard node; absent if none was heard
 public record Bulletin(
     String leader,
     Progress progress,
@@ -21,7 +22,24 @@ public record Bulletin(
     boolean backedUp,
     @Nullable String unservable,
     @Nullable String full,
-    boolean overfull) {
+    boolean overfull,
+    @Nullable Room room) {
+  /// In households.
+  public record Room(long smallestLimit, long largestGroup) {}
+
+  /// With nothing known of the shard nodes' room.
+  public Bulletin(
+      String leader,
+      Progress progress,
+      long viewVersion,
+      List<String> silentLogs,
+      boolean backedUp,
+      @Nullable String unservable,
+      @Nullable String full,
+      boolean overfull) {
+    this(leader, progress, viewVersion, silentLogs, backedUp, unservable, full, overfull, null);
+  }
+
   /// For shard nodes that are not overfull.
   public Bulletin(
       String leader,

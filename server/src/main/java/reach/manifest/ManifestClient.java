@@ -86,7 +86,7 @@ public final class ManifestClient implements ManifestReader {
     contactExpiry = scheduler.after(Timing.BRIEF_TIMEOUT);
     leaderHeardNanos = scheduler.clock().nanos();
     answerMarks = new AnswerMarks(scheduler, this::writeMark, marker::writeOwn);
-    tokenTrust = new TokenTrust(scheduler, this::longestSilence);
+    tokenTrust = new TokenTrust(scheduler, this::tokenTerm);
     head = Coalescer.sharing(scheduler, "the catalog", this::readHead);
     fenceMark = Coalescer.sharing(scheduler, "the catalog", () -> read().number());
     waiters = new Coalescer<>(scheduler, "the catalog", QUEUE_SPACING, this::queue);
@@ -199,14 +199,19 @@ public final class ManifestClient implements ManifestReader {
 
   /// The voters that do not answer, with the cause for each.
   Map<String, Refusal> pingVoters(Deadline deadline) {
+    return ping(voters, deadline);
+  }
+
+  /// The same for any nodes.
+  Map<String, Refusal> ping(List<Member> nodes, Deadline deadline) {
     Deadline brief = deadline.atMost(Timing.BRIEF_TIMEOUT);
-    var pings = voters.stream().map(voter -> transport.ping(voter.rpc(), brief)).toList();
+    var pings = nodes.stream().map(node -> transport.ping(node.rpc(), brief)).toList();
     var silent = new LinkedHashMap<String, Refusal>();
-    for (int i = 0; i < voters.size(); i++) {
+    for (int i = 0; i < nodes.size(); i++) {
       try {
-        scheduler.get(pings.get(i), brief, "a voter");
+        scheduler.get(pings.get(i), brief, "a node");
       } catch (Refusal cause) {
-        silent.put(voters.get(i).name(), cause);
+        silent.put(nodes.get(i).name(), cause);
       }
     }
     return silent;
@@ -320,6 +325,12 @@ public final class ManifestClient implements ManifestReader {
         leaderFirst(), new Hedger.Call(method, request, Timing.LEADER_HEDGE_DELAY, deadline));
   }
 
+  /// Has the leader run a round of heartbeats.
+  ClusterStatus askStatus(Deadline deadline) {
+    return Versioned.read(
+        askLeader(ClusterStatus.METHOD, new byte[0], deadline), ClusterStatus.class);
+  }
+
   /// The voters, with the last known leader first.
   public List<Member> leaderFirst() {
     String leader = bulletin.leader();
@@ -335,7 +346,7 @@ public final class ManifestClient implements ManifestReader {
     }
     learn(news.progress(), Optional.empty());
     bulletin = news;
-    tokenTrust.prolong();
+    tokenTrust.heardLeader();
     bulletinExpiry = scheduler.after(Timing.MAX_HEARTBEAT_GAP);
   }
 
@@ -366,6 +377,11 @@ public final class ManifestClient implements ManifestReader {
         (long) SILENCE_MILLIS_PER_NODE * layout.members().size());
   }
 
+  /// How long a [TokenTrust] lasts.
+  Duration tokenTerm() {
+    return longestSilence().dividedBy(2);
+  }
+
   /// Why a batch must not be acknowledged now, as the leader last said.
   public Optional<String> unservable() {
     return Optional.ofNullable(bulletin.unservable());
@@ -383,7 +399,8 @@ public final class ManifestClient implements ManifestReader {
             false,
             UNCHECKED,
             old.full(),
-            old.overfull());
+            old.overfull(),
+            old.room());
     eras.incrementAndGet();
   }
 
@@ -459,6 +476,11 @@ public final class ManifestClient implements ManifestReader {
   /// Whether they have none even for an erasure's or a restore's.
   public boolean overfull() {
     return bulletin.overfull();
+  }
+
+  /// What a leader last said of the shard nodes' heaps.
+  public Optional<Bulletin.Room> room() {
+    return Optional.ofNullable(bulletin.room());
   }
 
   /// Returns 0 if there is room for what a request brings. Otherwise it refuses, unless the request

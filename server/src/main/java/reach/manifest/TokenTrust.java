@@ -10,6 +10,9 @@ import reach.runtime.Scheduler;
 /// A read of the catalog shows that. So does a heartbeat, or finding that most voters have stopped,
 /// but only if the trust has not lapsed: a heartbeat may have waited out a pause, and the voters
 /// may have run meanwhile.
+///
+/// A revocation is not confirmed before the trust of a node that could not be told has lapsed, so
+/// the term is short. It is twice as long while the voters are stopped, as they must start first.
 final class TokenTrust {
   private final Scheduler scheduler;
   private final Supplier<Duration> term;
@@ -35,9 +38,17 @@ final class TokenTrust {
     return result;
   }
 
-  synchronized void prolong() {
+  synchronized void heardLeader() {
+    prolong(term.get());
+  }
+
+  synchronized void sawVotersStopped() {
+    prolong(term.get().multipliedBy(2));
+  }
+
+  private void prolong(Duration by) {
     if (holds()) {
-      until = scheduler.after(term.get());
+      until = scheduler.after(by);
     }
   }
 }

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
 import reach.manifest.BlockPage;
+import reach.manifest.Bulletin;
 import reach.manifest.Configs;
 import reach.manifest.Layout;
 import reach.manifest.ManifestMachine;
@@ -157,12 +157,41 @@ class CapacityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the nodes' limits are known only from their heartbeats",
-      withExceptions = AssertionError.class)
   void householdsAreBoundedUnderALeaderThatHasHeardNoShardNode() {
     commit(100_000_000);
     assertThat(verdict()).matches(verdict -> verdict.mustWait() || verdict.full() != null);
+  }
+
+  @Test
+  void leadersHandOnWhatWasLastHeardUntilAShardNodeAnswers() {
+    allAnswer(LIMIT, 700);
+    var first = new Capacity();
+    first.update(observation());
+    answers.clear();
+    var second = new Capacity();
+    second.takeOver(first.room().orElseThrow());
+    second.update(observation());
+    capacity.takeOver(second.room().orElseThrow());
+
+    commit(300);
+    assertThat(verdict().full()).isNull();
+    commit(20);
+    assertThat(verdict().full()).contains("no replica");
+    assertThat(verdict().mustWait()).as("removals go on").isFalse();
+
+    allAnswer(2 * LIMIT, 500);
+    assertThat(verdict().full()).isNull();
+    assertThat(capacity.room()).contains(new Bulletin.Room(2 * LIMIT, 500));
+  }
+
+  @Test
+  void aFormerLeaderDoesNotGoByItsOldCounts() {
+    allAnswer(LIMIT, 100);
+    verdict();
+    answers.clear();
+    capacity.takeOver(new Bulletin.Room(LIMIT, 700));
+    commit(320);
+    assertThat(verdict().full()).contains("no replica");
   }
 
   @Test

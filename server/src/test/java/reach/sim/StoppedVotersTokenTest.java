@@ -1,16 +1,19 @@
 package reach.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.manifest.Administration;
 import reach.manifest.Authenticator;
+import reach.manifest.Command;
 import reach.manifest.Token;
 import reach.runtime.Loop;
 
@@ -78,9 +81,6 @@ class StoppedVotersTokenTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node that was away for under 5 s trusts its tokens if no voter is left to ask",
-      withExceptions = AssertionError.class)
   void afterAShortAbsenceItIsRefusedEvenIfAllWhoKnowHaveStopped() {
     play(
         cluster -> {
@@ -88,6 +88,51 @@ class StoppedVotersTokenTest {
           revoke(cluster);
           cluster.voters().forEach(SimNode::kill);
           assertThat(acceptsOnReturn(cluster)).isFalse();
+        });
+  }
+
+  @Test
+  void theVoterThatStillRunsTellsOfARevocationThatWasNeverConfirmed() {
+    play(
+        cluster -> {
+          isolate(cluster);
+          cluster.on(
+              cluster.node("n0"),
+              node -> {
+                Token token = node.manifest.layout().view().tokens().getFirst();
+                return node.manifest.submit(new Command.RevokeToken(token), soon(node));
+              });
+          cluster.on(cluster.node("n2"), node -> node.manifest.head(soon(node)));
+          stopMostVoters(cluster);
+          assertThat(acceptsOnReturn(cluster)).isFalse();
+        });
+  }
+
+  @Test
+  void aRevocationIsNotConfirmedIfTheVotersStopBeforeASilentNodeHasLostItsTrust() {
+    play(
+        cluster -> {
+          isolate(cluster);
+          cluster.later(Duration.ofSeconds(1), () -> cluster.node("n1").kill());
+          cluster.later(Duration.ofSeconds(1), () -> cluster.node("n2").kill());
+          assertThatThrownBy(() -> revoke(cluster)).hasMessageContaining("Repeat the revocation");
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"runs, 1", "dead, 1", "paused, 3"})
+  void aRevocationWaitsOnlyForASilentNodeAndUnderThreeSeconds(String state, int seconds) {
+    play(
+        cluster -> {
+          switch (state) {
+            case "dead" -> cluster.node("n3").kill();
+            case "paused" -> cluster.node("n3").process.freeze(Duration.ofMinutes(1));
+            default -> {}
+          }
+          long start = cluster.world.nanos();
+          revoke(cluster);
+          assertThat(Duration.ofNanos(cluster.world.nanos() - start))
+              .isLessThan(Duration.ofSeconds(seconds));
         });
   }
 
