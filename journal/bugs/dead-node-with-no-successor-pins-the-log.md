@@ -8,4 +8,7 @@
 or to acknowledge batches that will have two copies. Truncating would also turn the dead node's sound disk into one that cannot catch up, so the loss of the other two would lose the whole group, where today it loses nothing.
 A refusal costs time, so it stays. `status` names the dead node from the start.
 
+**Tried.** We let truncation pass over a keeper that is silent, if its group has two verified copies. The log then stops growing, and the simulation's `TruncationLeavesThreeCopies` breaks. With that check off,
+`DiskSpaceTest.aGroupWithNowhereToGoSurvivesTheLossOfBothRunningReplicas` loses the group for good. Three copies of a growing group need room on three disks, so no rule gives both.
+
 **Test.** `DiskSpaceTest.theLogDoesNotGrowForADeadNodeWhoseGroupHasNowhereToGo`, expected to fail.

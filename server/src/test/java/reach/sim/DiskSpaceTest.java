@@ -98,6 +98,21 @@ class DiskSpaceTest {
     assertThat(truncated).isTrue();
   }
 
+  /// Why the log must grow: it is all that the dead node's replica lacks.
+  @Test
+  void aGroupWithNowhereToGoSurvivesTheLossOfBothRunningReplicas() {
+    playTwoThirdsFull(
+        NO_SPARE,
+        cluster -> {
+          List<SimNode> holders = cluster.holders(0);
+          holders.getFirst().kill();
+          cluster.onGateway(cluster.clients::ingest);
+          cluster.passSeconds(90);
+          holders.subList(1, 3).forEach(node -> node.replaceDisk(new Volume()));
+          holders.forEach(SimNode::start);
+        });
+  }
+
   @Test
   void aMoveIsCancelledWhenItsTargetRunsOutOfRoom() {
     playTwoThirdsFull(
