@@ -23,8 +23,7 @@ A stray replica is kept, stops batches, and makes the catalog record the loss.
 - Storing the node's mark, or the era in which the replica applied, would condemn a sound replica that had only caught up in the lost era. That can be all three of a group.
 - Rebuilding a stray from its peers would delete what may be the last copy of an acknowledged batch.
 
-**Left open,** as an independent test of the fix saw: a stray whose snapshot is older than the truncation point is replaced like any old replica, so it gives no wrong answer, but its loss goes unrecorded.
-The catalog would have to keep where each era ended. `SnapshotNumbersTest.aLostSlotIsToldFromAKeptOneAfterTheLogIsTruncatedPastBoth` is expected to fail.
+A stray that was older than the truncation point [was still deleted](old-stray-is-deleted-unseen.md).
 
 **Cost.** One read of the catalog for each replica that is opened, a few bytes in each reply of the log, and 32 bytes of a voter's heap for each live block.
 

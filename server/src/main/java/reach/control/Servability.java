@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import reach.cluster.Member;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
 import reach.shard.ShardReport;
@@ -24,12 +25,12 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
 
   /// Why a new batch could not be served, or empty if it could.
   Optional<String> obstacle() {
+    Optional<String> ahead = replicaAhead();
+    if (ahead.isPresent()) {
+      return ahead;
+    }
     long slowest = observation.progress().snapshot();
     for (int group : observation.groups().toArray()) {
-      Optional<String> ahead = replicaAhead(group);
-      if (ahead.isPresent()) {
-        return ahead;
-      }
       OptionalLong start = bestStart(group);
       if (start.isEmpty()) {
         return Optional.of(withoutReplica(group));
@@ -72,11 +73,14 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
   }
 
   /// Such a replica is not used. But it may hold acknowledged batches, which only an operator may
-  /// give up.
-  private Optional<String> replicaAhead(int group) {
-    for (String node : observation.layout().placement(group).keepers()) {
-      Optional<ShardReport.Stray> stray = observation.shard(node).flatMap(s -> s.stray(group));
+  /// give up, even if its group has moved to other nodes.
+  private Optional<String> replicaAhead() {
+    for (Member member : observation.layout().members()) {
+      String node = member.name();
+      Optional<ShardReport.Stray> stray =
+          observation.shard(node).flatMap(shard -> shard.strays().stream().findFirst());
       if (stray.isPresent()) {
+        int group = stray.get().group();
         String advice =
             observation.copies(group).isEmpty()
                 ? "Keep its data folder, which may hold the last copy of those shards."

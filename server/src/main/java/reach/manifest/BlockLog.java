@@ -4,6 +4,7 @@ import static reach.base.Checks.invariant;
 import static reach.base.Checks.require;
 import static reach.manifest.BlockId.COMMIT_WINDOW_MILLIS;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.wire.WireReader;
@@ -39,8 +41,13 @@ final class BlockLog {
   ///
   /// @param era that of the truncation point
   /// @param skipped see [#skipped]
-  record Numbering(long era, List<Slot.Break> breaks, long skipped) {
-    static final Numbering PLAIN = new Numbering(0, List.of(), 0);
+  /// @param ended the last slot of each other era that is no longer in the log
+  record Numbering(
+      long era,
+      List<Slot.Break> breaks,
+      long skipped,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Slot> ended) {
+    static final Numbering PLAIN = new Numbering(0, List.of(), 0, List.of());
   }
 
   private record Committed(long snapshot, int checksum) {}
@@ -54,6 +61,10 @@ final class BlockLog {
 
   private final TreeMap<BlockId, Committed> recentCommits = new TreeMap<>();
   private Slot truncated = new Slot(0, 0);
+
+  /// By era, the last snapshot that is no longer in the log. It tells an old replica from a stray.
+  private final TreeMap<Long, Long> dropped = new TreeMap<>(Map.of(0L, 0L));
+
   private long skipped;
   private long barredBeforeMillis;
 
@@ -70,8 +81,12 @@ final class BlockLog {
     return skipped;
   }
 
-  /// Whether this log has a slot, at or after its truncation point.
+  /// Whether this log has a slot, or had it before it was truncated.
   boolean has(Slot slot) {
+    if (slot.snapshot() < truncated()) {
+      // An era's commits are one line, of which this log had all up to some point.
+      return slot.snapshot() <= dropped.getOrDefault(slot.era(), -1L);
+    }
     int count = Slot.countThrough(slots, slot.snapshot());
     return slot.equals(count == 0 ? truncated : slots.get(count - 1));
   }
@@ -157,6 +172,7 @@ final class BlockLog {
     // Stopping exactly at an origin would make the log look whole; see Progress#logIsWhole.
     if (count > 0 && !Restore.isOrigin(slots.get(count - 1).snapshot())) {
       for (int i = 0; i < count; i++) {
+        noteDropped(slots.get(i));
         live.remove(blocks.get(i).id());
         for (String node : blocks.get(i).holders()) {
           heldBy(node).remove(slots.get(i).snapshot());
@@ -170,11 +186,17 @@ final class BlockLog {
 
   /// Drops every block, and goes on from the origin of a [Restore].
   void restartAt(long origin) {
+    slots.forEach(this::noteDropped);
     blocks.clear();
     slots.clear();
     live.clear();
     held.clear();
     truncated = new Slot(origin, 0);
+    noteDropped(truncated);
+  }
+
+  private void noteDropped(Slot slot) {
+    dropped.merge(slot.era(), slot.snapshot(), Math::max);
   }
 
   void addHolder(long snapshot, String node) {
@@ -209,7 +231,12 @@ final class BlockLog {
   }
 
   Numbering numbering() {
-    return new Numbering(truncated.era(), Slot.breaks(truncated, slots), skipped);
+    List<Slot> ended =
+        dropped.entrySet().stream()
+            .map(last -> new Slot(last.getValue(), last.getKey()))
+            .filter(last -> last.era() != truncated.era())
+            .toList();
+    return new Numbering(truncated.era(), Slot.breaks(truncated, slots), skipped, ended);
   }
 
   /// Returns what writes the log as it is now, but for its [#numbering], whatever changes
@@ -239,6 +266,10 @@ final class BlockLog {
   static BlockLog read(WireReader in, Numbering numbering) {
     var log = new BlockLog();
     log.truncated = new Slot(in.readLong(), numbering.era());
+    log.noteDropped(log.truncated);
+    if (numbering.ended() != null) {
+      numbering.ended().forEach(log::noteDropped);
+    }
     log.skipped = numbering.skipped();
     log.barredBeforeMillis = in.readLong();
     List<Block> blocks = Block.readAll(in);

@@ -14,8 +14,8 @@ public sealed interface Command {
   /// Changes nothing, so its outcome is a linearizable read. Its number is the fences' mark.
   record Read() implements Command {}
 
-  /// Changes nothing. The outcome's number is 1 if the log has the slot, and 0 if it never had it
-  /// or is truncated past it.
+  /// Changes nothing. The outcome's number is 1 if the log has or had the slot, and 0 if it never
+  /// had it.
   record FindSlot(Slot slot) implements Command {}
 
   /// Numbers a block as the next snapshot, unless one of its requests is a replay or is refused, or

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import reach.change.Change;
+import reach.manifest.Slot;
 import reach.sketch.Households;
 import reach.store.Donors;
 import reach.store.Store;
@@ -30,6 +31,16 @@ public final class DiskStores implements StoreOpener {
   @Override
   public Optional<Conversion> conversion(Path folder, String identity) throws IOException {
     return Conversion.of(folder, identity);
+  }
+
+  @Override
+  public Slot newestSlot(Path folder, String identity) throws IOException {
+    Optional<Conversion> old = conversion(folder, identity);
+    if (old.isPresent()) {
+      return new Slot(old.get().snapshot(), 0);
+    }
+    LsmStore.Begun begun = LsmStore.newestBegunIn(folder, identity);
+    return new Slot(begun.snapshot(), begun.era());
   }
 
   @Override

@@ -41,7 +41,7 @@ import reach.store.Store;
 /// | a group that is | and whose replica is | then |
 /// |---|---|---|
 /// | placed here | on disk | it is opened, and follows the log |
-/// | placed here | at a snapshot that the catalog's log lacks | it is *stray*: kept, and not used |
+/// | placed anywhere | at a snapshot that the catalog has lost | it is *stray*: kept, and not used |
 /// | placed here | in 0.3.0's format | it is converted, and then opened |
 /// | placed here | damaged, or behind the truncated log | it is retired, and its claims are voided |
 /// | placed here | back after its folder was away | it is opened again |
@@ -175,7 +175,9 @@ final class ReplicaManager {
       if (isPlacedHere(group) && !unusableFolders.contains(group) && !isHeld(group)) {
         open(group, folder.getValue());
         untried |= !isHeld(group) && !unusableFolders.contains(group);
-      } else if (!isPlacedHere(group) && deletable.contains(group)) {
+      } else if (!isPlacedHere(group)
+          && deletable.contains(group)
+          && isSpare(group, folder.getValue())) {
         spare.add(group);
       }
     }
@@ -337,10 +339,39 @@ final class ReplicaManager {
     return fits;
   }
 
+  /// Whether a replica that is placed elsewhere holds nothing that the catalog has lost.
+  private boolean isSpare(int group, Path folder) {
+    if (isHeld(group)) {
+      return !strays.containsKey(group);
+    }
+    Slot newest;
+    try {
+      newest = opener.newestSlot(folder, ReplicaFolders.identity(host.config().clusterId(), group));
+    } catch (IOException | RuntimeException _) {
+      return true;
+    }
+    return isOfTheLog(group, folder, newest);
+  }
+
+  /// Refuses a replica that the log can no longer bring up to date.
+  private boolean fitsTheLog(int group, Path folder, Slot newest) {
+    if (!isOfTheLog(group, folder, newest)) {
+      return false;
+    }
+    long truncated = manifest.progress().truncated();
+    if (newest.snapshot() < truncated) {
+      throw new Refusal(
+          Reason.STALE,
+          "it has snapshot %d, and the log begins after %d"
+              .formatted(newest.snapshot(), truncated));
+    }
+    return true;
+  }
+
   /// Whether the catalog says that all that a replica holds is its own log's. That stays true,
   /// since the answer raises the node's commit mark, and the node follows no catalog that lacks
-  /// that. With no answer, the next step opens the folder again.
-  private boolean fitsTheLog(int group, Path folder, Slot newest) {
+  /// that. With no answer, the next step asks again.
+  private boolean isOfTheLog(int group, Path folder, Slot newest) {
     Outcome found;
     try {
       found =
@@ -348,13 +379,6 @@ final class ReplicaManager {
               new Command.FindSlot(newest), host.scheduler().after(Timing.LONG_TIMEOUT));
     } catch (Refusal _) {
       return false;
-    }
-    long truncated = found.progress().truncated();
-    if (newest.snapshot() < truncated) {
-      throw new Refusal(
-          Reason.STALE,
-          "it has snapshot %d, and the log begins after %d"
-              .formatted(newest.snapshot(), truncated));
     }
     if (found.number() == 0) {
       LOG.error("{} holds snapshot {}, which the catalog has lost", folder, newest.snapshot());
@@ -393,7 +417,6 @@ final class ReplicaManager {
       if (!isPlacedHere(group)) {
         folders.delete(group, Optional.empty());
         unusableFolders.remove(group);
-        strays.remove(group);
         LOG.info("Deleted the spare replica of {}", describe(group));
       }
     }

@@ -49,10 +49,6 @@ public record ShardReport(
         List.of());
   }
 
-  public Optional<Stray> stray(int group) {
-    return strays.stream().filter(stray -> stray.group() == group).findAny();
-  }
-
   public Optional<Claim> claim(int group) {
     return replicas.stream().filter(claim -> claim.group() == group).findAny();
   }

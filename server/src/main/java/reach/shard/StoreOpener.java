@@ -5,6 +5,7 @@ import static reach.base.Checks.invariant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import reach.manifest.Slot;
 import reach.store.Donors;
 import reach.store.Store;
 import reach.store.migration.Conversion;
@@ -18,6 +19,13 @@ public interface StoreOpener {
   /// Prepares an empty folder to open as an empty store at a snapshot, and syncs what it writes.
   default void create(Path folder, String identity, long snapshot) throws IOException {
     invariant(snapshot == 0, "this kind of store begins only at snapshot 0");
+  }
+
+  /// The [newest slot][Store#newestBegun] of a store that is not open.
+  default Slot newestSlot(Path folder, String identity) throws IOException {
+    try (Store store = open(folder, identity)) {
+      return new Slot(store.newestBegun(), store.era());
+    }
   }
 
   /// Mends a damaged store that is not open, and says whether it changed. It may refuse instead.

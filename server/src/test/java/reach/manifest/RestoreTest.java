@@ -98,6 +98,73 @@ class RestoreTest {
   }
 
   @Test
+  void aClusterWithANameSkipsPastItsOriginAndEmptyReplicasCanStillFollow() {
+    Progress begun = beginInNamedCluster("a");
+    assertThat(begun.truncated()).isEqualTo(view().restore().origin());
+    assertThat(begun.snapshot()).isGreaterThanOrEqualTo(begun.truncated() + Skip.SHORTEST);
+    assertThat(begun.logIsWhole()).isTrue();
+
+    long part = commitPart(begun.truncated()).number();
+    assertThat(part).isEqualTo(begun.snapshot() + 1);
+    assertThat(machine.page(begun.truncated()).slots())
+        .containsExactly(new Slot(begun.snapshot(), 7), new Slot(part, 7));
+    assertThat(apply(new Command.Truncate(0, part)).progress().logIsWhole()).isFalse();
+  }
+
+  @Test
+  void aRepeatSkipsNoFurtherAndNoSkippedNumberCanBePinned() {
+    long origin = beginInNamedCluster("a").truncated();
+    long part = commitPart(origin).number();
+    assertThat(apply(begin("a", 815)).progress().snapshot()).isEqualTo(part);
+    assertThat(apply(new Command.FinishRestore(origin)).progress().horizon()).isEqualTo(part);
+    assertThat(apply(begin("a", 815)).refused()).isNull();
+    assertThat(apply(begin("b", 815)).detail()).contains("not empty");
+    assertThat(commit(ChangeRequest.PLAIN).number()).isEqualTo(part + 1);
+    assertThat(apply(begin("a", 815)).detail()).contains("not empty");
+  }
+
+  @Test
+  void anotherBackupBeginsPastTheSkipOfAnUnfinishedRestore() {
+    long origin = beginInNamedCluster("a").truncated();
+    long part = commitPart(origin).number();
+    Progress next = apply(begin("b", 700)).progress();
+    assertThat(next.truncated()).isGreaterThan(part);
+    assertThat(next.logIsWhole()).isTrue();
+    assertThat(commitPart(origin).refused()).isEqualTo(Reason.CONFLICT);
+    assertThat(apply(new Command.FindSlot(new Slot(part, 7))).number()).as("no stray").isOne();
+    assertThat(commitPart(next.truncated()).number()).isEqualTo(next.snapshot() + 1);
+  }
+
+  @Test
+  void skipsNeitherHideAChangeNorPassForOne() {
+    apply(new Command.Found("first"));
+    apply(new Command.ActivateSpec(2, SPEC));
+    apply(new Command.RecordLoss(5));
+    byte[] unchanged = machine.save();
+    assertThat(apply(begin("a", 815)).refused()).isNull();
+    machine.restore(unchanged);
+    commit(ChangeRequest.PLAIN);
+    assertThat(apply(begin("a", 815)).detail()).contains("not empty");
+  }
+
+  @Test
+  void aLossDuringARestoreSkipsAgainAndTheRestoreEnds() {
+    long origin = beginInNamedCluster("a").truncated();
+    long part = commitPart(origin).number();
+    apply(new Command.RecordLoss(5));
+    long later = commitPart(origin).number();
+    assertThat(later).isGreaterThan(part + Skip.SHORTEST);
+    assertThat(apply(new Command.FinishRestore(origin)).progress().horizon()).isEqualTo(later);
+    assertThat(commit(ChangeRequest.PLAIN).number()).isEqualTo(later + 1);
+  }
+
+  private Progress beginInNamedCluster(String backup) {
+    machine.enter(7);
+    apply(new Command.Found("first"));
+    return apply(begin(backup, 815)).progress();
+  }
+
+  @Test
   void anotherBackupReplacesAnUnfinishedRestoreForGood() {
     Command first = begin("a", 815);
     apply(first);

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.runtime.Versioned;
 import reach.sketch.SketchSpec;
 
@@ -117,9 +116,6 @@ class SnapshotNumbersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "once the log is truncated past a replica, a stray cannot be told from an old one",
-      withExceptions = AssertionError.class)
   void aLostSlotIsToldFromAKeptOneAfterTheLogIsTruncatedPastBoth() {
     ManifestMachine machine = founded("first");
     machine.enter(7);
@@ -129,6 +125,31 @@ class SnapshotNumbersTest {
     apply(machine, new Command.Truncate(0, commit(machine)));
 
     assertThat(has(machine, lost)).isNotEqualTo(has(machine, kept));
+    assertThat(has(machine, kept)).isTrue();
+    assertThat(has(machine, new Slot(lost.snapshot(), 9))).isTrue();
+    assertThat(has(machine, new Slot(lost.snapshot(), 8))).as("an era lost whole").isFalse();
+    assertThat(has(machine, new Slot(0, 0))).as("an empty replica").isTrue();
+  }
+
+  @Test
+  void noReplicaFromBeforeARestoreOrAnUpgradeIsTakenForAStray() {
+    ManifestMachine upgraded = founded("first");
+    upgraded.apply(Versioned.write(new Envelope(0, block(), null, null)));
+    upgraded.enter(7);
+    commit(upgraded);
+    apply(upgraded, new Command.Truncate(0, commit(upgraded)));
+    assertThat(has(upgraded, new Slot(1, 0))).isTrue();
+    assertThat(has(upgraded, new Slot(2, 0))).isFalse();
+
+    ManifestMachine restored = founded("second");
+    restored.enter(7);
+    var rolledOut = new Slot(apply(restored, new Command.ActivateSpec(2, SPEC)).number(), 7);
+    restored.enter(9);
+    long landing = restore(restored, 815);
+    var origin = new Slot(restored.progress().truncated(), 0);
+    apply(restored, new Command.Truncate(0, landing));
+    assertThat(has(restored, rolledOut)).isTrue();
+    assertThat(has(restored, origin)).isTrue();
   }
 
   private static boolean has(ManifestMachine machine, Slot slot) {

@@ -29,6 +29,9 @@ final class FakeRaft {
   private SimNode leader;
   private long noElectionUntilNanos;
 
+  /// Commands are committed in this era.
+  long era;
+
   /// The chance that a command is repeated later, and also that it is only applied later.
   double hostility;
 
@@ -117,10 +120,19 @@ final class FakeRaft {
     held.clear();
   }
 
+  /// Commits a command that only the real catalog sends.
+  void commit(Command command) {
+    apply(Versioned.write(new Envelope(0, command)));
+  }
+
   private byte[] apply(byte[] sent) {
     Envelope envelope = cluster.bug.rewrite(Versioned.read(sent, Envelope.class), truth.progress());
     byte[] request = Versioned.write(envelope);
     var before = truth.progress();
+    truth.enter(era);
+    if (leader != null) {
+      leader.machine.enter(era);
+    }
     byte[] outcome = truth.apply(request);
     if (leader != null
         && leader.leadsUntilNanos == Long.MAX_VALUE

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.manifest.Skip;
+import reach.manifest.Slot;
 import reach.question.GroupCall;
 import reach.question.Step;
 import reach.question.Tally;
@@ -25,8 +27,8 @@ import reach.wire.WireWriter;
 /// A store of batch numbers on a simulated disk. A slice is a version byte and 4-byte numbers, a
 /// request is a snapshot, and its answer is the set of numbers in it.
 ///
-/// Each file holds a range of snapshots and is named `first-last`. A flush adds one, and a
-/// compaction replaces them all.
+/// Each file holds a range of slices and is named `first-last`, by their places. A flush adds one,
+/// and a compaction replaces them all. A slot is written only if it is not the one after the last.
 class FakeStore implements Store {
   /// In steps, every group has one household in this segment while the batches are odd in number,
   /// and otherwise none. Batch `n` gives segment `n + 1` as many households as 2 to the power of
@@ -37,13 +39,17 @@ class FakeStore implements Store {
 
   private static final int MAX_FILES = 3;
 
+  /// Begins a record that is a slot, as no slice does.
+  private static final int SLOT = 127;
+
   private final Disk disk;
   private final Path folder;
   private final String identity;
   private final List<byte[]> slices = new ArrayList<>();
+  private final List<Slot> slots = new ArrayList<>();
   private final List<Path> files = new ArrayList<>();
   BooleanSupplier mergesFail = () -> false;
-  private long flushed;
+  private int flushedSlices;
   private long horizon;
   private int pins;
   private boolean compacting;
@@ -61,9 +67,23 @@ class FakeStore implements Store {
         break;
       }
       files.add(folder.resolve(longest.get()));
-      slices.addAll(read(files.getLast()));
+      Slot next = slotAfter(slices.size()).next();
+      for (byte[] record : read(files.getLast())) {
+        if (record.length > 0 && record[0] == SLOT) {
+          next = Slot.read(new WireReader(Arrays.copyOfRange(record, 1, record.length)));
+        } else {
+          slices.add(record);
+          slots.add(next);
+          next = next.next();
+        }
+      }
     }
-    flushed = slices.size();
+    flushedSlices = slices.size();
+  }
+
+  /// Where the store is after so many slices.
+  private Slot slotAfter(int count) {
+    return count == 0 ? new Slot(0, 0) : slots.get(count - 1);
   }
 
   static byte[] slice(int batch) {
@@ -93,11 +113,19 @@ class FakeStore implements Store {
     return read;
   }
 
-  private Path write(long after, long through) throws IOException {
+  private Path write(int after, int through) throws IOException {
     Path file = folder.resolve("%06d-%06d".formatted(after + 1, through));
     var out = new WireWriter();
     out.writeText(identity + file.getFileName());
-    slices.subList((int) after, (int) through).forEach(out::writeBytes);
+    for (int i = after; i < through; i++) {
+      if (!slots.get(i).equals(slotAfter(i).next())) {
+        var slot = new WireWriter();
+        slot.writeVarint(SLOT);
+        slots.get(i).write(slot);
+        out.writeBytes(slot.toBytes());
+      }
+      out.writeBytes(slices.get(i));
+    }
     byte[] body = out.toBytes();
     Path temporary = folder.resolve(file.getFileName() + ".tmp");
     disk.delete(temporary);
@@ -118,36 +146,56 @@ class FakeStore implements Store {
 
   @Override
   public long applied() {
-    return slices.size();
+    return slotAfter(slices.size()).snapshot();
+  }
+
+  @Override
+  public long era() {
+    return slotAfter(slices.size()).era();
   }
 
   @Override
   public long flushed() {
-    return flushed;
+    return durable();
+  }
+
+  private long durable() {
+    return slotAfter(flushedSlices).snapshot();
   }
 
   @Override
   public void apply(List<byte[]> next) {
+    apply(applied() + 1, era(), next);
+  }
+
+  @Override
+  public void apply(long first, long era, List<byte[]> next) {
     checkOpen();
-    slices.addAll(next);
+    if (first <= applied() || (first > applied() + 1 && first - applied() < Skip.SHORTEST)) {
+      throw new AssertionError("snapshot " + first + " follows " + applied());
+    }
+    for (int i = 0; i < next.size(); i++) {
+      slices.add(next.get(i));
+      slots.add(new Slot(first + i, era));
+    }
   }
 
   @Override
   public boolean congested() {
-    return slices.size() - flushed > 200;
+    return slices.size() - flushedSlices > 200;
   }
 
   @Override
   public boolean wantsFlush() {
-    return slices.size() - flushed > 20;
+    return slices.size() - flushedSlices > 20;
   }
 
   @Override
   public void flush() throws IOException {
-    long through = slices.size();
-    if (through > flushed) {
-      files.add(write(flushed, through));
-      flushed = through;
+    int through = slices.size();
+    if (through > flushedSlices) {
+      files.add(write(flushedSlices, through));
+      flushedSlices = through;
     }
     checkOpen();
   }
@@ -164,7 +212,7 @@ class FakeStore implements Store {
     try {
       verify();
       int merged = files.size();
-      Path whole = write(0, flushed);
+      Path whole = write(0, flushedSlices);
       var replaced = List.copyOf(files.subList(0, merged));
       files.subList(0, merged).clear();
       files.addFirst(whole);
@@ -194,7 +242,7 @@ class FakeStore implements Store {
   @Override
   public Checkpoint checkpoint() {
     pins++;
-    return new Pinned(this, flushed, List.copyOf(files));
+    return new Pinned(this, durable(), List.copyOf(files));
   }
 
   private record Pinned(FakeStore store, long snapshot, List<Path> files) implements Checkpoint {
@@ -221,7 +269,7 @@ class FakeStore implements Store {
 
   private BitSet batchesAt(long snapshot) {
     var batches = new BitSet();
-    for (byte[] slice : slices.subList(0, (int) snapshot)) {
+    for (byte[] slice : slices.subList(0, Slot.countThrough(slots, snapshot))) {
       for (int at = 1; at < slice.length; at += 4) {
         batches.set(ByteBuffer.wrap(slice).getInt(at));
       }
@@ -263,12 +311,12 @@ class FakeStore implements Store {
 
   @Override
   public long cleanThrough() {
-    return flushed;
+    return durable();
   }
 
   @Override
   public long diskBytes() {
-    return slices.subList(0, (int) flushed).stream().mapToLong(slice -> slice.length + 1).sum();
+    return slices.subList(0, flushedSlices).stream().mapToLong(slice -> slice.length + 1).sum();
   }
 
   @Override

@@ -105,7 +105,8 @@ final class Invariants {
     @Override
     public void applied(Command command, Progress before, Progress after) {
       madeAtNanos.putIfAbsent(after.snapshot(), world.nanos());
-      if (after.horizon() > before.horizon()) {
+      // Recording a loss ends every pin.
+      if (after.horizon() > before.horizon() && !(command instanceof Command.RecordLoss)) {
         long age = world.nanos() - madeAtNanos.get(after.horizon());
         check(age >= Cluster.PIN_SECONDS * 1_000_000_000L, "a pin expired early", after, age);
       }

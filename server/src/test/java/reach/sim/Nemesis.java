@@ -1,5 +1,7 @@
 package reach.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import reach.base.Refusal;
+import reach.manifest.Command;
+import reach.manifest.Skip;
 
 /// Draws faults at random, then heals the cluster and demands progress.
 ///
@@ -17,6 +21,7 @@ final class Nemesis {
   private static final Duration CHAOS = Duration.ofSeconds(90);
   private static final int MAX_LOSSES = 2;
   private static final int MAX_NODES = 9;
+  private static final int ERAS = 4;
 
   private enum Fault {
     KILL,
@@ -55,6 +60,26 @@ final class Nemesis {
     nemesis.strike();
     nemesis.heal();
     cluster.demandProgress();
+  }
+
+  /// The same in a cluster with a name, whose numbers skip at its first change and at each loss.
+  static void runWithSkips(Cluster cluster) {
+    World world = cluster.world;
+    cluster.raft.era = 1;
+    cluster.raft.commit(new Command.Found("history " + world.random.nextLong()));
+    cluster.spawn(
+        () -> {
+          for (int i = 0; i < ERAS; i++) {
+            cluster.pass(world.upToMillis((int) CHAOS.toMillis() / ERAS));
+            long ended = cluster.raft.era++;
+            if (world.chance(0.6)) {
+              cluster.raft.commit(new Command.RecordLoss(ended));
+            }
+          }
+        });
+    run(cluster);
+    assertThat(cluster.progress().snapshot()).isGreaterThan(Skip.SHORTEST);
+    assertThat(cluster.raft.truth.layout().view().lostEras()).doesNotContain(0L, cluster.raft.era);
   }
 
   /// Each run leaves out some kinds of fault, so that the others come thicker.

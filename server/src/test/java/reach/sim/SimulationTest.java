@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -26,13 +27,22 @@ class SimulationTest {
     runSeeds(new Cluster.Shape(48, 3, 8, 40, 2, 6, 7), Long.getLong("sim.large.seeds", 3));
   }
 
+  @Test
+  void norDoTheyWhenErasChangeAndSnapshotNumbersSkip() {
+    runSeeds(Cluster.Shape.SMALL, Long.getLong("sim.skipping.seeds", 15), Nemesis::runWithSkips);
+  }
+
   private static void runSeeds(Cluster.Shape shape, long seeds) {
+    runSeeds(shape, seeds, Nemesis::run);
+  }
+
+  private static void runSeeds(Cluster.Shape shape, long seeds, Consumer<Cluster> script) {
     long first = Long.getLong("sim.first", 0);
     List<AssertionError> failures =
         LongStream.range(first, first + seeds)
             .parallel()
             .boxed()
-            .flatMap(seed -> failureOf(seed, shape))
+            .flatMap(seed -> failureOf(seed, shape, script))
             .toList();
     if (!failures.isEmpty()) {
       var summary = failures.stream().map(f -> f.getMessage().lines().findFirst().orElseThrow());
@@ -40,9 +50,10 @@ class SimulationTest {
     }
   }
 
-  private static Stream<AssertionError> failureOf(long seed, Cluster.Shape shape) {
+  private static Stream<AssertionError> failureOf(
+      long seed, Cluster.Shape shape, Consumer<Cluster> script) {
     try {
-      Cluster.simulate(seed, shape, PlantedBug.NONE, Nemesis::run);
+      Cluster.simulate(seed, shape, PlantedBug.NONE, script);
       return Stream.empty();
     } catch (AssertionError failure) {
       return Stream.of(failure);

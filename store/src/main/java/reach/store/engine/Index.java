@@ -63,6 +63,11 @@ record Index(
     return generations().stream().filter(each -> each.number() > tablesGeneration()).toList();
   }
 
+  /// A generation past the totals' snapshot is a part of an unfinished one.
+  long newestBegun() {
+    return generations().stream().mapToLong(Generation::last).reduce(totals.snapshot(), Math::max);
+  }
+
   /// The logs have no change of this snapshot or an earlier one.
   long beforeLogs() {
     List<Generation> generations = generations();

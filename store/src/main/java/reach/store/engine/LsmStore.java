@@ -3,6 +3,7 @@ package reach.store.engine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import reach.base.Deadline;
@@ -17,6 +18,7 @@ import reach.store.Scrub;
 import reach.store.SnapshotReader;
 import reach.store.Store;
 import reach.store.query.Answers;
+import reach.store.run.Run;
 import reach.store.table.Tables;
 
 /// A [Store] that keeps its pairs in two log-structured merge trees, as lists and as rows. The
@@ -92,6 +94,17 @@ public final class LsmStore implements Store {
   public static LsmStore openBuckets(Path dir, String identity, int first, int end)
       throws IOException {
     return new LsmStore(new Folder(dir, identity, Environment.ofNode()), new Tables(first, end));
+  }
+
+  /// What [#newestBegun] and [#era] give.
+  public record Begun(long snapshot, long era) {}
+
+  /// For a store that is not open. It needs no heap for the households, and only a sound index.
+  public static Begun newestBegunIn(Path dir, String identity) throws IOException {
+    byte[] bytes = Recovery.readIndex(new Folder(dir, identity, Environment.ofNode()));
+    // Runs that are not mapped hold nothing that must be released.
+    Index index = IndexFormat.read(bytes, dir, identity, new ArrayList<>(), Run::openEvenIfDamaged);
+    return new Begun(index.newestBegun(), index.totals().era());
   }
 
   /// Checks a store that no node has open, and changes nothing.

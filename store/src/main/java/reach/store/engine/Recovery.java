@@ -78,12 +78,7 @@ final class Recovery {
             .filter(TreeName::isStaged)
             .map(TreeName::load)
             .collect(Collectors.toSet());
-    // A generation past the index's snapshot is a part of an unfinished one.
-    var none =
-        Recent.since(
-            index.generations().stream()
-                .mapToLong(Generation::last)
-                .reduce(index.totals().snapshot(), Math::max));
+    var none = Recent.since(index.newestBegun());
     var memory =
         new Memory(
             Totals.EMPTY, List.of(), index.flushedGeneration(), loads, none, tables.newest(), null);
