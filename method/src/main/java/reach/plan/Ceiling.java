@@ -102,7 +102,7 @@ final class Ceiling {
       context.memory.checkpoint();
       Arrays.setAll(sums, this::priceOf);
       int[] places = dearest();
-      long lacking = Arrays.stream(prices).mapToLong(price -> ONE - price).sum();
+      long lacking = lacking();
       long bound = lacking + Arrays.stream(places).mapToLong(place -> sums[place]).sum();
       if (bound <= near) {
         return lacking + withUnlisted(places) <= near ? Shown.SAFE : Shown.NEITHER;
@@ -131,6 +131,15 @@ final class Ceiling {
             .mapToDouble(
                 pick -> (double) pick.households().length * list.column(pick.column()).weight())
             .sum();
+  }
+
+  /// What the prices of all households lack of 1.
+  private long lacking() {
+    long sum = 0;
+    for (int price : prices) {
+      sum += ONE - price;
+    }
+    return sum;
   }
 
   private long priceOf(int place) {

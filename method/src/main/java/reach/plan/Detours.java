@@ -20,8 +20,8 @@ final class Detours {
   /// A path must cover this many times the plan's households, which noise alone seldom gives.
   private static final double WORTH_TAKING = 1.015;
 
-  /// Each try runs greedy on the whole shortlist. Together they may pass this many times over the
-  /// pairs that a shortlist can hold.
+  /// A try may walk the whole shortlist. Together they may pass this many times over the pairs that
+  /// a shortlist can hold.
   private static final int PASSES = 3;
 
   private static final int MIN_TRIES = 8;
@@ -44,6 +44,12 @@ final class Detours {
     return (int) Math.min(steps, Math.max(0, plan.slots() - 1));
   }
 
+  /// Whether [#better] has anything to try.
+  static boolean hasRaces(Plan plan) {
+    return Calibration.races(plan, largeSteps(plan)).stream()
+        .anyMatch(race -> !race.elsewhere.isEmpty());
+  }
+
   /// The segments that [#better] would try, which a later shortlist should keep.
   static int[] racers(Context context, Plan plan) {
     return turns(context, plan).stream().mapToInt(turn -> plan.list().wanted[turn.place]).toArray();
@@ -51,19 +57,19 @@ final class Detours {
 
   /// The first picks of the best other path, if it covers clearly more sampled households.
   static Optional<int[]> better(Context context, Plan plan, long covered) {
+    List<Turn> turns = turns(context, plan);
+    if (turns.isEmpty()) {
+      return Optional.empty();
+    }
+    context.memory.hold(Memory.Use.RACE, Walk.bytesFor(plan.list()));
+    long[] found = coveredBy(turns, context, plan);
+    context.memory.hold(Memory.Use.RACE, 0);
     Optional<Turn> best = Optional.empty();
     double most = WORTH_TAKING * (double) covered;
-    for (Turn turn : turns(context, plan)) {
-      context.memory.checkpoint();
-      int[] places =
-          IntStream.rangeClosed(0, turn.step)
-              .map(step -> step < turn.step ? plan.steps().get(step).column() : turn.place)
-              .toArray();
-      double found =
-          (double) plan.list().coveredWith(places, plan.slots(), context.problem.byName());
-      if (found > most) {
-        most = found;
-        best = Optional.of(turn);
+    for (int i = 0; i < found.length; i++) {
+      if ((double) found[i] > most) {
+        most = (double) found[i];
+        best = Optional.of(turns.get(i));
       }
     }
     return best.map(
@@ -71,6 +77,27 @@ final class Detours {
             SegmentLists.join(
                 SegmentLists.first(plan.picks(), plan.sample().fixed.length + turn.step),
                 new int[] {plan.list().wanted[turn.place]}));
+  }
+
+  /// The sampled households that greedy covers if it must take each turn.
+  private static long[] coveredBy(List<Turn> turns, Context context, Plan plan) {
+    Shortlist list = plan.list();
+    Walk walk = new Walk(context, list);
+    long[] found = new long[turns.size()];
+    int last = turns.stream().mapToInt(Turn::step).max().orElse(-1);
+    for (int step = 0; step <= last; step++) {
+      Runnable goBack = walk.mark();
+      for (int i = 0; i < found.length; i++) {
+        if (turns.get(i).step == step) {
+          walk.take(turns.get(i).place);
+          walk.finish(plan.slots(), place -> list.column(place).weight() * walk.open[place]);
+          found[i] = walk.covered();
+          goBack.run();
+        }
+      }
+      walk.take(plan.steps().get(step).column());
+    }
+    return found;
   }
 
   /// Whether a segment may lead elsewhere than a pick that took some of its `open` households. Even

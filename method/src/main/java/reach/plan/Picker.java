@@ -143,8 +143,7 @@ final class Picker {
   /// The plan with what [Detours] needs on its list, if a large step has a race: the racers that
   /// screens found, and the largest segments, with which another path may go on.
   Plan readyForDetours(Plan plan, int[] racers) {
-    if (Detours.largeSteps(plan) == 0
-        || racers.length + Detours.racers(context, plan).length == 0) {
+    if (Detours.largeSteps(plan) == 0 || (racers.length == 0 && !Detours.hasRaces(plan))) {
       return plan;
     }
     int[] largest = SegmentLists.first(problem.pool().largest(), Detours.MAX_TRIES);

@@ -1,18 +1,13 @@
 package reach.plan;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import reach.question.Audience;
 import reach.question.Segments;
 import reach.sketch.Greedy;
-import reach.sketch.Lists;
 
 /// Follows exact greedy through a shortlist, by having the shards count what a sample cannot call.
 ///
@@ -62,12 +57,7 @@ final class Replay {
   private final Shortlist list;
   private final Sample sample;
   private final Allowance allowance;
-
-  /// For each sampled household, the places of the segments that hold it.
-  private final Lists rows;
-
-  /// Each place's rank by name.
-  private final int[] ranks;
+  private final Walk walk;
 
   /// Each segment's exact gain when it was last counted, and its open sampled households then. The
   /// latter is 0 if it never was.
@@ -83,18 +73,11 @@ final class Replay {
     this.list = list;
     this.allowance = allowance;
     sample = list.sample;
-    context.memory.hold(
-        Memory.Use.SCREEN, Integer.BYTES * (2 * list.pairs() + sample.index.size()));
-    rows = list.rows();
-    int[] byName = IntStream.range(0, list.size()).toArray();
-    IntArrays.quickSort(byName, list.tieOrder(context.problem.byName()));
-    ranks = new int[list.size()];
-    for (int rank = 0; rank < byName.length; rank++) {
-      ranks[byName[rank]] = rank;
-    }
+    context.memory.hold(Memory.Use.SCREEN, Walk.bytesFor(list));
+    walk = new Walk(context, list);
     boolean sized = context.problem.audience().isEveryone() && sample.fixed.length == 0;
     counted = sized ? context.sizes(list.segments()) : new long[list.size()];
-    openWhenCounted = sized ? new Walk().open : new int[list.size()];
+    openWhenCounted = sized ? walk.open.clone() : new int[list.size()];
   }
 
   /// The last draft that the allowance paid for, if any.
@@ -160,28 +143,8 @@ final class Replay {
 
   /// The kept steps, and lazy greedy on the estimates after them.
   private int[] draft() {
-    Walk walk = afterKept();
-    double[] bounds = IntStream.range(0, list.size()).mapToDouble(walk::estimate).toArray();
-    var queue =
-        new IntHeapPriorityQueue(
-            IntStream.range(0, list.size()).toArray(),
-            (int a, int b) ->
-                bounds[a] == bounds[b]
-                    ? ranks[a] - ranks[b]
-                    : Double.compare(bounds[b], bounds[a]));
-    IntArrayList draft = new IntArrayList(kept);
-    while (draft.size() < context.problem.slots()
-        && !queue.isEmpty()
-        && bounds[queue.firstInt()] > 0) {
-      int place = queue.firstInt();
-      if (walk.estimate(place) == bounds[place]) {
-        draft.add(place);
-        walk.take(place);
-      }
-      bounds[place] = walk.estimate(place);
-      queue.changed();
-    }
-    return draft.toIntArray();
+    walk.restartWith(kept);
+    return walk.finish(context.problem.slots(), this::estimate);
   }
 
   /// What is at stake at each step that is not kept yet. The last step leads nowhere.
@@ -189,18 +152,19 @@ final class Replay {
   /// @param loose whether any racer that shares a household has a stake
   /// @param doubted receives the picks of the steps with a stake, and their racers
   private int[] stakes(Path path, boolean loose, BitSet doubted) {
-    Walk walk = afterKept();
+    walk.restartWith(kept);
     int[] stakes = new int[path.places.length];
     int end = Math.min(stakes.length, context.problem.slots() - 1);
     for (int step = kept.length; step < end; step++) {
       int pick = path.places[step];
       long gain = path.gains[sample.fixed.length + step];
-      double density = Stakes.density(sample, walk.coveredCount, walk.open[pick]);
+      double density = Stakes.density(sample, walk.covered(), walk.open[pick]);
       for (int racer : walk.take(pick)) {
         int open = walk.open[racer] + walk.shared[racer];
         int least = loose && walk.open[racer] > 0 ? 1 : 0;
         int stake = Math.max(least, Stakes.of(walk.shared[racer], open, density));
-        if (stake > 0 && mostGain(racer, open) + (ranks[racer] < ranks[pick] ? 1 : 0) > gain) {
+        if (stake > 0
+            && mostGain(racer, open) + (walk.ranks[racer] < walk.ranks[pick] ? 1 : 0) > gain) {
           stakes[step] = Math.max(stakes[step], stake);
           doubted.set(pick);
           doubted.set(racer);
@@ -226,7 +190,7 @@ final class Replay {
   private void count(int[] places) {
     Audience open = context.problem.audience().without(picks(kept));
     long[] gains = context.source.lengths(open, segments(places), context.circle);
-    Walk walk = afterKept();
+    walk.restartWith(kept);
     for (int i = 0; i < places.length; i++) {
       counted[places[i]] = gains[i];
       openWhenCounted[places[i]] = walk.open[places[i]];
@@ -241,54 +205,10 @@ final class Replay {
     return SegmentLists.join(sample.fixed, segments(places));
   }
 
-  private Walk afterKept() {
-    Walk walk = new Walk();
-    Arrays.stream(kept).forEach(walk::take);
-    return walk;
-  }
-
-  /// The sample as some picks leave it.
-  private final class Walk {
-    /// Each segment's sampled households that no pick covers.
-    final int[] open = new int[list.size()];
-
-    /// How many of each segment's the last pick took.
-    final int[] shared = new int[list.size()];
-
-    long coveredCount = sample.fixedCovered();
-    private final BitSet covered = new BitSet();
-    private final IntArrayList touched = new IntArrayList();
-
-    Walk() {
-      Arrays.setAll(open, place -> list.column(place).households().length);
-    }
-
-    /// Returns the segments that lost a household to this pick.
-    int[] take(int pick) {
-      context.memory.checkpoint();
-      touched.forEach((int place) -> shared[place] = 0);
-      touched.clear();
-      coveredCount += open[pick];
-      for (int household : list.column(pick).households()) {
-        if (!covered.get(household)) {
-          covered.set(household);
-          for (int i = rows.start(household); i < rows.end(household); i++) {
-            int place = rows.entries()[i];
-            open[place]--;
-            if (shared[place]++ == 0) {
-              touched.add(place);
-            }
-          }
-        }
-      }
-      return touched.toIntArray();
-    }
-
-    /// A segment's gain, which is exact while the sample shows no loss since it was counted.
-    double estimate(int place) {
-      return openWhenCounted[place] == 0
-          ? (double) open[place] * list.column(place).weight() / sample.rate()
-          : (double) counted[place] * ((double) open[place] / openWhenCounted[place]);
-    }
+  /// A segment's gain, which is exact while the sample shows no loss since it was counted.
+  private double estimate(int place) {
+    return openWhenCounted[place] == 0
+        ? (double) walk.open[place] * list.column(place).weight() / sample.rate()
+        : (double) counted[place] * ((double) walk.open[place] / openWhenCounted[place]);
   }
 }

@@ -18,9 +18,6 @@ final class Shortlist {
   /// A household takes as much memory as this many pairs.
   static final int HOUSEHOLD_WEIGHT = HouseholdIndex.BYTES_EACH / Sample.BYTES_PER_PAIR;
 
-  /// A weight at which one household outweighs any column.
-  private static final float FORCED = 1e20f;
-
   final Sample sample;
 
   /// The segments that were wanted, best first. Only the first [#size] were held.
@@ -124,16 +121,6 @@ final class Shortlist {
     return segments.intStream().anyMatch(cut::contains);
   }
 
-  /// The sampled households that greedy covers if it must take the columns at some places.
-  long coveredWith(int[] places, int slots, IntComparator byName) {
-    float[] weights = weights();
-    Arrays.stream(places).forEach(place -> weights[place] = FORCED);
-    return sample.fixedCovered()
-        + Greedy.pick(copy(), weights, sample.index.size(), slots, tieOrder(byName)).stream()
-            .mapToLong(pick -> pick.households().length)
-            .sum();
-  }
-
   /// Greedy's picks after the sample's fixed ones.
   List<Greedy.Pick> greedy(int slots, IntComparator byName) {
     return greedy(weights(), slots, byName);
@@ -157,7 +144,19 @@ final class Shortlist {
 
   /// For each of the sample's households, the places of the columns that hold it.
   Lists rows() {
-    return copy().transposed(sample.index.size());
+    int[] left = new int[sample.index.size()];
+    for (Sample.Column column : columns) {
+      for (int household : column.households()) {
+        left[household]++;
+      }
+    }
+    Lists rows = Lists.ofLengths(left);
+    for (int place = 0; place < size(); place++) {
+      for (int household : column(place).households()) {
+        rows.entries()[rows.end(household) - left[household]--] = place;
+      }
+    }
+    return rows;
   }
 
   private Lists copy() {

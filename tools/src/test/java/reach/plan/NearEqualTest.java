@@ -2,8 +2,10 @@ package reach.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
@@ -39,6 +41,27 @@ class NearEqualTest {
             .as("quality at seed %d", seed)
             .isGreaterThan(0.995);
       }
+    }
+  }
+
+  /// Every step of this plan has a race of all the segments, so it gets the most tries. If each ran
+  /// greedy on a copy of the shortlist, its planner would wait several times as long as others.
+  @Test
+  void triesOfNearTiesDoNotEachCopyTheShortlist() throws IOException {
+    SetSystem data = new SetSystem();
+    int[] households = data.fresh(600_000);
+    Random random = new Random(1);
+    for (int i = 0; i < 200; i++) {
+      data.add("small/" + i, SetSystem.some(households, 5_000, random));
+    }
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    try (Lab lab = new Lab(data.source(), dir)) {
+      long before = threads.getCurrentThreadAllocatedBytes();
+      PlanAnswer answer = lab.plan(Ask.plan(16).request(), SketchSpec.DEFAULT);
+      long allocated = threads.getCurrentThreadAllocatedBytes() - before;
+      long copies = allocated / ((long) Integer.BYTES * answer.sketch().pairs());
+      assertThat(copies).isLessThan(Detours.MAX_TRIES);
+      assertThat(lab.score(Ask.plan(16).request(), answer).quality()).isGreaterThan(0.99);
     }
   }
 
