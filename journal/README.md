@@ -139,6 +139,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A roll-back hid a later backup's erasures from a restore](bugs/roll-back-hides-a-later-backups-erasures.md)
 - [A restore that was given up began when a paused gateway woke](bugs/abandoned-restore-comes-back.md)
 - [A repeated restore succeeded without the later backups' erasures](bugs/repeated-restore-skips-erasures.md)
+- [Two backups of one cluster passed for one](bugs/two-backups-pass-for-one.md)
 
 ### Memory
 

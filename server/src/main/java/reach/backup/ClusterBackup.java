@@ -153,8 +153,9 @@ final class ClusterBackup {
       end.requireFilled(pairs, restoredFrom, abandoned);
     }
     var _ = ask(new Command.NoteBackup(snapshot));
-    readBackOwn(List.of(), archive.finish(backup, generation, abandoned));
-    LOG.info("Backed up {} to {}", backup.id(), location.place());
+    ListName list = archive.finish(backup, generation, abandoned);
+    readBackOwn(List.of(), list);
+    LOG.info("Backed up {} to {}", backup.id(list), location.place());
     return new Result(
         snapshot, cluster, backup.pairs(), backup.bytes(), sentBytes.get() + writer.sentBytes());
   }

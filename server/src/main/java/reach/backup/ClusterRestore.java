@@ -40,6 +40,7 @@ final class ClusterRestore {
   private final Location location;
   private final Archive archive;
   private final Backup backup;
+  private final String backupId;
   private final LaterErasures later;
   private final Job job;
 
@@ -51,6 +52,7 @@ final class ClusterRestore {
     location = order.location();
     ListName list = archive.locate(order.snapshot(), order.series());
     backup = archive.read(list);
+    backupId = backup.id(list);
     later = new LaterErasures(archive, list, order.insist());
   }
 
@@ -83,7 +85,7 @@ final class ClusterRestore {
         submit(() -> new Command.AdvanceRestore(restore.origin(), note(taken)));
         settleCases();
         submit(() -> new Command.FinishRestore(restore.origin()));
-        LOG.info("Restored {} from {}", backup.id(), location.place());
+        LOG.info("Restored {} from {}", backupId, location.place());
       }
     } catch (Refusal refusal) {
       // A gateway that stood in for this one may have got there first, unheard of here.
@@ -109,7 +111,7 @@ final class ClusterRestore {
       if (refusal.reason() != Reason.MALFORMED) {
         throw refusal;
       }
-      LOG.warn("This cluster takes digests in another case than those of {}", backup.id());
+      LOG.warn("This cluster takes digests in another case than those of {}", backupId);
     }
   }
 
@@ -118,7 +120,7 @@ final class ClusterRestore {
         () ->
             new Command.BeginRestore(
                 manifest.layout().view().version(),
-                backup.id(),
+                backupId,
                 Restore.scatter(backup.snapshot(), node.host().scheduler().randomLong()),
                 backup.specNumber(),
                 backup.spec().upgraded()));
@@ -127,7 +129,7 @@ final class ClusterRestore {
 
   private Restore state() {
     Restore restore = requireNonNull(manifest.layout().view().restore());
-    if (!restore.backup().equals(backup.id())) {
+    if (!restore.backup().equals(backupId)) {
       throw Restore.superseded();
     }
     return restore;

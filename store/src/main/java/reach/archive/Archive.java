@@ -170,7 +170,7 @@ public final class Archive implements AutoCloseable {
     }
     Backup backup = Json.read(json, Backup.class);
     if (backup.snapshot() != list.snapshot() || !backup.cluster().equals(list.cluster())) {
-      throw damaged(path + " holds the list of " + backup.id());
+      throw damaged(path + " holds the list of " + backup.id(list));
     }
     return backup;
   }

@@ -70,8 +70,11 @@ public final class Succession {
       }
     }
     return candidates.stream()
-        .filter(list -> !Backup.isOf(restoredFrom, list.cluster()))
-        .filter(list -> readIfPossible(list).map(other -> other.pairs() > pairs).orElse(true))
+        .filter(
+            list ->
+                readIfPossible(list)
+                    .map(other -> other.pairs() > pairs && !other.id(list).equals(restoredFrom))
+                    .orElse(true))
         .map(ListName::path)
         .toList();
   }

@@ -125,6 +125,29 @@ class BackupPlaceIT extends WithCluster {
     assertThat(Outcome.of("prune", place, "--keep", 1).succeeded()).contains("Deleted 0 backups");
   }
 
+  @Test
+  void aRestoreTellsApartTwoBackupsThatARollBackGaveOneNumber() throws Exception {
+    Path place = temp.resolve("place");
+    up("--port", TestPorts.reserve(), "--nodes", 1).succeeded();
+    ingest("a");
+    down();
+    backUp("image", 0);
+    up().succeeded();
+    ingest("b");
+    String number = run("backup", "--to", place).succeeded().split("[ :]", -1)[2];
+
+    down();
+    restore("image", 0);
+    up().succeeded();
+    ingest("c");
+    assertThat(run("backup", "--to", place).succeeded()).contains(number);
+
+    startAfresh();
+    run("restore", "--from", place).succeeded();
+    assertThat(run("restore", "--from", place, "--snapshot", number, "--series", 1).err())
+        .contains("not empty");
+  }
+
   /// Links hold a purge back. A named pipe stands for the mount, since reading one hangs.
   @Test
   void aNodeThatHangsInAPlaceGivesUpItsLinks() throws Exception {
