@@ -169,6 +169,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A dead shard node whose group has nowhere to go pins the log](bugs/dead-node-with-no-successor-pins-the-log.md)
 - [Two damaged copies on full disks waited for each other](bugs/two-damaged-copies-wait-for-each-other.md)
 - [A purge could wait for two pin periods](bugs/purge-waits-two-pin-periods.md)
+- [Small batches fill the log long before its disks](bugs/log-full-of-small-blocks.md)
 
 ### Access
 
