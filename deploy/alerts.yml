@@ -10,6 +10,14 @@ groups:
         annotations:
           summary: No node hears from the catalog's leader, so every request is refused.
 
+      # While most voters are silent or the catalog is halted, the scrape's token cannot be checked.
+      - alert: ReachClusterUnreadable
+        expr: max by (job) (up) == 0 and on (job) last_over_time(reach_version[1d])
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No node's metrics can be read, so the cluster may be down, and no other alert can say so.
+
       # A node that has lost the leader exports old figures, so it is left out.
       - alert: ReachGroupUnavailable
         expr: max by (job) (reach_cluster_unavailable_groups and reach_catalog_silence_seconds < 20) > 0
@@ -50,7 +58,6 @@ groups:
         annotations:
           summary: Households take over 75% of a shard node's room for them. At 100%, no pairs can be added.
 
-      # Voters that are silent, and not stopped, make issued tokens fail too.
       - alert: ReachNodeDown
         expr: up == 0 and on (job) last_over_time(reach_version[1d])
         for: 2m

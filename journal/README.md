@@ -140,6 +140,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A restore that was given up began when a paused gateway woke](bugs/abandoned-restore-comes-back.md)
 - [A repeated restore succeeded without the later backups' erasures](bugs/repeated-restore-skips-erasures.md)
 - [Two backups of one cluster passed for one](bugs/two-backups-pass-for-one.md)
+- [A restore that had no room hung](bugs/restore-with-no-room-hangs.md)
 
 ### Memory
 
@@ -190,6 +191,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [`down` succeeded and left a node running](bugs/down-leaves-node-running.md)
 - [`check` passed an overwritten name log, and a damaged half-converted replica](bugs/check-passes-damage.md)
 - [No node started where `/tmp` was mounted `noexec`](bugs/noexec-temporary-folder-stops-nodes.md)
+- [A halted catalog raised no critical alert](bugs/halted-catalog-raises-no-critical-alert.md)
 
 ### The manual
 

@@ -494,14 +494,18 @@ public final class ManifestClient implements ManifestReader {
     if (cause == null || !(spared ? heard.overfull() : request.bringsHouseholds())) {
       return 0;
     }
+    if (request.effect() instanceof ChangeRequest.Restored) {
+      // Nothing else changes a cluster that is being restored, so waiting makes no room.
+      throw new Refusal(
+          Reason.CONFLICT,
+          "the backup does not fit, because %s Then run `reach restore` again.".formatted(cause));
+    }
     long first =
         request.key() == null ? 0 : judge(request, deadline).verdicts().getFirst().firstSnapshot();
     if (first == 0) {
       throw new Refusal(
           Reason.UNAVAILABLE,
-          (spared ? "no household can be erased or restored" : "no pairs can be added")
-              + ", because "
-              + cause);
+          (spared ? "no household can be erased" : "no pairs can be added") + ", because " + cause);
     }
     return first;
   }

@@ -116,6 +116,16 @@ class ConfirmationTest {
     }
   }
 
+  @Test
+  void aRestoreThatHasNoRoomIsNotTriedAgain() {
+    manifest.hear(
+        new Bulletin("n0", Progress.START, 0, List.of(), false, null, "n1 is full", true));
+    var restored = new ChangeRequest(null, new ChangeRequest.Restored(1));
+    assertThatThrownBy(() -> manifest.requireRoom(restored, soon()))
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.reason().retryable()).isFalse());
+  }
+
   private static ChangeRequest adds(long name, long digest) {
     var key = new IdempotencyKey(name, 0, digest);
     return new ChangeRequest(key, null, List.of(ChangeRequest.Kind.ADDS), null, null);

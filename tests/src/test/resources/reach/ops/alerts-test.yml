@@ -94,6 +94,7 @@ tests:
     input_series:
       - {series: 'reach_version{job="r", instance="a"}', values: '1+0x4'}
       - {series: 'up{job="r", instance="a"}', values: '1+0x4 0+0x40'}
+      - {series: 'up{job="r", instance="b"}', values: '1+0x45'}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 3m
@@ -101,6 +102,20 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples: [{labels: '{alertname="ReachNodeDown"}', value: 1}]
+  - name: no node's metrics can be read
+    interval: 30s
+    input_series:
+      - {series: 'reach_version{job="r", instance="a"}', values: '1+0x4'}
+      - {series: 'up{job="r", instance="a"}', values: '1+0x4 0+0x40'}
+      - {series: 'up{job="r", instance="b"}', values: '1+0x20 0+0x24'}
+      - {series: 'up{job="other", instance="c"}', values: '0+0x45'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="ReachClusterUnreadable"}', value: 1}]
   - name: a certificate nears its end
     interval: 30s
     input_series:
