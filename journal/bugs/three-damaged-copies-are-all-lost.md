@@ -24,11 +24,7 @@ Now the recorded checksum must still agree in three of its four bytes (`MendingT
 - Parity in every file. It would cost every write, and help no file that exists.
 - Finding a flipped bit from the checksum. It would turn some larger damage into wrong data.
 
-**Still open.** A group is lost if each copy has damage of a kind that cannot be mended. Runs are not taken from other copies, since each merges at its own times and no two have the same.
-Fetching the missing pairs by fingerprint instead needs a reader on a damaged store, at a snapshot that the mending store's runs may be behind or ahead of.
-`MendingTest.damageToBothListsAndRowsIsMendedFromAnotherDamagedCopy` is expected to fail. Nor are frames whose checksums were lost with them, as in a zeroed sector
-(`MendingTest.aStretchOfALogThatIsZeroedComesFromAnotherDamagedCopy`). The peer's frames between the same two neighbours could fill the gap, but a copy that has forgotten other households gives
-other numbers in frames of the same length, so that would risk wrong pairs. A lost index cannot be mended either, as it alone says which runs count and in what order.
+**Later.** [Zeroed stretches of logs, and damage to both orders](zeroed-log-or-both-orders-lose-a-group.md), are mended too. That page lists what is still open.
 
 **Cost.** While a node mends, it makes no other copy. Each damaged partition takes one scan of the other tree.
 

@@ -2,6 +2,7 @@ package reach.shard;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.NavigableMap;
 import java.util.Optional;
 import reach.change.Change;
 import reach.manifest.Slot;
@@ -51,6 +52,11 @@ public final class DiskStores implements StoreOpener {
   @Override
   public Optional<byte[]> findFrame(Path folder, Donors.Wanted wanted) throws IOException {
     return Mender.findFrame(folder, wanted);
+  }
+
+  @Override
+  public NavigableMap<Long, byte[]> logged(Path folder, Donors.Stretch stretch) throws IOException {
+    return Mender.logged(folder, stretch);
   }
 
   /// Checks every byte of a store that no node has open, and changes nothing.

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +21,8 @@ import reach.runtime.Timing;
 import reach.runtime.Versioned;
 import reach.runtime.Workers;
 import reach.store.Donors;
+import reach.wire.WireReader;
+import reach.wire.WireWriter;
 
 /// Mends a damaged replica from what is sound in it and in the group's other folders, when no node
 /// that answers has a whole one to copy.
@@ -26,6 +30,10 @@ final class Salvage {
   private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
   private static final String LACKS = "shard.lacks";
   private static final String FRAME = "shard.frame";
+  private static final String LOGGED = "shard.logged";
+
+  /// A reply has this many bytes of a log, and the rest of a frame.
+  private static final int REPLY_BYTES = 4 << 20;
 
   /// A try reads the whole replica, and is seldom worth repeating with the same peers.
   private static final Duration REST = Duration.ofMinutes(10);
@@ -33,6 +41,8 @@ final class Salvage {
   record Lacks(int group) {}
 
   record Frame(int group, Donors.Wanted wanted) {}
+
+  record Logged(int group, Donors.Stretch stretch) {}
 
   private record Try(List<Member> peers, Deadline restsUntil) {}
 
@@ -62,6 +72,27 @@ final class Salvage {
             FRAME,
             (request, deadline) ->
                 worker.call(() -> give(Versioned.read(request, Frame.class)), deadline));
+    host.transport()
+        .serve(
+            LOGGED,
+            (request, deadline) ->
+                worker.call(() -> give(Versioned.read(request, Logged.class)), deadline));
+  }
+
+  /// Each frame's snapshot and content.
+  private byte[] give(Logged request) throws IOException {
+    var out = new WireWriter();
+    Path folder = folders.current().get(request.group);
+    if (folder != null) {
+      opener
+          .logged(folder, request.stretch)
+          .forEach(
+              (snapshot, content) -> {
+                out.writeVarint(snapshot);
+                out.writeBytes(content);
+              });
+    }
+    return out.toBytes();
   }
 
   /// No frame is empty, so an empty reply stands for none.
@@ -138,6 +169,37 @@ final class Salvage {
         }
       }
       return Optional.empty();
+    }
+
+    @Override
+    public List<NavigableMap<Long, byte[]>> logged(Stretch stretch) {
+      List<NavigableMap<Long, byte[]>> offers = new ArrayList<>();
+      for (Member peer : List.copyOf(answering)) {
+        try {
+          offers.add(loggedAt(peer, stretch));
+        } catch (Refusal _) {
+          answering.remove(peer);
+          allAnswered = false;
+        }
+      }
+      return offers;
+    }
+
+    private NavigableMap<Long, byte[]> loggedAt(Member peer, Stretch stretch) {
+      var frames = new TreeMap<Long, byte[]>();
+      for (long left = stretch.bytes(); left > 0; ) {
+        long after = frames.isEmpty() ? stretch.after() : frames.lastKey();
+        var page = new Stretch(after, stretch.before(), Math.min(left, REPLY_BYTES));
+        var in = new WireReader(ask(peer, LOGGED, new Logged(group, page), Timing.LONG_TIMEOUT));
+        if (!in.hasMore()) {
+          break;
+        }
+        while (in.hasMore()) {
+          frames.put(in.readVarint(), in.readBytes());
+          left -= frames.lastEntry().getValue().length;
+        }
+      }
+      return frames;
     }
 
     @Override

@@ -4,7 +4,9 @@ import static reach.base.Checks.invariant;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import reach.manifest.Slot;
 import reach.store.Donors;
 import reach.store.Store;
@@ -36,6 +38,12 @@ public interface StoreOpener {
   /// As [Donors#find], in the folder of a store that may be damaged.
   default Optional<byte[]> findFrame(Path folder, Donors.Wanted wanted) throws IOException {
     return Optional.empty();
+  }
+
+  /// The same for one copy's part of [Donors#logged].
+  default NavigableMap<Long, byte[]> logged(Path folder, Donors.Stretch stretch)
+      throws IOException {
+    return new TreeMap<>();
   }
 
   /// What must be done first, if an earlier release wrote the folder. Asking changes nothing.

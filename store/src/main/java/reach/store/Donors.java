@@ -1,5 +1,7 @@
 package reach.store;
 
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 
 /// The other copies of a group, when all are damaged. Replicas that took the same changes have
@@ -21,8 +23,17 @@ public interface Donors {
     }
   }
 
+  /// The snapshots after one and before another.
+  ///
+  /// @param bytes no further frame is wanted once the contents have this many
+  record Stretch(long after, long before, long bytes) {}
+
   /// The content of a sound frame that [is the one][Wanted#isMetBy].
   Optional<byte[]> find(Wanted wanted);
+
+  /// For each copy, the contents of its change log's sound frames, by snapshot. Nothing shows that
+  /// they are this copy's too.
+  List<NavigableMap<Long, byte[]>> logged(Stretch stretch);
 
   /// Whether every other copy is known to be damaged or gone, so that none will serve old pins.
   boolean allAreLost();

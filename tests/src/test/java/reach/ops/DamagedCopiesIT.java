@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import reach.faults.TestPorts;
@@ -26,5 +27,17 @@ class DamagedCopiesIT extends WithCluster {
     }
     up().succeeded();
     assertThat(count("a", "b", "c")).isEqualTo(before).isPositive();
+
+    down();
+    for (int node = 0; node < 3; node++) {
+      Path log = replicas(node).getFirst();
+      byte[] bytes = Files.readAllBytes(log);
+      // Each loses a checksum with its frame, as in a zeroed sector.
+      int from = node == 0 ? 0 : bytes.length * 5 / 6;
+      Arrays.fill(bytes, from, node == 0 ? bytes.length / 2 : bytes.length, (byte) 0);
+      Files.write(log, bytes);
+    }
+    up().succeeded();
+    assertThat(count("a", "b", "c")).isEqualTo(before);
   }
 }

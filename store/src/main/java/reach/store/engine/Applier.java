@@ -210,7 +210,8 @@ final class Applier {
             log,
             log.append(snapshot, content),
             active == null ? snapshot : active.generation().first(),
-            snapshot);
+            snapshot,
+            Generation.digest(active == null ? 0 : active.generation().digest(), content));
     return before.with(generation, entries, tables.newest(), folder.limits());
   }
 

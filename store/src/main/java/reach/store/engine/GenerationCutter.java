@@ -21,6 +21,7 @@ final class GenerationCutter {
   private List<Delta> deltas = List.of();
   private long first = Long.MAX_VALUE;
   private long logBytes;
+  private long digest;
 
   private GenerationCutter(LogFile log) {
     this.log = log;
@@ -35,7 +36,7 @@ final class GenerationCutter {
     rest.log.sync(folder.disk(), rest.logBytes);
     old.log().continueIn(rest.log, through);
     return new Flushed(
-        new Generation(old.number(), rest.log, rest.logBytes, rest.first, old.last()),
+        new Generation(old.number(), rest.log, rest.logBytes, rest.first, old.last(), rest.digest),
         rest.deltas.stream().mapToLong(Delta::gained).sum(),
         rest.write(TreeName.LISTS, created),
         rest.write(TreeName.ROWS, created));
@@ -59,6 +60,7 @@ final class GenerationCutter {
   private boolean take(long snapshot, byte[] content) {
     first = Math.min(first, snapshot);
     logBytes = log.append(snapshot, content);
+    digest = Generation.digest(digest, content);
     deltas = Delta.push(deltas, Delta.of(snapshot, format.read(content)));
     return true;
   }

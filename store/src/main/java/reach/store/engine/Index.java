@@ -110,8 +110,13 @@ record Index(
 
   /// With other runs for one generation, if that is still kept.
   Index with(Flushed rewritten) {
+    return with(rewritten.generation(), rewritten);
+  }
+
+  /// The same, with another log too.
+  Index with(Generation old, Flushed rewritten) {
     List<Flushed> kept = new ArrayList<>(history);
-    kept.replaceAll(each -> each.generation().equals(rewritten.generation()) ? rewritten : each);
+    kept.replaceAll(each -> each.generation().equals(old) ? rewritten : each);
     return new Index(totals, trimmed, cleanThrough, flushedGeneration, tables, kept, active, trees);
   }
 

@@ -29,7 +29,7 @@ import reach.wire.WireWriter;
 ///     the history: each one's generation, gained, runs of lists, runs of rows
 ///     the active generation, if any
 ///     each tree's kind, load, and partitions: first record, runs
-///     the totals' era, unless it is 0; releases before 0.6.0 wrote none
+///     the totals' era, and each generation's digest; releases before 0.6.0 wrote neither
 ///     CRC32C of all that
 ///
 /// A generation is its number, its log's salt and length, and its first and last snapshots.
@@ -90,9 +90,8 @@ final class IndexFormat {
                 write(partition.runs(), places, out);
               }
             });
-    if (totals.era() != 0) {
-      out.writeVarint(totals.era());
-    }
+    out.writeVarint(totals.era());
+    index.generations().forEach(each -> out.writeLong(each.digest()));
     return Checksum.seal(out.toBytes());
   }
 
@@ -155,15 +154,16 @@ final class IndexFormat {
     }
     Generation active = in.readBoolean() ? readGeneration(in, folder) : null;
     SortedMap<TreeName, Tree> trees = readTrees(in, runs);
+    long era = in.hasMore() ? in.readVarint() : 0;
+    if (in.hasMore()) {
+      history.replaceAll(
+          each ->
+              new Flushed(
+                  readDigest(in, each.generation()), each.gained(), each.lists(), each.rows()));
+      active = active == null ? null : readDigest(in, active);
+    }
     return new Index(
-        in.hasMore() ? totals.in(in.readVarint()) : totals,
-        trimmed,
-        cleanThrough,
-        flushedGeneration,
-        tables,
-        history,
-        active,
-        trees);
+        totals.in(era), trimmed, cleanThrough, flushedGeneration, tables, history, active, trees);
   }
 
   private static Run.Summary readRun(WireReader in) {
@@ -182,7 +182,12 @@ final class IndexFormat {
     var file = new StoreFile(folder, StoreFile.Kind.LOG, in.readVarint());
     long bytes = in.readVarint();
     return new Generation(
-        number, new LogFile(file, bytes), bytes, in.readVarint(), in.readVarint());
+        number, new LogFile(file, bytes), bytes, in.readVarint(), in.readVarint(), 0);
+  }
+
+  private static Generation readDigest(WireReader in, Generation of) {
+    return new Generation(
+        of.number(), of.log(), of.logBytes(), of.first(), of.last(), in.readLong());
   }
 
   private static SortedMap<TreeName, Tree> readTrees(WireReader in, List<Run> runs) {

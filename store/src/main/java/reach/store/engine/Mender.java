@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -26,6 +27,7 @@ import reach.store.record.Records;
 import reach.store.run.Run;
 import reach.store.run.RunScan;
 import reach.store.tree.Partition;
+import reach.store.tree.Remains;
 import reach.store.tree.Tree;
 import reach.store.tree.TreeName;
 
@@ -35,7 +37,10 @@ import reach.store.tree.TreeName;
 /// | what is damaged | comes from |
 /// |---|---|
 /// | a run of lists or rows | the same pairs in the other order |
+/// | the same pair in both orders | the kept changes, if they add it |
+/// | a generation's runs in both orders | its log |
 /// | a frame of a log or of the tables | another copy's frame with the same checksum |
+/// | a stretch of a log | other copies' frames, if they give the log its digest |
 /// | a log that only pins need, otherwise | nowhere: the pins up to its end are given up |
 ///
 /// The tables cannot be made from the logs, even if all are kept. A household that saved tables
@@ -81,11 +86,7 @@ public final class Mender {
 
   /// As [Donors#find], in a store's folder. It needs no index.
   public static Optional<byte[]> findFrame(Path dir, Donors.Wanted wanted) throws IOException {
-    List<StoreFile> files;
-    try (Stream<Path> paths = Files.list(dir)) {
-      files = paths.sorted().flatMap(path -> StoreFile.at(path).stream()).toList();
-    }
-    for (StoreFile file : files) {
+    for (StoreFile file : filesIn(dir)) {
       if (file.kind() != StoreFile.Kind.RUN) {
         try (var frames = FramePatcher.open(file, Long.MAX_VALUE)) {
           Optional<byte[]> content = frames.find(wanted);
@@ -100,12 +101,39 @@ public final class Mender {
     return Optional.empty();
   }
 
+  /// One copy's part of [Donors#logged], from its folder. It needs no index.
+  public static NavigableMap<Long, byte[]> logged(Path dir, Donors.Stretch stretch)
+      throws IOException {
+    var frames = new TreeMap<Long, byte[]>();
+    for (StoreFile file : filesIn(dir)) {
+      if (file.kind() == StoreFile.Kind.LOG) {
+        try {
+          LogGaps.offer(file, stretch, frames);
+        } catch (IOException | InternalError _) {
+          // Another copy may have what this file had.
+        }
+      }
+    }
+    return frames;
+  }
+
+  private static List<StoreFile> filesIn(Path dir) throws IOException {
+    try (Stream<Path> paths = Files.list(dir)) {
+      return paths.sorted().flatMap(path -> StoreFile.at(path).stream()).toList();
+    }
+  }
+
   private boolean mend(Index index) throws IOException {
     List<FileCheck> failed = FileCheck.allOf(index).stream().filter(Mender::fails).toList();
     for (FileCheck check : failed) {
       if (check.file().kind() != StoreFile.Kind.RUN && Files.exists(check.file().path())) {
         try (var frames = FramePatcher.open(check.file(), check.bytes())) {
           frames.patch(folder.disk(), donors);
+        }
+      }
+      for (Generation generation : index.generations()) {
+        if (generation.log().file().equals(check.file()) && fails(check)) {
+          LogGaps.fill(generation, folder, donors);
         }
       }
       if (check.file().kind() == StoreFile.Kind.RUN || fails(check)) {
@@ -131,10 +159,7 @@ public final class Mender {
   private Index withoutNeedlessFiles(Index index) {
     Index next = index;
     for (Flushed flushed : index.history()) {
-      boolean lost =
-          damaged.contains(flushed.generation().log().file())
-              || (anyDamaged(flushed.lists()) && anyDamaged(flushed.rows()));
-      if (lost && donors.allAreLost()) {
+      if (damaged.contains(flushed.generation().log().file()) && donors.allAreLost()) {
         next = next.trimmedTo(flushed.last());
       }
     }
@@ -147,83 +172,125 @@ public final class Mender {
   }
 
   private Index withRunsRebuilt(Index index) throws IOException {
-    SortedMap<TreeName, Tree> trees = new TreeMap<>(index.trees());
-    for (TreeName name : index.trees().keySet()) {
-      if (!name.isStaged()) {
-        trees.put(name, rebuilt(index, name));
-      }
-    }
-    Index next = index.with(trees);
+    Index next = index;
     for (Flushed flushed : index.history()) {
-      List<Run> lists = rebuilt(flushed, TreeName.LISTS);
-      List<Run> rows = rebuilt(flushed, TreeName.ROWS);
-      next = next.with(new Flushed(flushed.generation(), flushed.gained(), lists, rows));
+      next = next.with(flushed.generation(), rebuilt(flushed));
+    }
+    for (TreeName order : List.of(TreeName.LISTS, TreeName.ROWS)) {
+      if (anyDamaged(next.tree(order).runs().toList())) {
+        SortedMap<TreeName, Tree> trees = new TreeMap<>(next.trees());
+        trees.put(order, rebuilt(next, order));
+        next = next.with(trees);
+      }
     }
     return next;
   }
 
+  /// Every pair that it takes is certain, so a partition is whole if it has as many as it had.
   private Tree rebuilt(Index index, TreeName order) throws IOException {
     Tree tree = index.tree(order);
-    Tree twin = index.tree(twinOf(order));
+    Remains own = Remains.of(tree, this::isDamaged);
+    Remains twin = Remains.of(index.tree(twinOf(order)), this::isDamaged);
     List<Partition> partitions = new ArrayList<>(tree.partitions());
     for (int p = 0; p < partitions.size(); p++) {
       Partition old = partitions.get(p);
-      if (anyDamaged(old.runs())) {
-        long end = tree.endOf(p);
-        prepare(twin.runs().toList(), old.runs());
-        List<Run> runs =
-            swapped(twin.merged(Merge.SUM), order, record -> record >= old.first() && record < end);
-        partitions.set(p, new Partition(old.first(), runs));
+      if (!anyDamaged(old.runs())) {
+        continue;
+      }
+      requireRoom(old.runs());
+      long end = tree.endOf(p);
+      LongPredicate lost = record -> record >= old.first() && record < end && own.lacks(record);
+      long mask = maskOf(old.runs()) & ~Records.REMOVAL;
+      try (var temporary = new NewFiles(folder, Thread.currentThread()::isInterrupted)) {
+        RecordSource found =
+            Merge.UNION.of(
+                swapped(twin.pairs(), order, lost, temporary),
+                addedLately(index, order).filtered(lost));
+        RecordSource all = Merge.UNION.of(own.pairsIn(old), found);
+        partitions.set(
+            p, new Partition(old.first(), write(created, order, all, old.pairs(), mask)));
+      }
+      if (partitions.get(p).pairs() != old.pairs()) {
+        old.runs().forEach(run -> requireSound(run.file()));
       }
     }
     return new Tree(partitions);
+  }
+
+  /// The pairs that the trees have gained from the generations that are kept.
+  private static RecordSource addedLately(Index index, TreeName order) throws IOException {
+    List<RecordSource> changes = new ArrayList<>();
+    for (Flushed flushed : index.history()) {
+      changes.add(scan(flushed.in(order)));
+    }
+    long[] sizes = index.history().stream().mapToLong(Flushed::records).toArray();
+    return Merge.SUM.of(changes, sizes).filtered(record -> Records.sign(record) > 0);
+  }
+
+  private Flushed rebuilt(Flushed flushed) throws IOException {
+    if (anyDamaged(flushed.lists()) && anyDamaged(flushed.rows())) {
+      requireRoom(flushed.lists());
+      return GenerationCutter.after(flushed.first() - 1, flushed, folder, created);
+    }
+    return new Flushed(
+        flushed.generation(),
+        flushed.gained(),
+        rebuilt(flushed, TreeName.LISTS),
+        rebuilt(flushed, TreeName.ROWS));
   }
 
   private List<Run> rebuilt(Flushed flushed, TreeName order) throws IOException {
     if (!anyDamaged(flushed.in(order))) {
       return flushed.in(order);
     }
-    List<Run> twin = flushed.in(twinOf(order));
-    prepare(twin, flushed.in(order));
-    return swapped(RunScan.of(twin), order, _ -> true);
+    requireRoom(flushed.in(order));
+    long mask = maskOf(flushed.in(order));
+    try (var temporary = new NewFiles(folder, Thread.currentThread()::isInterrupted)) {
+      RecordSource records = swapped(scan(flushed.in(twinOf(order))), order, _ -> true, temporary);
+      return write(created, order, records, flushed.records(), mask);
+    }
   }
 
-  private void prepare(List<Run> sources, List<Run> replaced) throws IOException {
-    for (Run run : sources) {
-      requireSound(run.file());
+  private static long maskOf(List<Run> runs) {
+    return runs.stream().mapToLong(run -> run.summary().mask()).reduce(0, (a, b) -> a | b);
+  }
+
+  private static RecordSource scan(List<Run> disjoint) throws IOException {
+    for (Run run : disjoint) {
       run.map();
     }
+    return RunScan.of(disjoint);
+  }
+
+  private void requireRoom(List<Run> replaced) throws IOException {
     long bytes = ROOM_FACTOR * new Partition(0, replaced).bytes();
     if (bytes > Reservation.available(folder.disk(), folder.path())) {
       throw new Refusal(Reason.OVERLOADED, "the disk has no room for " + bytes + " more bytes");
     }
   }
 
-  /// Writes some of a source's records in the other order, as one run at most.
-  private List<Run> swapped(RecordSource source, TreeName order, LongPredicate wanted)
+  /// Sorts some of a source's records into the other order, in temporary files.
+  private RecordSource swapped(
+      RecordSource source, TreeName order, LongPredicate wanted, NewFiles temporary)
       throws IOException {
     Limits limits = folder.limits();
     long pieceRecords = Math.max(limits.memtableRecords(), limits.partitionRecords() / MOST_PIECES);
-    try (var temporary = new NewFiles(folder, Thread.currentThread()::isInterrupted)) {
-      List<Run> pieces = new ArrayList<>();
-      var sorter = new RadixSort();
-      long mask = 0;
-      long total = 0;
-      while (source.has(1)) {
-        var piece = new Longs();
-        while (piece.size < pieceRecords && source.has(1)) {
-          long record = source.records[source.at++];
-          if (wanted.test(Records.swap(record))) {
-            piece.add(record);
-          }
+    List<Run> pieces = new ArrayList<>();
+    var sorter = new RadixSort();
+    while (source.has(1)) {
+      var piece = new Longs();
+      while (piece.size < pieceRecords && source.has(1)) {
+        long record = source.records[source.at++];
+        if (wanted.test(Records.swap(record))) {
+          piece.add(record);
         }
-        long[] records = sorter.swapped(piece.toArray());
-        mask |= Records.maskOf(records);
-        total += records.length;
-        pieces.addAll(write(temporary, order, RecordSource.of(records), records.length, mask));
       }
-      return write(created, order, new Partition(0, pieces).merged(Merge.SUM), total, mask);
+      long[] records = sorter.swapped(piece.toArray());
+      pieces.addAll(
+          write(
+              temporary, order, RecordSource.of(records), records.length, Records.maskOf(records)));
     }
+    return new Partition(0, pieces).merged(Merge.SUM);
   }
 
   /// Only the history's runs have removals, and a purge does not ask those how clean they are.
@@ -249,7 +316,11 @@ public final class Mender {
   }
 
   private boolean anyDamaged(List<Run> runs) {
-    return runs.stream().map(Run::file).anyMatch(damaged::contains);
+    return runs.stream().anyMatch(this::isDamaged);
+  }
+
+  private boolean isDamaged(Run run) {
+    return damaged.contains(run.file());
   }
 
   private static TreeName twinOf(TreeName order) {

@@ -85,6 +85,7 @@ final class Recovery {
     var format = new LogFormat();
     for (Generation generation : index.afterTables()) {
       try (var frames = new Frames(generation.log().file(), 0, generation.logBytes())) {
+        long digest = 0;
         while (frames.hasNext()) {
           long offset = frames.offset();
           byte[] content = frames.next();
@@ -93,13 +94,15 @@ final class Recovery {
           List<LogEntry> entries = format.read(content);
           entries.forEach(entry -> replay(entry, tables));
           if (generation.number() > index.flushedGeneration()) {
+            digest = Generation.digest(digest, content);
             var soFar =
                 new Generation(
                     generation.number(),
                     generation.log(),
                     frames.offset(),
                     generation.first(),
-                    snapshot);
+                    snapshot,
+                    digest);
             memory = memory.with(soFar, entries, tables.newest(), folder.limits());
           } else {
             // An update holds on to every later one.

@@ -9,6 +9,8 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.util.Optional;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import reach.store.Donors;
 
@@ -17,6 +19,8 @@ import reach.store.Donors;
 public final class FramePatcher implements AutoCloseable {
   private static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+  private static final int HEAD_BYTES = 16;
 
   private final StoreFile file;
   private final Arena arena;
@@ -54,6 +58,24 @@ public final class FramePatcher implements AutoCloseable {
       }
     }
     return Optional.empty();
+  }
+
+  /// Visits the sound frames whose contents begin in a way that is wanted, in order.
+  ///
+  /// @param wanted gets at most the first [#HEAD_BYTES]
+  public void forEachSound(Predicate<byte[]> wanted, ObjLongConsumer<byte[]> contentAt) {
+    for (long at = 0, end; at + Frames.OVERHEAD <= bytes.byteSize(); at = end) {
+      end = endOf(at);
+      MemorySegment content = contentOf(at, end);
+      if (startsFrame(at)
+          && wanted.test(
+              content.asSlice(0, Math.min(HEAD_BYTES, content.byteSize())).toArray(JAVA_BYTE))) {
+        Donors.Wanted own = describe(at, end);
+        if (own.found() == own.recorded()) {
+          contentAt.accept(content.toArray(JAVA_BYTE), at);
+        }
+      }
+    }
   }
 
   /// Writes each damaged frame again, if its content can be had.

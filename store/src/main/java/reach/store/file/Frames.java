@@ -16,7 +16,7 @@ import reach.store.record.LittleEndian;
 /// Both checksums are [tied][StoreFile#checksum] to the file and to the frame's offset.
 public final class Frames implements Closeable {
   static final int HEADER = 8;
-  static final int OVERHEAD = HEADER + 4;
+  public static final int OVERHEAD = HEADER + 4;
 
   private final StoreFile file;
   private final InputStream in;

@@ -46,6 +46,7 @@ public final class Run {
   private final StoreFile file;
   private final Summary summary;
   private @Nullable Arena arena;
+  private boolean opened = true;
   private final AtomicInteger holders = new AtomicInteger(1);
   private volatile @Nullable BloomFilter filter;
   private volatile boolean readsAhead = true;
@@ -68,8 +69,15 @@ public final class Run {
     try {
       return open(file, summary);
     } catch (IOException | Refusal _) {
-      return new Run(file, summary, new long[] {summary.last});
+      var run = new Run(file, summary, new long[] {summary.last});
+      run.opened = false;
+      return run;
     }
+  }
+
+  /// Whether it can be mapped, although its pages may be damaged.
+  public boolean isOpened() {
+    return opened;
   }
 
   /// Maps it, unless it is mapped. Only before it is shared with other threads.
@@ -78,7 +86,7 @@ public final class Run {
     if (arena != null) {
       return;
     }
-    if (firsts.length != summary.pages) {
+    if (!opened) {
       throw file.damaged("could not be opened");
     }
     try (var channel = FileChannel.open(file.path())) {

@@ -21,6 +21,11 @@ public record Partition(long first, List<Run> runs) {
     return new Partition(first, runs.subList(run, runs.size()));
   }
 
+  /// The additions less the removals.
+  public long pairs() {
+    return runs.stream().mapToLong(run -> run.records() - 2 * run.summary().removals()).sum();
+  }
+
   public long bytes() {
     return runs.stream().mapToLong(run -> run.summary().bytes()).sum();
   }

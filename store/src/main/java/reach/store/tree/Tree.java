@@ -40,7 +40,7 @@ public record Tree(List<Partition> partitions) {
 
   /// The additions less the removals.
   public long pairs() {
-    return runs().mapToLong(run -> run.records() - 2 * run.summary().removals()).sum();
+    return partitions.stream().mapToLong(Partition::pairs).sum();
   }
 
   public int partitionOf(long record) {

@@ -30,6 +30,10 @@ import reach.wire.Checksum;
 /// it a new version and keep reading these files.
 class FormatsTest {
   private static final Path GOLDEN = Path.of("src/test/resources/reach/store/engine/version-2");
+
+  /// The same store's index from release 0.6.0 on, which ends with the era and the logs' digests.
+  private static final Path GOLDEN_INDEX = GOLDEN.resolveSibling("version-2-index-with-digests");
+
   private static final Limits LIMITS = new Limits(8, 1000, 1000, 1, 6);
   private static final Household A = Household.of("a");
   private static final Household B = Household.of("b");
@@ -52,11 +56,14 @@ class FormatsTest {
   }
 
   @Test
-  void filesAreWrittenAsTheGoldenOnes() throws IOException {
+  void filesAreWrittenAsTheGoldenOnes(@TempDir Path golden) throws IOException {
     write(dir, 1);
+    for (Path file : SimulatedDisk.filesIn(GOLDEN)) {
+      Files.copy(file.endsWith("index") ? GOLDEN_INDEX : file, golden.resolve(file.getFileName()));
+    }
     assertThat(SimulatedDisk.contentsOf(dir))
         .usingRecursiveComparison()
-        .isEqualTo(SimulatedDisk.contentsOf(GOLDEN));
+        .isEqualTo(SimulatedDisk.contentsOf(golden));
   }
 
   @Test

@@ -4,15 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.store.StoreContract.checkReader;
 import static reach.store.StoreContract.checkSteps;
+import static reach.store.StoreContract.rowsAt;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
+import reach.sketch.Household;
 import reach.store.Donors;
 import reach.store.PairModel;
 import reach.store.Scenario;
@@ -50,6 +58,11 @@ class MendingTest {
       return folders.stream()
           .flatMap(folder -> Uncheck.get(() -> Mender.findFrame(folder, wanted)).stream())
           .findFirst();
+    }
+
+    @Override
+    public List<NavigableMap<Long, byte[]>> logged(Stretch stretch) {
+      return folders.stream().map(at -> Uncheck.get(() -> Mender.logged(at, stretch))).toList();
     }
   }
 
@@ -115,15 +128,84 @@ class MendingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a frame that has lost its checksum cannot be told from another copy's",
-      withExceptions = Refusal.class)
   void aStretchOfALogThatIsZeroedComesFromAnotherDamagedCopy() throws IOException {
     Files.delete(other.resolve(IndexFormat.FILE));
     Path file = inIndex(Index::generations).getFirst().log().file().path();
     Files.write(file, new byte[(int) Files.size(file)]);
     assertThat(mend(List.of(other), false)).isTrue();
     checkFrom(0);
+  }
+
+  /// The store is reopened and trimmed as it goes, so some logs are continued and some are cut.
+  @Test
+  void everyLogKeepsItsDigestAndCanBeLostWhole(@TempDir Path again) throws IOException {
+    dir = again;
+    for (int applied = 1; applied <= model.snapshots(); applied++) {
+      try (Store store = Stores.open(dir, LIMITS, 100 + applied)) {
+        model.feed(store, 1);
+        Stores.settle(store, Math.max(0, applied - 7));
+      }
+      Path twin = copyOf(dir);
+      for (Generation generation : inIndex(Index::generations)) {
+        Files.delete(generation.log().file().path());
+      }
+      mend(List.of(twin), false);
+      assertThat(SimulatedDisk.contentsOf(dir))
+          .usingRecursiveComparison()
+          .isEqualTo(SimulatedDisk.contentsOf(twin));
+    }
+  }
+
+  @Test
+  void aStretchComesFromTwoCopiesThatEachLackAPartOfIt() throws IOException {
+    Path file = longestLog();
+    byte[] sound = Files.readAllBytes(file);
+    List<Path> twins = List.of(copyOf(dir), copyOf(dir));
+    flip(twins.getFirst().resolve(file.getFileName()), 10);
+    flip(twins.getLast().resolve(file.getFileName()), sound.length - 6);
+    Files.write(file, Arrays.copyOf(sound, 5));
+    assertThatThrownBy(() -> mend(twins.subList(0, 1), false)).isInstanceOf(Refusal.class);
+    assertThat(mend(twins, false)).isTrue();
+    assertThat(file).hasBinaryContent(sound);
+  }
+
+  /// As from a copy that has forgotten other households.
+  @Test
+  void framesOfTheSameLengthsWithOtherNumbersAreNotTaken() throws IOException {
+    Path file = longestLog();
+    Path unlike = copyOf(dir);
+    Path alike = copyOf(dir);
+    StoreFile theirs = StoreFile.at(unlike.resolve(file.getFileName())).orElseThrow();
+    byte[] bytes = Files.readAllBytes(file);
+    try (var frames = new Frames(theirs, 0, bytes.length)) {
+      byte[] content = frames.next();
+      content[content.length - 1]++;
+      ByteBuffer.wrap(bytes).put(Frames.frame(theirs, 0, content));
+    }
+    Files.write(theirs.path(), bytes);
+    Files.write(file, new byte[bytes.length]);
+
+    assertThatThrownBy(() -> mend(List.of(unlike), false)).isInstanceOf(Refusal.class);
+    assertThat(file).hasBinaryContent(new byte[bytes.length]);
+    assertThat(mend(List.of(unlike, alike), false)).isTrue();
+    checkFrom(0);
+  }
+
+  private Path longestLog() throws IOException {
+    return inIndex(Index::generations).stream()
+        .max(Comparator.comparingLong(each -> each.last() - each.first()))
+        .orElseThrow()
+        .log()
+        .file()
+        .path();
+  }
+
+  private Path copyOf(Path folder) throws IOException {
+    Path twin = Files.createTempDirectory(other, "twin");
+    for (Path file : SimulatedDisk.filesIn(folder)) {
+      Files.copy(file, twin.resolve(file.getFileName()));
+    }
+    return twin;
   }
 
   @Test
@@ -165,21 +247,120 @@ class MendingTest {
 
   @Test
   void aStoreThatCannotBeMendedIsLeftAsItIs() throws IOException {
-    damageBothOrders();
+    expireThrough(model.snapshots());
+    for (Run run : inIndex(Index::liveRuns)) {
+      flip(run.file().path(), 22);
+    }
     List<Path> before = SimulatedDisk.filesIn(dir);
     assertThatThrownBy(() -> mend(List.of(), true)).isInstanceOf(Refusal.class);
     assertThat(SimulatedDisk.filesIn(dir)).isEqualTo(before);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "runs are not taken from another copy, since no two have the same",
-      withExceptions = Refusal.class)
   void damageToBothListsAndRowsIsMendedFromAnotherDamagedCopy() throws IOException {
     Files.delete(other.resolve(IndexFormat.FILE));
     damageBothOrders();
     assertThat(mend(List.of(other), true)).isTrue();
     checkFrom(model.snapshots());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "runs are not taken from another copy, since no two have the same",
+      withExceptions = Refusal.class)
+  void anOldPairThatIsLostInBothOrdersComesFromAnotherDamagedCopy() throws IOException {
+    expireThrough(model.snapshots());
+    Files.delete(other.resolve(IndexFormat.FILE));
+    for (Run run : inIndex(Index::liveRuns)) {
+      flip(run.file().path(), 22);
+    }
+    assertThat(mend(List.of(other), true)).isTrue();
+    checkFrom(model.snapshots());
+  }
+
+  @Test
+  void aLargeStoreWhoseAdditionsHaveExpiredIsMendedIfItsOrdersLoseOtherPairs(@TempDir Path large)
+      throws IOException {
+    dir = large;
+    var limits = new Limits(150_000, 1 << 20, 0, 1, 64);
+    Map<Household, Set<Integer>> rows;
+    try (Store store = Stores.open(dir, limits, 1)) {
+      for (int i = 0; i < 4; i++) {
+        // The second takes some of the first's pairs away again.
+        store.apply(
+            List.of(
+                Stores.randomPairs(
+                    i == 1 ? 0 : i, i == 1 ? 1_000 : 160_000, 10_000, 2_000, i == 1)));
+        Stores.settle(store, store.applied());
+      }
+      rows = rowsAt(store, 4);
+    }
+    long expired = inIndex(Index::beforeLogs);
+    assertThat(expired).as("the oldest run's changes are gone").isGreaterThanOrEqualTo(3);
+    // Two blocks of this store's oldest runs share a pair about one time in three.
+    var random = new Random(1);
+    int rounds = Integer.getInteger("mending.large.rounds", 4);
+    int mended = 0;
+    for (int round = 0; round < rounds; round++) {
+      dir = copyOf(large);
+      for (TreeName order : List.of(TreeName.LISTS, TreeName.ROWS)) {
+        List<Run> runs = inIndex(index -> index.tree(order).runs().toList());
+        assertThat(runs).hasSizeGreaterThan(1);
+        flip(
+            runs.getFirst().file().path(), random.nextInt((int) runs.getFirst().summary().bytes()));
+      }
+      try {
+        assertThat(mend(List.of(), false, limits)).isTrue();
+      } catch (Refusal refusal) {
+        assertThat(refusal).hasMessageContaining("nothing else has");
+        continue;
+      }
+      mended++;
+      try (Store store = Stores.open(dir, limits, 2)) {
+        store.verify();
+        assertThat(rowsAt(store, 4).equals(rows)).isTrue();
+      }
+    }
+    assertThat(mended).isPositive();
+  }
+
+  @Test
+  void anyDamageToRunsIsMendedExactlyOrRefused() throws IOException {
+    var random = new Random(5);
+    Path sound = dir;
+    var outcomes = new HashSet<Boolean>();
+    for (int round = 0; round < Integer.getInteger("mending.rounds", 30); round++) {
+      dir = copyOf(sound);
+      long horizon = round % 3 == 0 ? 0 : random.nextInt(model.snapshots() + 1);
+      expireThrough(horizon);
+      double share = random.nextDouble();
+      for (Run run : inIndex(Index::liveRuns)) {
+        if (random.nextDouble() < share) {
+          switch (random.nextInt(4)) {
+            case 0 -> Files.delete(run.file().path());
+            case 1 -> flip(run.file().path(), (int) run.summary().bytes() - 1);
+            default -> flip(run.file().path(), random.nextInt(40));
+          }
+        }
+      }
+      try {
+        mend(List.of(), false);
+      } catch (Refusal refusal) {
+        assertThat(horizon).as("with every change kept, round %d", round).isPositive();
+        assertThat(refusal).hasMessageContaining("nothing else has");
+        outcomes.add(false);
+        continue;
+      }
+      outcomes.add(true);
+      checkFrom(horizon);
+    }
+    assertThat(outcomes).hasSize(2);
+  }
+
+  private void expireThrough(long horizon) throws IOException {
+    try (Store store = Stores.open(dir, LIMITS, 4)) {
+      Stores.settle(store, horizon);
+    }
   }
 
   private void damageBothOrders() throws IOException {
@@ -190,8 +371,12 @@ class MendingTest {
   }
 
   private boolean mend(List<Path> donors, boolean allAreLost) throws IOException {
+    return mend(donors, allAreLost, LIMITS);
+  }
+
+  private boolean mend(List<Path> donors, boolean allAreLost, Limits limits) throws IOException {
     var environment =
-        new Environment(new SimulatedDisk(dir), salts::nextLong, () -> 0, () -> LIMITS);
+        new Environment(new SimulatedDisk(dir), salts::nextLong, () -> 0, () -> limits);
     return Mender.mend(
         new Folder(dir, Stores.IDENTITY, environment), new Folders(donors, allAreLost));
   }

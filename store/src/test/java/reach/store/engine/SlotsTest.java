@@ -32,6 +32,7 @@ class SlotsTest {
     try (Store store = open()) {
       assertThat(List.of(store.newestBegun(), store.era())).containsExactly(2L, 11L);
     }
+    assertThat(LsmStore.newestBegunIn(dir, Stores.IDENTITY)).isEqualTo(new LsmStore.Begun(2, 11));
   }
 
   @Test
