@@ -1,14 +1,19 @@
 # Small batches fill the log long before its disks
 
-This is open.
+This is eased, and still open for outages of many hours.
 
 **Found by** an independent comparison of the manual with its earlier promises. It was worked out from the code, and not shown on a cluster.
 
-**How it shows.** While any replica is down or being copied, the log is not truncated. The guarantees say that it then takes batches until its disks fill. But batches get 429 at 500,000 blocks,
-and four or more gateways with small batches make 333 a second. That is 25 minutes, and a repair at production's size is estimated at 34. Nothing is lost, and batches go on once the replica has caught up.
+**How it shows.** While any replica is down or being copied, the log is not truncated. The guarantees say that it then takes batches until its disks fill. But batches got 429 at 500,000 blocks,
+and four or more gateways with small batches made 333 a second. That was 25 minutes, and a repair at production's size is estimated at 34. Nothing is lost, and batches go on once the replica has caught up.
 
 **Cause.** Every voter holds a record of each block in its heap, so `BlockLog` bounds their number.
 
-**Not tried.** Gateways could lengthen the pause between blocks as the log grows. That makes each acknowledgement slower, and needs a test at that size.
+**Fix.** The leader's bulletin gives the log's length. Past half the limit, gateways rest longer between small blocks, up to 1 s, so more batches share each (`BlockPace`). By that rule the log lasts 12 hours
+with 4 gateways, and 100 minutes with 40. It has not been run on a cluster at that size. The snapshot numbers would have given the length with no new field, but not across a skip.
 
-**Test.** `BlockLogTest.smallBatchesAreTakenUntilTheDisksFillWhileAReplicaIsDown`, which is expected to fail.
+**Cost.** Past 250,000 blocks an acknowledgement takes up to 1 s longer, so a sender with one small batch under way gets one a second.
+
+**Still open.** A longer rest would break the 3 s that a dead node may add to a wait. So only a log that voters keep on disk would last until the disks fill.
+
+**Tests.** `LongLogTest` and `BlockLogTest`, in which `smallBatchesAreTakenUntilTheDisksFillWhileAReplicaIsDown` is expected to fail.

@@ -176,7 +176,8 @@ final class Reconciler {
             unservable().orElse(null),
             last.isPresent() ? last.get().room().full() : manifest.full().orElse(null),
             last.map(round -> round.room().overfull()).orElseGet(manifest::overfull),
-            capacity.room().orElse(null));
+            capacity.room().orElse(null),
+            state.log().blocks().size());
     return new Heartbeat(
         bulletin,
         state.boots().getOrDefault(node, 0L),

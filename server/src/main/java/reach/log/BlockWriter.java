@@ -18,6 +18,7 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Role;
+import reach.manifest.BlockPace;
 import reach.manifest.ChangeRequest;
 import reach.manifest.IdempotencyKey;
 import reach.manifest.ManifestClient;
@@ -39,11 +40,6 @@ public final class BlockWriter {
   private static final int MAX_BLOCKS_IN_FLIGHT = 8;
   private static final long MAX_HELD_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 10, MAX_BATCH_BYTES, 256 << 20);
-
-  /// Between small blocks a gateway rests this long for each gateway of the cluster, up to 120 ms.
-  /// That holds the catalog to about 330 such commits a second, and 8 more for each gateway past
-  /// 40.
-  private static final int PACE_MILLIS_PER_GATEWAY = 3;
 
   /// A block's requests, and its loads' segments, also travel in its commit. They count towards the
   /// block's size with these weights, which keeps the commit under the catalog's limit on a
@@ -125,9 +121,9 @@ public final class BlockWriter {
     if (manifest.backedUp()) {
       return Retry.SOON;
     }
-    long gateways = manifest.layout().ring(Role.GATEWAY).size();
-    long paceMillis = full ? 0 : Math.clamp(PACE_MILLIS_PER_GATEWAY * gateways, 10, 120);
-    return Duration.ofMillis(paceMillis).minus(sinceLastBlock);
+    int gateways = manifest.layout().ring(Role.GATEWAY).size();
+    Duration pace = full ? Duration.ZERO : BlockPace.of(gateways, manifest.logBlocks());
+    return pace.minus(sinceLastBlock);
   }
 
   /// Usually one block takes them all. Those that cannot share it, or whose block was rejected on

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /// @param full why the shard nodes have no room for more households; absent if they have
 /// @param overfull whether they have none even for an erasure's or a restore's
 /// @param room what the next leader goes by until it hears a shard node; absent if none was heard
+/// @param logBlocks how many blocks are not truncated
 public record Bulletin(
     String leader,
     Progress progress,
@@ -23,11 +24,12 @@ public record Bulletin(
     @Nullable String unservable,
     @Nullable String full,
     boolean overfull,
-    @Nullable Room room) {
+    @Nullable Room room,
+    int logBlocks) {
   /// In households.
   public record Room(long smallestLimit, long largestGroup) {}
 
-  /// With nothing known of the shard nodes' room.
+  /// With an empty log, and nothing known of the shard nodes' room.
   public Bulletin(
       String leader,
       Progress progress,
@@ -37,7 +39,7 @@ public record Bulletin(
       @Nullable String unservable,
       @Nullable String full,
       boolean overfull) {
-    this(leader, progress, viewVersion, silentLogs, backedUp, unservable, full, overfull, null);
+    this(leader, progress, viewVersion, silentLogs, backedUp, unservable, full, overfull, null, 0);
   }
 
   /// For shard nodes that are not overfull.

@@ -400,7 +400,8 @@ public final class ManifestClient implements ManifestReader {
             UNCHECKED,
             old.full(),
             old.overfull(),
-            old.room());
+            old.room(),
+            old.logBlocks());
     eras.incrementAndGet();
   }
 
@@ -508,6 +509,11 @@ public final class ManifestClient implements ManifestReader {
           (spared ? "no household can be erased" : "no pairs can be added") + ", because " + cause);
     }
     return first;
+  }
+
+  /// How many blocks the log has, as the leader last said.
+  public int logBlocks() {
+    return bulletin.logBlocks();
   }
 
   /// Whether the leader has lately asked writers to wait for the shards.
