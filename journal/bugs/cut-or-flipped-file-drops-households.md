@@ -9,7 +9,7 @@ turned `acme/auto/1` into `acme/auto/3`, whose 5,000 households were replaced. B
 
 **Cause.** The signs that the files did carry were not looked at.
 
-**Fix.** With `--replace`, delimited text must end in a line end, unless `--unended-line` is given. A plain load takes such a line, as many programs write it.
+**Fix.** With `--replace`, delimited text must end in a line end, unless `--unended-line` is given. A load that [only adds](cut-list-takes-out-a-bystander.md) takes such a line, as many programs write it.
 Parquet's text and signed integers must lie within the footer's least and greatest value, unless `--ignore-statistics` is given. Its row counts must
 agree between the footer, each row group and each column. JSON Lines, gzip, zstd and Parquet show a cut by themselves.
 

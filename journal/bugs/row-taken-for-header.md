@@ -13,8 +13,13 @@ line passed its test.
 if a line of names is above it. Any line above the header whose household looks like those below refuses the file. A later row that says `household` beside an ID is a row.
 Refusing every title with two cells was dropped, since `Report date,2027-01-06` is common.
 
-**Cost.** A title such as `Rows,100000` above households of six digits is refused. These are still guesses: a row above the header is known by a segment, or a provider, that the rows below have too
-(`rowAboveTheHeaderIsKnownByItsSegment`). One with neither ID like theirs is byte for byte a title such as `Made by,Ann`, and passes with a note (`rowAboveTheHeaderIsNoTitleWhateverItsIds`, expected to fail).
+A row is also known by a segment, or a provider, that the rows below have too (`rowAboveTheHeaderIsKnownByItsSegment`). Sorting and joining leave a row on the line just above the header, so there any
+household counts that is no date or phrase (`rowAboveTheHeaderIsNoTitleWhateverItsIds`).
+
+**Cost.** A title such as `Rows,100000` above households of six digits, or `Made by,Ann` just above the header, needs `--skip-title`.
+
+**What is left.** A row passes with a note if neither ID is like those below, and an empty line sets it apart or its household is a date or a phrase. It is then byte for byte a usual title, which
+`titleInTwoCellsIsStillSkipped` requires to load. No reader can tell them apart (`rowThatAnEmptyLineSetsApartIsNoTitle`, expected to fail).
 
 **Tests.** `TextTest.rowThatSaysHouseholdIsNotTakenForTheHeader`, `anotherColumnMaySayHousehold`, `rowsAboveTheHeaderAreNoTitle` and `titleInTwoCellsIsStillSkipped`.
 

@@ -30,11 +30,18 @@ public final class IdRules {
     QUOTES(
         "is wrapped in quotes",
         // As in "a", ="a", b'a', UUID('a') and np.int64(1); then a quote that is never closed.
-        "(?:[=bruNL\\\\]?(?:\"[^\"]*\"|'[^']*')|\"\".*\"\"|`[^`]*`|[\\u2018\\u201C\\u201E].*"
+        "(?:[=bruNLxX\\\\]?(?:\"[^\"]*\"|'[^']*')|\"\".*\"\"|`[^`]*`|[\\u2018\\u201C\\u201E].*"
             + "[\\u2019\\u201C\\u201D])|[\\w.]+\\([\"'].*[\"']\\)|np\\.\\w+\\(.*\\)|'\\d+|=?\"[^\"]*"),
     BRACKETS(
         "is wrapped in brackets, or is part of a list",
         "\\[[^\\]]*\\]+|\\{[^}]*}+|\\([^)]*\\)|[\\[{(][^\\]})]*|[^\\[{(]*[\\]})]"),
+    PRINTED_OBJECT(
+        "looks like a list or an object as a program printed it",
+        "(?:set|frozenset|list|array|c|character|integer|numeric|List|Set|Vector|WrappedArray"
+            + "|ArraySeq|ArrayBuffer|Some|Row)\\(.*\\)|Optional\\[.*\\]|System\\.\\w+\\[\\]"),
+    BYTES_PREFIX(
+        "is a digest with the prefix that a database puts before bytes",
+        "(?:0[xX]|\\\\{1,2}x)\\p{XDigit}{32,}"),
     ESCAPE("ends in a backslash, as if that escaped a delimiter", ".*\\\\"),
     SPREADSHEET_VALUE(
         "looks like a value that a spreadsheet or a data frame rewrote",
@@ -200,6 +207,7 @@ public final class IdRules {
         && switch (bytes[at]) {
           case '.', ',', '\'', ' ' -> true;
           case 'e', 'E' -> bytes[at + 1] == '+';
+          case 'x', 'X' -> end - at > DigestCases.SHORTEST;
           case '-' -> end - from <= LONGEST_DATE && !isDigit(bytes[end - 1]);
           default -> false;
         };

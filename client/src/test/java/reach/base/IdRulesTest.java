@@ -27,6 +27,9 @@ class IdRulesTest {
     assertAll(Artifact.SPREADSHEET_VALUE, "1.23457E+11", "1,2e+15", "1.0E9", "-12.0", "1,234");
     assertAll(Artifact.SPREADSHEET_VALUE, "1\u00a0234", "#N/A", "#REF!", "5-Jan", "1e+05");
     assertAll(Artifact.SPREADSHEET_VALUE, "1.001", "1.234.567.890", "\uFF11\uFF12");
+    assertAll(Artifact.PRINTED_OBJECT, "set()", "character(0)", "WrappedArray(a)", "Some(7)");
+    assertAll(Artifact.BYTES_PREFIX, "0x" + DIGEST, "0X" + DIGEST, "\\x" + DIGEST);
+    assertAll(Artifact.QUOTES, "X'" + DIGEST + "'");
     assertAll(Artifact.ESCAPE, "home\\");
     assertAll(Artifact.RULE_LINE, "-------", "===", ":---");
   }
@@ -35,6 +38,7 @@ class IdRulesTest {
   void lookAlikesPass() {
     assertAll(null, "iab:12", "auto\\suv", "007", "3e5", "10.0.0.0", "#sale", "-5", "18-24", "1.5");
     assertAll(null, "TV 55\"", "'90s music", "[US] cars [new]", "(18, 25]", "cars (new)", "été");
+    assertAll(null, "0x1f", "4x4", "cars(new)", "1x" + DIGEST);
     assertAll(
         null,
         "nullable",

@@ -20,6 +20,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Words;
 import reach.client.ReachClient;
+import reach.load.ReadOptions;
 
 @Command(
     name = "delete",
@@ -43,6 +44,9 @@ public final class DeleteCommand implements Callable<Integer> {
       showDefaultValue = NEVER)
   private List<String> prefixes = new ArrayList<>();
 
+  @Option(names = "--unended-line", description = ReadOptions.UNENDED_LINE)
+  private boolean unendedLine;
+
   private int deletions;
   private long snapshot;
 
@@ -52,7 +56,7 @@ public final class DeleteCommand implements Callable<Integer> {
   }
 
   private int deleteAndReport() {
-    var all = new Selection(IdLists.decoded(prefixes), segments.ids());
+    var all = new Selection(IdLists.decoded(prefixes), segments.ids(!unendedLine));
     require(
         !all.segments().isEmpty() || !prefixes.isEmpty(),
         "name the segments to delete, or give --prefix");

@@ -1,9 +1,11 @@
 package reach.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.base.Checks.require;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.regex.Pattern;
 import reach.api.IdLimits;
 import reach.base.Words;
 import reach.client.FileErrors;
+import reach.load.LineEnd;
 
 /// Lists of segment IDs, from the command line and from files with one ID a line.
 final class IdLists {
@@ -20,8 +23,13 @@ final class IdLists {
   private IdLists() {}
 
   static List<String> of(List<String> ids, List<Path> files) {
+    return of(ids, files, false);
+  }
+
+  /// @param needsLineEnd whether to refuse a file that may be cut inside its last ID
+  static List<String> of(List<String> ids, List<Path> files, boolean needsLineEnd) {
     List<String> all = new ArrayList<>(decoded(ids));
-    files.forEach(file -> all.addAll(read(file)));
+    files.forEach(file -> all.addAll(read(file, needsLineEnd)));
     return all;
   }
 
@@ -50,12 +58,13 @@ final class IdLists {
   }
 
   /// Refuses an empty file: taken as no constraint, it would answer another question.
-  private static List<String> read(Path file) {
+  private static List<String> read(Path file, boolean needsLineEnd) {
     String tooLong =
         "%s lists more than %s segments, the limit"
             .formatted(file, Words.grouped(IdLimits.PER_LIST));
     List<String> ids = new ArrayList<>();
-    try (BufferedReader lines = Files.newBufferedReader(file)) {
+    try (var bytes = new LineEnd(Files.newInputStream(file));
+        var lines = new BufferedReader(new InputStreamReader(bytes, UTF_8.newDecoder()))) {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         String id = line.startsWith("\uFEFF") ? line.substring(1) : line;
         if (!id.isBlank()) {
@@ -63,6 +72,9 @@ final class IdLists {
           ids.add(id);
         }
       }
+      require(
+          !needsLineEnd || !bytes.isMissing(),
+          file + ": " + LineEnd.message("a shortened ID may name another segment"));
     } catch (IOException e) {
       throw FileErrors.cannotRead(file.toString(), e);
     }

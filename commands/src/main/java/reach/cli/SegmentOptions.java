@@ -24,6 +24,11 @@ final class SegmentOptions {
   private List<Path> files = new ArrayList<>();
 
   List<String> ids() {
-    return IdLists.of(segments, files);
+    return ids(false);
+  }
+
+  /// @param needsLineEnd whether to refuse a file that may be cut inside its last ID
+  List<String> ids(boolean needsLineEnd) {
+    return IdLists.of(segments, files, needsLineEnd);
   }
 }

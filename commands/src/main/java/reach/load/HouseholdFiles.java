@@ -51,6 +51,12 @@ public final class HouseholdFiles {
   @Option(names = "--ignore-statistics", description = ReadOptions.IGNORE_STATISTICS)
   private boolean ignoreStatistics;
 
+  @Option(names = "--unended-line", description = ReadOptions.UNENDED_LINE)
+  private boolean unendedLine;
+
+  @Option(names = "--skip-title", description = ReadOptions.SKIP_TITLE)
+  private boolean skipTitle;
+
   /// @param save takes the households of one batch at a time, and returns a snapshot
   public LoadReport read(List<Path> paths, InputStream stdin, ToLongFunction<List<String>> save) {
     return new Loader(paths, stdin, options())
@@ -76,6 +82,9 @@ public final class HouseholdFiles {
     options.foldCase = foldCase;
     options.verbatimIds = verbatimIds;
     options.ignoreStatistics = ignoreStatistics;
+    options.unendedLine = unendedLine;
+    options.skipTitle = skipTitle;
+    options.erasing = true;
     return options;
   }
 

@@ -30,12 +30,16 @@ record IdColumns(
     return op != NO_OP;
   }
 
+  static boolean adds(String op) {
+    return Ids.unpadded(op).equalsIgnoreCase("add");
+  }
+
   /// Whether a cell of the op column removes its row's pairs.
   static boolean removes(String op) {
-    String word = Ids.unpadded(op);
-    if (word.equalsIgnoreCase("add")) {
+    if (adds(op)) {
       return false;
     }
+    String word = Ids.unpadded(op);
     if (word.equalsIgnoreCase("remove") || word.equalsIgnoreCase("delete")) {
       return true;
     }

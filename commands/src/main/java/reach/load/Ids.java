@@ -97,7 +97,15 @@ final class Ids {
           case SPREADSHEET_VALUE ->
               "export the column as text, or pass --verbatim-ids if the ID is meant";
           case ESCAPE -> "export with quotes instead, or pass --verbatim-ids if the ID is meant";
-          case CONTROL_CHARACTER, REPLACEMENT_CHARACTER, NULL_MARKER, QUOTES, BRACKETS, RULE_LINE ->
+          case BYTES_PREFIX ->
+              "export it without, or pass --verbatim-ids if every source writes it so";
+          case CONTROL_CHARACTER,
+              REPLACEMENT_CHARACTER,
+              NULL_MARKER,
+              QUOTES,
+              BRACKETS,
+              PRINTED_OBJECT,
+              RULE_LINE ->
               "fix the export, or pass --verbatim-ids if the ID is meant";
         };
     throw new BadInput(artifact.describe(role, id) + "; " + remedy);

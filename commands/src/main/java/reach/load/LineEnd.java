@@ -5,26 +5,30 @@ import java.io.IOException;
 import java.io.InputStream;
 
 /// Notes whether the text that has been read stops inside a line, as a file that is cut short does.
-final class LineEnd extends FilterInputStream {
+public final class LineEnd extends FilterInputStream {
   private boolean inLine;
   private boolean ended;
 
-  LineEnd(InputStream in) {
+  public LineEnd(InputStream in) {
     super(in);
   }
 
   /// Whether all has been read, and it stopped inside a line.
-  boolean isMissing() {
+  public boolean isMissing() {
     return ended && inLine;
   }
 
   /// Call it once all has been read.
   void require() {
     if (inLine) {
-      throw new BadInput(
-          "the last line has no line end, so the file may be cut short, and --replace would drop"
-              + " the households that it lacks; if it is whole, pass --unended-line");
+      throw new BadInput(message("--replace would drop the households that it lacks"));
     }
+  }
+
+  /// @param why the harm that a cut would do, or a further sign of one
+  public static String message(String why) {
+    return "the last line has no line end, so the file may be cut short, and %s; if it is whole, pass --unended-line"
+        .formatted(why);
   }
 
   @Override

@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +21,21 @@ final class Partitions {
           "((19|20)\\d\\d([-/]?)(0[1-9]|1[0-2])\\3[0-3]\\d([/T_-]([01]\\d|2[0-3])([:/-]?[0-5]\\d){0,2}Z?)?"
               + "|HIVE_UNION_SUBDIR_\\d+)?");
 
+  /// The start of partitions by time or by number, which are no part of a name.
+  private static final Pattern SLICE =
+      Pattern.compile(
+          "(?i)((\\w*(date|day|hour|time)|dt|ds|ts|month|week|bucket|shard|part|batch)=\\d"
+              + "|\\w+=(19|20)\\d\\d-\\d\\d-\\d\\d|(year|y)=\\d{4}/(month|m|week)=\\d).*");
+
+  /// The names that Spark and Hive give their files. Both escape a `/`.
+  private static final Pattern ESCAPING_WRITER =
+      Pattern.compile("part-\\d{5,}-\\p{XDigit}{8}-.*[.-]c\\d{3}.*|\\d{6}_\\d.*");
+
   private final List<String> folders = new ArrayList<>();
+  private final String fileName;
 
   Partitions(@Nullable Path file) {
+    fileName = file == null ? "" : String.valueOf(file.getFileName());
     if (file != null && file.getParent() != null) {
       file.getParent().normalize().forEach(folder -> folders.add(folder.toString()));
     }
@@ -40,13 +54,17 @@ final class Partitions {
   /// Some writers do not escape a `/`, so a value may go on in the folders below its own.
   ///
   /// @param declared the columns that the file says it was partitioned by, if it does
-  void requireWhole(String column, List<String> declared) {
+  /// @param isUsed tells the columns that the load reads, or that its user has named
+  void requireWhole(String column, List<String> declared, Predicate<String> isUsed) {
     int own = folders.stream().map(Partitions::column).toList().lastIndexOf(column);
     boolean known = declared.contains(column);
     List<String> below =
         folders.subList(own + 1, folders.size()).stream()
             .takeWhile(next -> known ? !declared.contains(column(next)) : column(next).isEmpty())
             .toList();
+    if (!known && below.isEmpty() && mayGoOnInNextPartition(own, isUsed)) {
+      below = List.of(folders.get(own + 1));
+    }
     String rest = String.join("/", below);
     if (known ? !below.isEmpty() : !SUBDIVISION.matcher(rest).matches()) {
       String value = values().getOrDefault(column, "");
@@ -55,6 +73,16 @@ final class Partitions {
                   + " or pass --partition-subfolders if it is the shorter")
               .formatted(column, BadInput.quote(value), BadInput.quote(value + "/" + rest)));
     }
+  }
+
+  /// Whether nothing shows that `segment=demo/age=25` is two partitions.
+  private boolean mayGoOnInNextPartition(int own, Predicate<String> isUsed) {
+    List<String> below = folders.subList(own + 1, folders.size());
+    return !below.isEmpty()
+        && !isUsed.test(column(below.getFirst()))
+        && !SLICE.matcher(String.join("/", below)).matches()
+        && !folders.get(own).toUpperCase(Locale.ROOT).contains("%2F")
+        && !ESCAPING_WRITER.matcher(fileName).matches();
   }
 
   /// Empty for a folder that is no partition.

@@ -14,6 +14,11 @@ import reach.api.BatchOption;
 public final class ReadOptions {
   static final String IGNORE_STATISTICS =
       "Take Parquet values that lie outside the least and greatest that the file states.";
+  static final String SKIP_TITLE = "What is above the header is a title, though it may be a row.";
+
+  /// The help of `--unended-line`, for each command that has it.
+  public static final String UNENDED_LINE =
+      "Take a last line with no line end, though it may be cut short.";
 
   @Option(names = "--remove", description = "Remove the files' pairs instead of adding them.")
   boolean remove;
@@ -118,12 +123,14 @@ public final class ReadOptions {
   @Option(names = "--ignore-statistics", description = IGNORE_STATISTICS)
   boolean ignoreStatistics;
 
-  @Option(
-      names = "--unended-line",
-      description = "Take a last line with no line end, though it may be cut short.")
+  @Option(names = "--unended-line", description = UNENDED_LINE)
   boolean unendedLine;
 
+  @Option(names = "--skip-title", description = SKIP_TITLE)
+  boolean skipTitle;
+
   boolean replacing;
+  boolean erasing;
 
   /// Says that what the inputs lack will be dropped, so that a sign of a cut is refused.
   public void setReplacing(boolean replacing) {

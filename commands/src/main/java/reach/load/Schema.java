@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the IDs among one input's columns, or in what its path and the options supply.
@@ -76,7 +77,7 @@ final class Schema {
     for (int id : List.of(segment, household)) {
       boolean given = id == segment && options.namesSegment();
       if (id >= names.size() && !given && !options.partitionSubfolders) {
-        partitions.requireWhole(all.get(id), partitionedBy);
+        partitions.requireWhole(all.get(id), partitionedBy, this::isUsed);
       }
     }
     if (options.namesSegment() && segment < names.size()) {
@@ -96,6 +97,13 @@ final class Schema {
       others.check(names.size() + constant, values.get(constant));
     }
     return Optional.of(new IdColumns(segment, household, op, listed, names.size(), values, others));
+  }
+
+  private boolean isUsed(String column) {
+    return !segments(List.of(column)).isEmpty()
+        || !households(List.of(column)).isEmpty()
+        || Stream.concat(Stream.ofNullable(options.opColumn), options.ignoredColumns.stream())
+            .anyMatch(named -> plain(named).equals(plain(column)));
   }
 
   /// For a format in which every file or row names its columns.

@@ -81,7 +81,8 @@ final class SegmentLists {
 
   List<String> split(String cell) {
     String bare = cell.strip();
-    if (bare.isEmpty()) {
+    // Python writes an empty set so, among others such as {'a', 'b'}.
+    if (bare.isEmpty() || (bare.equals("set()") && !verbatim)) {
       return List.of();
     }
     learn(cell);

@@ -31,11 +31,6 @@ record TextHeader(
   /// Unicode keeps this code out of text, so as the quote it turns quoting off.
   private static final char NO_QUOTE = '\uFFFF';
 
-  private static final Pattern COLUMN_NAME =
-      Pattern.compile(
-          "(?i)[a-z_ ]*[_ ](id|code|key|name|hash)s?"
-              + "|(u|hh|user|device|customer|ma)?ids?|e-?mails?|households?|segments?");
-
   /// A comment, or one cell that has a space or ends in a colon.
   private static final Pattern TITLE = Pattern.compile("#.*|[^{,\t;| ]*( [^,\t;|]*|:)");
 
@@ -132,7 +127,7 @@ record TextHeader(
               .flatMap(delimiter -> written(delimiter).stream())
               .min(Comparator.comparingInt(TextHeader::line));
       found.ifPresent(this::refuseRow);
-      found.ifPresent(this::refuseRowsAbove);
+      found.filter(_ -> !options.skipTitle).ifPresent(this::refuseRowsAbove);
       return splitAsItsRows(found.orElseGet(this::withoutHeader));
     }
 
@@ -248,14 +243,22 @@ record TextHeader(
       List<CsvRecord> shaped =
           above.stream().filter(row -> hasIds(header, row, "[^#\\s].*(?<!:)")).toList();
       for (CsvRecord row : shaped) {
-        if (allLookLikeRows || isLikeOtherRows(header, row, shaped)) {
+        if (allLookLikeRows || touchesHeader(header, row) || isLikeOtherRows(header, row, shaped)) {
           sink.atLine(row.getStartingLineNumber());
           throw new BadInput(
-              ("%s looks like a row, but the header is below it, on line %d; remove a title, or name"
-                      + " the columns with --columns to read every line")
+              ("%s looks like a row, but the header is below it, on line %d; pass --skip-title if it is"
+                      + " a title, or name the columns with --columns to read every line")
                   .formatted(BadInput.quote(row.getFields()), header.line));
         }
       }
+    }
+
+    /// With no empty line to set it apart, a line may be a row whatever its IDs are like.
+    private static boolean touchesHeader(TextHeader header, CsvRecord row) {
+      int column = header.columns.household();
+      return row.getStartingLineNumber() == header.line - 1
+          && header.columns.isStored(column)
+          && !DATE_OR_PHRASE.matcher(row.getField(column)).matches();
     }
 
     /// A line above the header is a row if either ID is like those below. So it is if two more
@@ -348,7 +351,7 @@ record TextHeader(
     private void refuseOwnHeader(TextHeader header, CsvRecord first) {
       sink.atLine(first.getStartingLineNumber());
       if (!options.verbatimIds
-          && header.idCells(first.getFields()).stream().allMatch(COLUMN_NAME.asMatchPredicate())
+          && header.idCells(first.getFields()).stream().allMatch(ColumnNames::isName)
           && schema.find(first.getFields()).isEmpty()) {
         throw new BadInput(
             ("%s looks like a header; say which column is which with --segment-column and"

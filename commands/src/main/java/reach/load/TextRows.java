@@ -40,6 +40,7 @@ final class TextRows {
   private final RowSink sink;
   private final SegmentLists lists;
   private final RowShape shape;
+  private final ColumnNames columnNames = new ColumnNames();
 
   /// Whether the header has spaces around its names, and the user has not said what to do.
   private final boolean padded;
@@ -93,10 +94,16 @@ final class TextRows {
         CsvRecord row = each.next();
         if (row.getStartingLineNumber() > header.line()) {
           sink.atLine(row.getStartingLineNumber());
-          if (endsInShortId(row) && end.isMissing() && !each.hasNext() && !options.unendedLine) {
+          boolean isShort = endsInShortId(row);
+          if (end.isMissing()
+              && !options.unendedLine
+              && (isShort || options.erasing || removesByItsLastCell(row))
+              && !each.hasNext()) {
             throw new BadInput(
-                "the last line has no line end, and its household is shorter than all the others, so"
-                    + " the file may be cut short; if it is whole, end that line");
+                LineEnd.message(
+                    isShort
+                        ? "its household is shorter than all the others"
+                        : "a shortened ID would take out another's pairs"));
           }
           readRow(row);
         }
@@ -116,6 +123,11 @@ final class TextRows {
     idsOfOneLength = idsOfOneLength == 0 || length == idLength ? idsOfOneLength + 1 : -1;
     idLength = length;
     return isShort;
+  }
+
+  private boolean removesByItsLastCell(CsvRecord row) {
+    return (options.remove || (columns.hasOp() && !IdColumns.adds(cell(row, columns.op()))))
+        && (columns.holdsId(row.getFieldCount() - 1) || shape.runsOn(row));
   }
 
   /// The first rows are looked at together, as one of them can settle how to read another.
@@ -148,11 +160,24 @@ final class TextRows {
     }
     shape.check(row);
     checkOtherCells(row);
+    String household = unpad(cell(row, columns.household()));
+    refuseColumnName(row, household);
     String segment = cell(row, columns.segment());
     sink.row(
-        unpad(cell(row, columns.household())),
+        household,
         columns.listed() ? segments(row, segment) : List.of(unpad(segment)),
         columns.hasOp() && IdColumns.removes(cell(row, columns.op())));
+  }
+
+  private void refuseColumnName(CsvRecord row, String household) {
+    if (!options.verbatimIds
+        && columns.isStored(columns.household())
+        && columnNames.standsOut(Ids.unpadded(household))) {
+      throw new BadInput(
+          ("%s looks like a header with other names; load files that were joined one by one, or pass"
+                  + " --verbatim-ids if it is a row")
+              .formatted(BadInput.quote(row.getFields())));
+    }
   }
 
   private void checkOtherCells(CsvRecord row) {

@@ -297,6 +297,30 @@ class CommandsTest {
         .isEqualTo("{\"households\":[\"007,1\",\"\\\"x\\\" y\"]}");
   }
 
+  @Test
+  void aListThatMayBeCutInsideItsLastIdTakesOutNoBystander() throws IOException {
+    String answer = "{\"erasure\":\"e\",\"snapshot\":9}";
+    String cut = Files.writeString(folder.resolve("a.txt"), "1500\n15").toString();
+
+    for (Run refused :
+        List.of(
+            run(new EraseCommand(), 200, answer, cut),
+            run(new DeleteCommand(), 200, answer, "--segment-file", cut))) {
+      assertThat(refused.request()).isEmpty();
+      assertThat(refused.err()).contains("may be cut short", "--unended-line");
+    }
+    assertThat(run(new EraseCommand(), 200, answer, cut, "--unended-line").request())
+        .isEqualTo("{\"households\":[\"1500\",\"15\"]}");
+    var segments = new TreeSet<>(List.of("15", "7"));
+    run(
+        new DeleteCommand(),
+        request -> deletingTwoAtMost(segments, request),
+        "--segment-file",
+        cut,
+        "--unended-line");
+    assertThat(segments).containsExactly("7");
+  }
+
   /// Gives this answer to the first request for a path, and 401 to the rest.
   private static Function<FakeGateway.Request, FakeGateway.Reply> revokedAfter(
       String path, FakeGateway.Reply first) {

@@ -24,10 +24,30 @@ class AmbiguousNamesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "it looks like a second partition", withExceptions = AssertionError.class)
   void aPartitionBelowAnotherMayBeMoreOfItsValue() throws IOException {
     write("segment=demo/age=25");
     assertThat(Loaded.files(folder).pairs()).doesNotContain("demo>h1");
+    assertThat(Loaded.file(folder, "--ignore-column=age").saved()).containsExactly("demo>h1");
+  }
+
+  @Test
+  @ExpectedToFail(value = "it looks like a partition by day", withExceptions = AssertionError.class)
+  void aPartitionByTimeMayBeMoreOfAValue() throws IOException {
+    write("segment=promo/day=1");
+    assertThat(Loaded.files(folder).pairs()).doesNotContain("promo>h1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "segment=a%2fb/country=us,x.csv,a/b>h1",
+    "segment=a/country=us,part-00000-0a1b2c3d-1111-2222-3333-444444444444.c000.csv,a>h1",
+    "segment=a/country=us,000000_0,a>h1"
+  })
+  void aWriterThatEscapesMayHaveAnyPartitions(String path, String name, String pair)
+      throws IOException {
+    write(path);
+    Files.move(folder.resolve(path, "x.csv"), folder.resolve(path, name));
+    assertThat(Loaded.files(folder).saved()).containsExactly(pair);
   }
 
   @ParameterizedTest
@@ -37,6 +57,9 @@ class AmbiguousNamesTest {
         "7101",
         "2027",
         "auto/day=1",
+        "age=25/day=1",
+        "year=2020",
+        "day=monday",
         "2027-01-07/auto",
         "20011905",
         "20270107/55/66"
@@ -49,7 +72,15 @@ class AmbiguousNamesTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"day=1/more", "2027-01-07", "20270107", "2027/01/07/13", "HIVE_UNION_SUBDIR_1"})
+      strings = {
+        "day=1/more",
+        "year=2027/month=1",
+        "made=2027-01-07/country=us",
+        "2027-01-07",
+        "20270107",
+        "2027/01/07/13",
+        "HIVE_UNION_SUBDIR_1"
+      })
   void daysAndOtherPartitionsAreNot(String below) throws IOException {
     write("source=a/exports/segment=acme/" + below);
     assertThat(Loaded.files(folder).saved()).containsExactly("acme>h1");

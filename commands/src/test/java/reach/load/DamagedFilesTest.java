@@ -108,6 +108,17 @@ class DamagedFilesTest {
     assertThat(Loaded.text(cut, "--unended-line").saved()).hasSize(20_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"--remove", "--op-column=do"})
+  void removalRefusesALastIdThatIsUnended(String option) {
+    String cut = "do,segment,household\nRemove,a,1500\nRemove,a,15";
+    String other = "--ignore-column=do";
+    assertThat(Loaded.text(cut, option, other).refusal()).contains("line 3", "--unended-line");
+    assertThat(Loaded.text(cut, option, other, "--unended-line").saved()).endsWith("-a>15");
+    assertThat(Loaded.text("segment,household,do\na,15,remove", option, other).saved())
+        .containsExactly("-a>15");
+  }
+
   @Test
   @ExpectedToFail(
       value = "text that is cut at a line's end is a valid, shorter file",

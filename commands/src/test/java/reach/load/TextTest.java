@@ -52,6 +52,7 @@ class TextTest {
         "segment, household\na, 007\né, \"007\"\na , 7\n",
         "segment,household\na,007\n\uFEFFsegment,household\né,007\na,7\n",
         "household,segments\n007,a|é\n8,\n7,a\n",
+        "household;segments\n007;{'a', 'é'}\n8;set()\n7;{'a'}\n",
         "household,segment_ids\n007,a;é;\n7,a\n",
         "household,segments\n007,\"a, é\"\n7,a\n",
         "household,segments\n007,a,é\n7,a,\n",
@@ -306,12 +307,40 @@ class TextTest {
     assertThat(Loaded.text(text).refusal()).contains("looks like a row");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Made by,Ann\n", "Export\n\nRow count,100\n"})
+  void rowAboveTheHeaderIsNoTitleWhateverItsIds(String above) {
+    assertThat(Loaded.text(above + PLAIN).refusal()).contains("--skip-title");
+    assertThat(Loaded.text(above + PLAIN, "--skip-title").saved()).isEqualTo(PAIRS);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "a row whose IDs are both unlike the others is a valid title",
+      value = "a row that is set apart, and whose IDs are both unlike the others, is a valid title",
       withExceptions = AssertionError.class)
-  void rowAboveTheHeaderIsNoTitleWhateverItsIds() {
-    assertThat(Loaded.text("Made by,Ann\n" + PLAIN).report().succeeded()).isFalse();
+  void rowThatAnEmptyLineSetsApartIsNoTitle() {
+    assertThat(Loaded.text("Made by,Ann\n\n" + PLAIN).report().succeeded()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "seg_id,hh_id",
+        "user_id,audience",
+        "household,seg",
+        "segment,email_sha256",
+        "SegmentName,CookieID"
+      })
+  void secondHeaderWithOtherNamesIsNoPair(String header) {
+    String text = "segment,household\n" + "a,h-10001\n".repeat(10_000) + header + "\nb,h2\n";
+    assertThat(Loaded.text(text).refusal()).contains("line 10002", "joined");
+    assertThat(Loaded.text(text, "--verbatim-ids").saved()).hasSize(10_002);
+  }
+
+  @Test
+  void idOfLettersMaySpellAColumnsName() {
+    assertThat(Loaded.text("household\n9z\nic\nid\nie\n", "--segment=a").saved()).hasSize(4);
+    assertThat(Loaded.text("h1\nh2\nuser_id\nh3\n", "--segment=a").refusal()).contains("joined");
   }
 
   @Test

@@ -34,6 +34,8 @@ final class BatchCsv {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
   private static final String HEADER_RULE =
       "the header must be segment,household or segment,household,op";
+  private static final byte[] SEGMENT = "segment".getBytes(UTF_8);
+  private static final byte[] HOUSEHOLD = "household".getBytes(UTF_8);
   private static final byte[] ADD = "add".getBytes(UTF_8);
   private static final byte[] REMOVE = "remove".getBytes(UTF_8);
   private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
@@ -215,6 +217,9 @@ final class BatchCsv {
               .formatted(rowLine, Words.grouped(Limits.BATCH_ROWS)));
     }
     if (rules != null && pastHeader) {
+      if (namesColumn(household, householdLength) && namesColumn(segment, segmentLength)) {
+        throw bad("the row is a second header; send files that were joined one by one");
+      }
       refuse(rules.inSegment(buffer, segment, segmentLength), "segment", segment, segmentLength);
       refuse(
           rules.inHousehold(buffer, household, householdLength),
@@ -225,6 +230,11 @@ final class BatchCsv {
     if (badRows.isEmpty()) {
       sink.row(buffer, segment, segmentLength, household, householdLength, removes);
     }
+  }
+
+  private boolean namesColumn(int start, int length) {
+    return Arrays.equals(buffer, start, start + length, HOUSEHOLD, 0, HOUSEHOLD.length)
+        || Arrays.equals(buffer, start, start + length, SEGMENT, 0, SEGMENT.length);
   }
 
   /// Reads the third field, and returns whether it removes the pair.

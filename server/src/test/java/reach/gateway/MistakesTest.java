@@ -2,12 +2,24 @@ package reach.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
+import static reach.gateway.TestGateway.problem;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/// Mistakes that are byte for byte a request that somebody may mean.
+/// Mistakes that look like a request that somebody may mean.
 class MistakesTest extends WithGateway {
+  @Test
+  void aSecondHeaderIsNoPair() {
+    for (String header : List.of("segment,household", "household,segment")) {
+      assertThat(problem(server.upload("segment,household\na,h1\n" + header + "\nb,h2\n"), 400))
+          .contains("line 3", "second header");
+    }
+    server.assertNothingSaved();
+    json(server.upload("segment,household\nhousehold,h1\n"), 200);
+  }
+
   @Test
   @ExpectedToFail(
       value = "swapped columns with none of the guard's signs look like new segments",
