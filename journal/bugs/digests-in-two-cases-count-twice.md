@@ -1,6 +1,6 @@
 # Digests in two cases counted twice, and an erasure missed half
 
-Fixed, unless the first batch after an upgrade shares no household with what is stored.
+Fixed, apart from small batches after a first one that shares no household with what an earlier release stored.
 
 **Found by** the project's own records, and shown on real nodes by an independent test of the known losses.
 
@@ -27,10 +27,21 @@ are no fair sample, so what the shards say holds for that batch alone. The test 
 A further test then had a file refused, while a later batch of it, with only new households, settled the wrong case. So a batch that would add 200 or more stored households in the other case settles theirs. A batch of new ones
 that commits before that still wins.
 
-**Open.** If the shards hold none of them, the batch settles its own case, which may be the wrong one. Asking with every later batch would make all ingest wait for the shards, and for good, since a hit may be
-a household that came since. Households that are already stored in both cases count twice until one is removed. `aFirstBatchOfOtherHouseholdsDoesNotSettleAnotherCaseThanIsStored` is expected to fail.
+**A first batch of new households** settled its own case for good, and the usual feed was then refused, with advice that would have doubled it. Now the catalog notes such a case as a guess (`Command.GuessCase`), with
+the snapshot before it, which holds only earlier digests. While that is kept, batches look there: one household in the guessed case confirms it, and 200 in the other correct it. Later, only a batch that would be refused asks,
+and can correct it in the same way. A batch that keeps another case apart on purpose ends the guess (`theUsualFeedCorrectsACaseThatWasGuessedFromNewHouseholds` and the four tests after it).
 
-**Cost.** One more command in the catalog for a gateway's first batch of each length. An erased digest takes two fingerprints. Two feeds of one length in different cases
+| try | why it was dropped |
+|---|---|
+| Settle nothing until a batch finds a household. | It soon finds those of the first batch. Until then two new feeds could overlap beyond the sample. |
+| Refuse a first batch that finds none. | It is also every first feed of digests in a cluster of other IDs. |
+| Let any later batch correct the case. | Two stored feeds in different cases would take it from each other. |
+| Let a single household correct it. | One stray would bar the usual feed for good. |
+
+**Open.** The households of the batches before a correction stay in the wrong case, since nothing told them from new ones. Batches of under 200 stored households correct nothing, and a restore makes a guess final.
+Households that are stored in both cases count twice until one is removed. `aFirstBatchOfOtherHouseholdsDoesNotSettleAnotherCaseThanIsStored` is expected to fail.
+
+**Cost.** One more command in the catalog for a gateway's first batch of each length. After a guess, each batch takes two more commands and two lookups for the pin period. An erased digest takes two fingerprints. Two feeds of one length in different cases
 need `verbatim_ids`, and so does a feed in mixed case that earlier releases took. The manifest's checkpoint and a backup's list each have one more field.
 
 **Tests.** `DigestCaseTest`, `DigestCaseIT`, `ErasuresTest.aDigestIsErasedInBothCasesUnlessItIsMeantAsWritten` and `WaivedRulesTest`.

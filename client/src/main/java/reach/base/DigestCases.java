@@ -55,6 +55,16 @@ public record DigestCases(long bits) {
     return new DigestCases(bits & ~differing.lengths());
   }
 
+  /// Leaves out the lengths that the other has.
+  public DigestCases without(DigestCases other) {
+    return new DigestCases(bits & ~other.lengths());
+  }
+
+  /// Keeps only the lengths that the other has.
+  public DigestCases only(DigestCases other) {
+    return new DigestCases(bits & other.lengths());
+  }
+
   /// Whether it has a case for each of the other's lengths.
   public boolean hasLengthsOf(DigestCases other) {
     return (other.bits & ~lengths()) == 0;

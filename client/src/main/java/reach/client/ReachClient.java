@@ -168,6 +168,12 @@ public final class ReachClient implements AutoCloseable {
     return change("POST", "/v1/deletions", segments, Latest.class).snapshot();
   }
 
+  /// The same, but it deletes nothing and refuses as `CONFLICT` if an ID or prefix matches no
+  /// segment that the cluster ever had.
+  public long deleteKnownSegments(Selection segments) {
+    return change("POST", "/v1/deletions?known_only=true", segments, Latest.class).snapshot();
+  }
+
   /// Takes up to 100,000 households out of every later snapshot for good, and then off the disks.
   /// It refuses an ID that a tool seems to have changed, and erases a digest or UUID in either
   /// case.

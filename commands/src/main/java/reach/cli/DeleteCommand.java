@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,6 +48,14 @@ public final class DeleteCommand implements Callable<Integer> {
   @Option(names = "--unended-line", description = ReadOptions.UNENDED_LINE)
   private boolean unendedLine;
 
+  @Option(
+      names = "--allow-unknown",
+      description = "Succeed even if an ID or prefix matches no segment that the cluster ever had.")
+  private boolean allowUnknown;
+
+  /// Why an ID or prefix seems misspelled.
+  private @Nullable String unknown;
+
   private int deletions;
   private long snapshot;
 
@@ -85,7 +94,7 @@ public final class DeleteCommand implements Callable<Integer> {
     }
     if (unmatched.size() == prefixes.size() + Set.copyOf(all.segments()).size()) {
       Terminal.result("Nothing matched. Snapshot %d holds no such segment.".formatted(snapshot));
-      return 0;
+      return exitCode();
     }
     String split =
         deletions == 1
@@ -93,7 +102,15 @@ public final class DeleteCommand implements Callable<Integer> {
             : " That was too much for one deletion, so it was split by segment into %d."
                 .formatted(deletions);
     Terminal.result("Deleted.%s Snapshot %d no longer holds them.".formatted(split, snapshot));
-    return 0;
+    return exitCode();
+  }
+
+  private int exitCode() {
+    if (unknown == null) {
+      return 0;
+    }
+    Terminal.error(unknown + "; check the spelling, or pass --allow-unknown");
+    return Terminal.FAILED;
   }
 
   /// A misspelled name deletes nothing, which the user must hear of.
@@ -140,12 +157,27 @@ public final class DeleteCommand implements Callable<Integer> {
     }
   }
 
+  /// A name that the cluster never had fails the command, but holds up no other.
+  private long send(ReachClient client, Selection some) {
+    if (!allowUnknown && unknown == null) {
+      try {
+        return client.deleteKnownSegments(some);
+      } catch (Refusal refusal) {
+        if (refusal.reason() != Reason.CONFLICT || refusal.inDoubt()) {
+          throw refusal;
+        }
+        unknown = refusal.detail();
+      }
+    }
+    return client.deleteSegments(some);
+  }
+
   private boolean deleteAtOnce(ReachClient client, Selection some) {
     if (some.prefixes().isEmpty() && some.segments().isEmpty()) {
       return true;
     }
     try {
-      snapshot = client.deleteSegments(some);
+      snapshot = send(client, some);
       deletions++;
       return true;
     } catch (Refusal refusal) {

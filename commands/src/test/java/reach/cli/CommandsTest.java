@@ -218,6 +218,22 @@ class CommandsTest {
   }
 
   @Test
+  void deleteFailsForANameThatTheClusterNeverHadAndDeletesTheOthers() throws IOException {
+    var segments = new TreeSet<>(List.of("cars", "kept"));
+    Function<FakeGateway.Request, FakeGateway.Reply> gateway =
+        request ->
+            request.uri().endsWith("?known_only=true")
+                ? new FakeGateway.Reply(409, "{\"detail\":\"never had bots\"}")
+                : deletingTwoAtMost(segments, request);
+    Run run = run(new DeleteCommand(), gateway, "cars", "bots");
+
+    assertThat(run.code()).isOne();
+    assertThat(run.err()).contains("never had bots", "--allow-unknown");
+    assertThat(segments).containsExactly("kept");
+    assertThat(run(new DeleteCommand(), gateway, "bots", "--allow-unknown").code()).isZero();
+  }
+
+  @Test
   void replaceNamesAFileThatLeavesItsSegmentAsItWas() throws IOException {
     Path files = Files.createDirectory(folder.resolve("files"));
     Files.writeString(files.resolve("cars.csv"), "household\n1\n");

@@ -11,10 +11,12 @@ final class BatchOptions {
   private BatchOptions() {}
 
   static boolean isOn(BatchOption option, Exchange exchange) {
-    String value = exchange.context().queryParam(option.parameter());
-    require(
-        value == null || value.matches("(?i)true|false"),
-        option.parameter() + " must be true or false");
+    return isOn(option.parameter(), exchange);
+  }
+
+  static boolean isOn(String parameter, Exchange exchange) {
+    String value = exchange.context().queryParam(parameter);
+    require(value == null || value.matches("(?i)true|false"), parameter + " must be true or false");
     return Boolean.parseBoolean(value);
   }
 

@@ -2,8 +2,11 @@ package reach.gateway;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.base.DigestCases;
 import reach.base.IdRules;
@@ -11,17 +14,37 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
+import reach.manifest.Outcome;
 import reach.sketch.Household;
 
 /// Holds each batch's digests and UUIDs to the case in which the cluster first got such IDs.
 ///
 /// They are refused and not folded. Only fingerprints are stored, so a folded ID would part from
-/// its pairs, and from an erasure, in the other case. Thread-safe.
+/// its pairs, and from an erasure, in the other case. Releases before 0.6.0 noted no case, but the
+/// shards show in which they hold a batch's households. If they hold none, the batch's case is a
+/// guess, which later batches confirm or correct. Thread-safe.
 final class CaseGuard {
-  /// A case never changes while the cluster keeps its name.
+  /// The cases in which a batch needs no question. The catalog may have corrected one since.
   private record Known(String cluster, DigestCases cases) {}
 
+  /// How many of a batch's digests of one length the shards hold in each case.
+  private record Held(String example, int lower, int upper) {
+    DigestCases usualCase() {
+      if (lower == upper) {
+        return DigestCases.NONE;
+      }
+      return caseOf(lower > upper ? IdRules.foldDigest(example) : IdRules.raiseDigest(example));
+    }
+
+    boolean areMoreThanStrays() {
+      return Math.max(lower, upper) >= MORE_THAN_STRAYS + 10 * Math.min(lower, upper);
+    }
+  }
+
   private static final int MORE_THAN_STRAYS = 200;
+
+  /// How long a batch waits for the shards, if it can be saved without their answer.
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private final Backend backend;
   private final ClusterName cluster;
@@ -40,37 +63,90 @@ final class CaseGuard {
   /// catalog has the last word as the batch commits.
   ChangeRequest.Digests check(DigestCases checked, DigestSample sample, Deadline deadline) {
     Known last = known;
-    if (sample.unsettled().isEmpty()
+    DigestCases added = DigestCases.NONE.orElse(sample.added());
+    DigestCases judged = checked.orElse(added.without(last.cases));
+    List<List<String>> lists =
+        sample.unknown().stream().filter(ids -> judged.hasLengthsOf(lengthOf(ids))).toList();
+    if (lists.isEmpty()
         && (checked.equals(DigestCases.NONE)
             || (last.cluster.equals(cluster.get()) && last.cases.includes(checked)))) {
       return new ChangeRequest.Digests(checked, sample.added());
     }
     DigestCases cases = settled(deadline);
-    for (List<String> ids : sample.unsettled()) {
-      if (!cases.hasLengthsOf(caseOf(ids.getFirst()))) {
-        cases = cases.orElse(storedCase(ids, sample.added(), deadline));
+    DigestCases settling = sample.added();
+    for (List<String> ids : lists) {
+      DigestCases length = lengthOf(ids);
+      if (cases.hasLengthsOf(length)) {
+        cases = review(ids, cases.only(length), checked, added, deadline).orElse(cases);
+        continue;
+      }
+      Optional<Held> held =
+          checked.hasLengthsOf(length)
+              ? Optional.of(held(ids, null, deadline))
+              : heldIfAble(ids, null, deadline);
+      if (held.isPresent()) {
+        DigestCases stored = firstCase(held.get(), added.only(length), deadline);
+        cases = cases.orElse(stored);
+        settling = settling.agreeingWith(stored);
+      } else {
+        settling = settling.without(length);
       }
     }
     var _ = cases.with(checked);
-    return new ChangeRequest.Digests(checked, sample.added().agreeingWith(cases));
+    return new ChangeRequest.Digests(checked, settling);
   }
 
-  /// Releases before 0.6.0 noted no case, but the shards show in which they hold these households.
-  /// A few may be strays. But many settle it if the batch would add them in the other case, or a
-  /// later batch of the same file, with only new households, would settle that one.
-  private DigestCases storedCase(List<String> ids, DigestCases added, Deadline deadline) {
-    int lower = held(ids, IdRules::foldDigest, deadline);
-    int upper = held(ids, IdRules::raiseDigest, deadline);
-    if (lower == upper) {
-      return DigestCases.NONE;
-    }
-    String id = ids.getFirst();
-    DigestCases stored = caseOf(lower > upper ? IdRules.foldDigest(id) : IdRules.raiseDigest(id));
-    if (Math.max(lower, upper) >= MORE_THAN_STRAYS + 10 * Math.min(lower, upper)
-        && !added.agreeingWith(stored).equals(added)) {
+  /// The case to hold a batch to, for a length that has none. A few stored households may be
+  /// strays. But many settle it if the batch would add them in the other case, or a later batch of
+  /// the same file, with only new households, would settle that one.
+  private DigestCases firstCase(Held held, DigestCases added, Deadline deadline) {
+    DigestCases stored = held.usualCase();
+    if (stored.equals(DigestCases.NONE)) {
+      if (!added.equals(DigestCases.NONE)) {
+        backend.manifest().submit(new Command.GuessCase(added.bits(), true), deadline);
+      }
+    } else if (held.areMoreThanStrays() && !stored.includes(added)) {
       settle(stored, deadline);
     }
     return stored;
+  }
+
+  /// The case to hold a batch to, for a length that has one. While the snapshot from before a guess
+  /// is kept, it shows what was stored earlier. After that, only a batch that would be refused
+  /// asks, since a household in the guessed case may have come since.
+  private DigestCases review(
+      List<String> ids,
+      DigestCases settled,
+      DigestCases checked,
+      DigestCases added,
+      Deadline deadline) {
+    String name = cluster.get();
+    Outcome guess =
+        backend.manifest().submit(new Command.GuessCase(settled.bits(), false), deadline);
+    long before = guess.number();
+    boolean isKept = before > 0 && before >= guess.progress().horizon();
+    if (!isKept) {
+      remember(name, settled);
+    }
+    DigestCases own = checked.only(settled);
+    boolean agrees = own.equals(settled);
+    if (before == 0 || own.equals(DigestCases.NONE) || (agrees && !isKept)) {
+      return settled;
+    }
+    Held held = agrees ? heldIfAble(ids, before, deadline).orElse(null) : held(ids, null, deadline);
+    if (held == null) {
+      return settled;
+    }
+    DigestCases stored = held.usualCase();
+    if (stored.equals(settled) ? agrees : held.areMoreThanStrays() && added.hasLengthsOf(settled)) {
+      settle(stored, deadline);
+      return stored;
+    }
+    return settled;
+  }
+
+  private synchronized void remember(String name, DigestCases cases) {
+    known = new Known(name, known.cluster.equals(name) ? cases.orElse(known.cases) : cases);
   }
 
   private void settle(DigestCases stored, Deadline deadline) {
@@ -84,10 +160,29 @@ final class CaseGuard {
     }
   }
 
-  private int held(List<String> ids, UnaryOperator<String> spelling, Deadline deadline) {
-    return backend
-        .queries()
-        .held(ids.stream().map(spelling).distinct().map(Household::of).toList(), deadline);
+  /// Empty if the shards cannot tell soon.
+  private Optional<Held> heldIfAble(List<String> ids, @Nullable Long snapshot, Deadline deadline) {
+    try {
+      return Optional.of(held(ids, snapshot, deadline.atMost(PATIENCE)));
+    } catch (Refusal _) {
+      return Optional.empty();
+    }
+  }
+
+  /// @param snapshot null for the newest
+  private Held held(List<String> ids, @Nullable Long snapshot, Deadline deadline) {
+    return new Held(
+        ids.getFirst(),
+        backend.queries().held(spelled(ids, IdRules::foldDigest), snapshot, deadline),
+        backend.queries().held(spelled(ids, IdRules::raiseDigest), snapshot, deadline));
+  }
+
+  private static List<Household> spelled(List<String> ids, UnaryOperator<String> spelling) {
+    return ids.stream().map(spelling).distinct().map(Household::of).toList();
+  }
+
+  private static DigestCases lengthOf(List<String> ids) {
+    return caseOf(ids.getFirst());
   }
 
   private static DigestCases caseOf(String id) {
@@ -98,7 +193,7 @@ final class CaseGuard {
     String name = cluster.get();
     var command = new Command.MatchCases(DigestCases.NONE.bits(), false);
     var all = new DigestCases(backend.manifest().submit(command, deadline).number());
-    known = new Known(name, all);
+    remember(name, DigestCases.NONE);
     return all;
   }
 }

@@ -2,6 +2,7 @@ package reach.gateway;
 
 import static reach.base.Checks.require;
 
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -27,20 +28,24 @@ record DeletionRoute(Backend backend, Sharding sharding) {
   static final Fields DELETION =
       new Fields(Map.of("segments", new Ids(1, 0), "prefixes", new Ids(1, 0)));
 
+  private static final String KNOWN_ONLY = "known_only";
+
   Reply delete(Exchange exchange) {
-    var idempotency = new Idempotency(exchange, backend);
+    var idempotency = new Idempotency(exchange, backend, KNOWN_ONLY);
+    boolean knownOnly = BatchOptions.isOn(KNOWN_ONLY, exchange);
     JsonBody body = idempotency.parseLists(DELETION);
     require(
         !body.ids("segments").isEmpty() || !body.ids("prefixes").isEmpty(),
         "name what to delete in segments or prefixes");
     return Idempotency.reply(
-        idempotency.settled(() -> delete(body, idempotency, exchange.deadline())));
+        idempotency.settled(() -> delete(body, knownOnly, idempotency, exchange.deadline())));
   }
 
   /// A segment can get its first pairs until the deletion commits, so empty ones are listed too. A
   /// name that has no number cannot be. The deletion then holds only if no pairs come meanwhile,
   /// and otherwise it numbers the name and tries again.
-  private Saved delete(JsonBody body, Idempotency idempotency, Deadline deadline) {
+  private Saved delete(
+      JsonBody body, boolean knownOnly, Idempotency idempotency, Deadline deadline) {
     ChangeRequest request = idempotency.request(null, ChangeRequest.Kind.REMOVES);
     Outcome judged = backend.manifest().judge(request, deadline);
     long first = judged.verdicts().getFirst().firstSnapshot();
@@ -50,6 +55,9 @@ record DeletionRoute(Backend backend, Sharding sharding) {
     backend.dictionary().sync(deadline);
     Names names = backend.dictionary().names();
     List<String> unknown = body.ids("segments").stream().filter(id -> names.find(id) < 0).toList();
+    if (knownOnly) {
+      refuseUnknown(unknown, body.ids("prefixes"), deadline);
+    }
     if (!unknown.isEmpty()) {
       try {
         return idempotency.append(
@@ -62,6 +70,22 @@ record DeletionRoute(Backend backend, Sharding sharding) {
       }
     }
     return idempotency.append(parts(body, deadline), request, deadline);
+  }
+
+  /// A deleted segment keeps its name, so the repeat of a deletion passes.
+  private void refuseUnknown(List<String> ids, List<String> prefixes, Deadline deadline) {
+    List<String> unknown = new ArrayList<>(ids);
+    unknown.addAll(namesUntil(deadline).unmatchedPrefixes(prefixes, _ -> true));
+    if (!unknown.isEmpty()) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          "the cluster never had a segment that matches " + Limits.quoted(unknown.getFirst()),
+          unknown);
+    }
+  }
+
+  private Names namesUntil(Deadline deadline) {
+    return backend.dictionary().names().checkedBy(() -> deadline.check("the search by prefix"));
   }
 
   private void number(List<String> ids, Deadline deadline) {
@@ -82,11 +106,7 @@ record DeletionRoute(Backend backend, Sharding sharding) {
         RoaringBitmap.bitmapOfUnordered(
             body.ids("segments").stream().mapToInt(names::find).filter(at -> at >= 0).toArray());
     RoaringBitmap matches =
-        RoaringBitmap.or(
-            named,
-            names
-                .checkedBy(() -> deadline.check("the search by prefix"))
-                .withPrefixes(body.ids("prefixes")));
+        RoaringBitmap.or(named, namesUntil(deadline).withPrefixes(body.ids("prefixes")));
     SizeQuery.Total total = backend.queries().total(matches, deadline);
     new ChangeSize(total.present().getLongCardinality(), total.pairs(), sharding)
         .check("the deletion");

@@ -11,28 +11,28 @@ import reach.base.DigestCases;
 import reach.base.IdRules;
 
 /// The digests and UUIDs among one batch's households: the cases of those that it adds, and some of
-/// those whose length has no case yet. Not thread-safe.
+/// those whose case is not known to be right. Not thread-safe.
 final class DigestSample {
   private static final int MOST_BYTES_OF_A_LENGTH = 128 << 10;
 
-  private final DigestCases settled;
+  private final DigestCases known;
 
   /// By each length's place in [DigestCases#bits].
-  private final Map<Integer, List<String>> unsettled = new TreeMap<>();
+  private final Map<Integer, List<String>> unknown = new TreeMap<>();
 
   private long added;
 
-  DigestSample(DigestCases settled) {
-    this.settled = settled;
+  DigestSample(DigestCases known) {
+    this.known = known;
   }
 
   void add(byte[] bytes, int from, int length, boolean removes) {
     long bits = IdRules.caseBits(bytes, from, length);
     added |= removes ? 0 : bits;
     // One in mixed case can neither settle a case nor be held to one.
-    if (Long.bitCount(bits) == 1 && !settled.hasLengthsOf(new DigestCases(bits))) {
+    if (Long.bitCount(bits) == 1 && !known.includes(new DigestCases(bits))) {
       List<String> kept =
-          unsettled.computeIfAbsent(Long.numberOfTrailingZeros(bits) / 2, _ -> new ArrayList<>());
+          unknown.computeIfAbsent(Long.numberOfTrailingZeros(bits) / 2, _ -> new ArrayList<>());
       if (kept.size() * length < MOST_BYTES_OF_A_LENGTH) {
         kept.add(new String(bytes, from, length, US_ASCII));
       }
@@ -44,7 +44,7 @@ final class DigestSample {
   }
 
   /// A list for each length.
-  Collection<List<String>> unsettled() {
-    return unsettled.values();
+  Collection<List<String>> unknown() {
+    return unknown.values();
   }
 }

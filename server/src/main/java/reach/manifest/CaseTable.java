@@ -1,5 +1,6 @@
 package reach.manifest;
 
+import java.util.Map;
 import java.util.TreeMap;
 import reach.base.DigestCases;
 import reach.base.Refusal;
@@ -11,18 +12,40 @@ import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
 /// The case in which the cluster holds digests and UUIDs of each length. The first change to add
-/// any settles it, as it commits. A load's batches settle nothing until the load commits.
+/// any settles it, as it commits. A load's batches settle nothing until the load commits. A case
+/// that was a [Command.GuessCase] can be corrected once.
 final class CaseTable {
   private DigestCases settled = DigestCases.NONE;
   private final TreeMap<Long, Digests> staged = new TreeMap<>();
+
+  /// For the bits of each length's guessed case, the snapshot from before it.
+  private final TreeMap<Long, Long> guesses = new TreeMap<>();
 
   DigestCases settled() {
     return settled;
   }
 
-  /// Refuses another case than the cluster's.
+  /// Refuses another case than the cluster's, unless that was a guess.
   void settle(DigestCases cases) {
-    settled = settled.with(cases);
+    var guessed = new DigestCases(guesses.keySet().stream().reduce(0L, (all, one) -> all | one));
+    settled = settled.without(guessed.only(cases)).with(cases);
+    dropGuesses(cases);
+  }
+
+  void guess(DigestCases one, long snapshot) {
+    if (!settled.hasLengthsOf(one)) {
+      dropGuesses(one);
+      guesses.put(one.bits(), snapshot);
+    }
+  }
+
+  private void dropGuesses(DigestCases lengths) {
+    guesses.keySet().removeIf(bits -> lengths.hasLengthsOf(new DigestCases(bits)));
+  }
+
+  /// They are stored apart from the rest, among the checkpoint's fields.
+  Map<Long, Long> guesses() {
+    return guesses;
   }
 
   CaseTable copy() {
@@ -54,6 +77,8 @@ final class CaseTable {
       staged.remove(closing.load());
     }
     settled = settled.orElse(digests.added());
+    // Digests that are kept apart on purpose would pass for earlier ones.
+    dropGuesses(digests.added().without(digests.added().agreeingWith(settled)));
   }
 
   /// Those of the request, and of the load that it joins or commits.

@@ -62,8 +62,15 @@ public sealed interface Command {
   /// Refuses digests in another case than the cluster's. The outcome's number has the cluster's.
   ///
   /// @param bits see [reach.base.DigestCases]
-  /// @param adds whether they are about to be added, and so settle the case of a new length
+  /// @param adds whether they are known to be stored so, which settles the case of a new length,
+  ///   and of one that was a [GuessCase]
   record MatchCases(long bits, boolean adds) implements Command {}
+
+  /// Gives the snapshot from before this case of one length was guessed, or 0 if it is no guess.
+  ///
+  /// @param guesses whether a batch is about to settle it, though none of its households is stored.
+  ///   That is a guess only if the cluster may hold digests whose case was never noted.
+  record GuessCase(long bits, boolean guesses) implements Command {}
 
   /// Makes a snapshot with no new pairs, from which on the spec governs.
   record ActivateSpec(int number, SketchSpec spec) implements Command {}

@@ -29,9 +29,13 @@ final class LoadTable {
   private static final long MAX_SEGMENTS = 20_000_000;
 
   private static final class Open {
-    private RoaringBitmap segments = new RoaringBitmap();
+    private RoaringBitmap segments;
     private long rows;
     private long lastUsedMillis;
+
+    Open(RoaringBitmap segments) {
+      this.segments = segments;
+    }
 
     LoadContents contents() {
       return LoadContents.of(rows, segments);
@@ -43,6 +47,21 @@ final class LoadTable {
   private final TreeMap<Long, Open> open = new TreeMap<>();
   private final LinkedHashMap<Long, Ended> ended = new LinkedHashMap<>();
   private long openSegments;
+
+  /// A copy with only the loads that these batches join, in which each can be staged once judged.
+  LoadTable copyFor(List<ChangeRequest.Stage> stages) {
+    var copy = new LoadTable();
+    copy.openSegments = openSegments;
+    for (ChangeRequest.Stage stage : stages) {
+      Open load = open.get(stage.load());
+      if (load != null) {
+        copy.open.computeIfAbsent(stage.load(), _ -> new Open(load.segments.clone()));
+      } else if (ended.containsKey(stage.load())) {
+        copy.ended.put(stage.load(), ended.get(stage.load()));
+      }
+    }
+    return copy;
+  }
 
   Verdict judgeOpening() {
     return open.size() < MAX_OPEN
@@ -95,7 +114,7 @@ final class LoadTable {
   }
 
   void open(long number, long nowMillis) {
-    var load = new Open();
+    var load = new Open(new RoaringBitmap());
     load.lastUsedMillis = nowMillis;
     open.put(number, load);
   }
@@ -153,7 +172,7 @@ final class LoadTable {
   static LoadTable read(WireReader in) {
     var table = new LoadTable();
     for (int left = in.readCount(3 * Long.BYTES); left > 0; left--) {
-      var load = new Open();
+      var load = new Open(new RoaringBitmap());
       table.open.put(in.readLong(), load);
       load.lastUsedMillis = in.readLong();
       var contents = new LoadContents(in.readLong(), in.readBytes());

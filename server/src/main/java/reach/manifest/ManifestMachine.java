@@ -190,7 +190,7 @@ public final class ManifestMachine implements StateMachine {
           default -> 0;
         };
     require(number > 0 && number < 1 << 30 && asked.effect() == null, "this is no setting");
-    if (requests.judge(List.of(asked), timeline.timeMillis()).getFirst().orRefuse() > 0) {
+    if (requests.judge(List.of(asked), timeline.timeMillis(), true).getFirst().orRefuse() > 0) {
       throw new Refusal(Reason.CONFLICT, "this request has taken effect already");
     }
     Result result = apply(command, true);
@@ -233,11 +233,19 @@ public final class ManifestMachine implements StateMachine {
       }
       case Command.MatchCases(long bits, boolean adds) -> {
         var cases = new DigestCases(bits);
-        var _ = requests.cases().settled().with(cases);
         if (adds) {
           requests.cases().settle(cases);
         }
+        var _ = requests.cases().settled().with(cases);
         return Result.of(requests.cases().settled().bits());
+      }
+      case Command.GuessCase(long bits, boolean guesses) -> {
+        // Only a cluster that an earlier release began, or that was restored, has no unused
+        // numbers.
+        if (guesses && log.snapshot() > 0 && unusedThrough == 0) {
+          requests.cases().guess(new DigestCases(bits), log.snapshot());
+        }
+        return Result.of(requests.cases().guesses().getOrDefault(bits, 0L));
       }
       case Command.ReadPurged() -> {
         return Result.of(requests.erasures().purgedThrough());
@@ -325,7 +333,7 @@ public final class ManifestMachine implements StateMachine {
       return Result.of(earlier.getAsLong());
     }
     Restore.admit(layout.view().restore(), asked);
-    List<Verdict> verdicts = requests.judge(asked, now);
+    List<Verdict> verdicts = requests.judge(asked, now, strict);
     if (earlier.isPresent() || misplaced || !verdicts.stream().allMatch(Verdict.NEW::equals)) {
       log.reject(block);
       return new Result(BlockLog.REJECTED, verdicts, null);
@@ -390,6 +398,8 @@ public final class ManifestMachine implements StateMachine {
     Restore restore = Restore.begun(begin.backup(), Math.max(begin.snapshot(), log.snapshot()));
     long origin = restore.origin();
     log.restartAt(origin);
+    // The backup's cluster may have used them.
+    unusedThrough = 0;
     timeline = timeline.from(origin, new ActiveSpec(begin.specNumber(), origin, begin.spec()));
     change(layout.view().withRestore(restore));
     skip(strict, era);
@@ -519,6 +529,7 @@ public final class ManifestMachine implements StateMachine {
             history,
             numbering.equals(BlockLog.Numbering.PLAIN) ? null : numbering,
             unusedThrough == 0 ? null : unusedThrough,
+            new TreeMap<>(requests.cases().guesses()),
             List.copyOf(backedUp));
     return new ManifestCheckpoint(fields, log, requests).capture();
   }
@@ -528,6 +539,10 @@ public final class ManifestMachine implements StateMachine {
     ManifestCheckpoint saved = ManifestCheckpoint.read(checkpoint);
     log = saved.log();
     requests = saved.requests();
+    requests
+        .cases()
+        .guesses()
+        .putAll(Objects.requireNonNullElse(saved.fields().guessedCases(), Map.of()));
     layout = layout.with(saved.fields().view());
     timeline = saved.fields().timeline();
     epoch = saved.fields().epoch();

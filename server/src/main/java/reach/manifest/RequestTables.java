@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import reach.base.Reason;
+import reach.manifest.ChangeRequest.Stage;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
@@ -18,7 +20,9 @@ record RequestTables(
   }
 
   /// A verdict for each request of one block. It changes nothing.
-  List<Verdict> judge(List<ChangeRequest> requests, long nowMillis) {
+  ///
+  /// @param strict see [Envelope#strict]
+  List<Verdict> judge(List<ChangeRequest> requests, long nowMillis, boolean strict) {
     var names =
         requests.stream()
             .map(ChangeRequest::key)
@@ -29,8 +33,21 @@ record RequestTables(
     require(
         requests.size() == 1 || requests.stream().noneMatch(ChangeRequest::needsOwnBlock),
         "a block opens or ends a load beside other requests");
+    List<Stage> stages =
+        requests.stream()
+            .flatMap(
+                request ->
+                    request.effect() instanceof Stage stage ? Stream.of(stage) : Stream.empty())
+            .toList();
+    boolean sumsStages = strict && stages.size() > 1;
     // A block's changes take effect in their order, so each may undo those before it.
-    var soFar = new RequestTables(keys, loads, erasures, fences.copy(), cases.copy());
+    var soFar =
+        new RequestTables(
+            keys,
+            sumsStages ? loads.copyFor(stages) : loads,
+            erasures,
+            fences.copy(),
+            cases.copy());
     var verdicts = new ArrayList<Verdict>();
     for (ChangeRequest request : requests) {
       Verdict verdict = soFar.judgeAlone(request, names.size(), nowMillis);
@@ -38,6 +55,9 @@ record RequestTables(
       if (verdict.equals(Verdict.NEW)) {
         soFar.fences.add(request);
         soFar.cases.add(request);
+        if (sumsStages && request.effect() instanceof Stage stage) {
+          soFar.loads.stage(stage, nowMillis);
+        }
       }
       verdicts.add(verdict);
     }
@@ -79,7 +99,7 @@ record RequestTables(
       case null -> Verdict.NEW;
       case ChangeRequest.Erase _, ChangeRequest.Restored _ -> Verdict.NEW;
       case ChangeRequest.OpenLoad() -> loads.judgeOpening();
-      case ChangeRequest.Stage stage -> loads.judge(stage);
+      case Stage stage -> loads.judge(stage);
       case ChangeRequest.CloseLoad closing -> loads.judge(closing, nowMillis);
     };
   }
@@ -96,7 +116,7 @@ record RequestTables(
       case ChangeRequest.Restored _ -> {}
       case ChangeRequest.Erase() -> erasures.add(snapshot, nowMillis);
       case ChangeRequest.OpenLoad() -> loads.open(snapshot, nowMillis);
-      case ChangeRequest.Stage stage -> loads.stage(stage, nowMillis);
+      case Stage stage -> loads.stage(stage, nowMillis);
       case ChangeRequest.CloseLoad closing -> loads.close(closing, snapshot);
     }
   }

@@ -2,6 +2,7 @@ package reach.solver;
 
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
@@ -29,7 +30,9 @@ public interface Queries {
   SizeQuery.Total total(RoaringBitmap segments, Deadline deadline);
 
   /// How many of a few thousand distinct households have a pair at the newest snapshot.
-  int held(List<Household> households, Deadline deadline);
+  ///
+  /// @param snapshot null for the newest
+  int held(List<Household> households, @Nullable Long snapshot, Deadline deadline);
 
   default PlanAnswer plan(PlanRequest request) {
     return plan(request, deadlineOf(request.when()));

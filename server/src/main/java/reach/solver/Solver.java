@@ -111,8 +111,9 @@ public final class Solver implements Queries, AutoCloseable {
   }
 
   @Override
-  public int held(List<Household> households, Deadline deadline) {
-    return answer(scheduler.searches, When.NOW, deadline, _ -> new HeldQuery(households));
+  public int held(List<Household> households, @Nullable Long snapshot, Deadline deadline) {
+    var when = new When(snapshot, null, When.NOW.timeoutMs());
+    return answer(scheduler.searches, when, deadline, _ -> new HeldQuery(households));
   }
 
   /// A query that pinned nothing starts over if its snapshot expires under it.
@@ -220,6 +221,9 @@ public final class Solver implements Queries, AutoCloseable {
           Reason.FUTURE_SNAPSHOT,
           "snapshot %d does not exist yet; the newest is %d".formatted(needed, head.snapshot()));
     }
+    if (pinned == null && needed != null && needed > 0 && needed <= head.unusedThrough()) {
+      throw new Refusal(Reason.FUTURE_SNAPSHOT, neverHad(needed));
+    }
     if (pinned != null && pinned < head.horizon()) {
       throw new Refusal(
           Reason.SNAPSHOT_EXPIRED,
@@ -235,11 +239,13 @@ public final class Solver implements Queries, AutoCloseable {
   /// client that searches for a change's first snapshot must be told.
   private static void refuseIfUnused(@Nullable Long pinned, ManifestReader.Head head) {
     if (pinned != null && pinned > 0 && pinned <= head.unusedThrough()) {
-      throw new Refusal(
-          Reason.SNAPSHOT_EXPIRED,
-          "this cluster never had snapshot %d; it may be of one that has since been rebuilt"
-              .formatted(pinned));
+      throw new Refusal(Reason.SNAPSHOT_EXPIRED, neverHad(pinned));
     }
+  }
+
+  private static String neverHad(long snapshot) {
+    return "this cluster never had snapshot %d; it may be of one that has since been rebuilt"
+        .formatted(snapshot);
   }
 
   @Override

@@ -45,6 +45,19 @@ class DeletionsTest extends WithGateway {
   }
 
   @Test
+  void aNameThatTheClusterNeverHadIsRefusedOnRequestButNotARepeat() {
+    server.upload("segment,household\ncars/1,h\n");
+    String path = "/v1/deletions?known_only=true";
+    String typos = "{\"segments\": [\"cars/1\", \"crs/1\"], \"prefixes\": [\"cars/\", \"Cars/\"]}";
+    assertThat(json(server.post(path, typos), 409).get("unknown_segments"))
+        .hasToString("[\"crs/1\",\"Cars/\"]");
+    assertThat(server.blocks).hasSize(1);
+
+    server.empty.add(0);
+    json(server.post(path, "{\"segments\": [\"cars/1\"], \"prefixes\": [\"cars/\"]}"), 200);
+  }
+
+  @Test
   void nothingAndEverythingAreRefused() {
     problem(delete("k", "{}"), 400);
     problem(delete("k", "{'segments': []}"), 400);

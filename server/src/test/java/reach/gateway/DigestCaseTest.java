@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.manifest.Command;
+import reach.manifest.Envelope;
+import reach.runtime.Versioned;
 import reach.sketch.Household;
 
 class DigestCaseTest extends WithGateway {
@@ -198,6 +202,101 @@ class DigestCaseTest extends WithGateway {
   void manyDigestsOfOneLengthHideNoneOfAnother() {
     server.storedEarlier.add(Household.of(upper(DEVICE)));
     problem(add(server, "", (DIGEST + "\ns,").repeat(5_000) + DEVICE), 400);
+  }
+
+  @Test
+  void aBatchThatIsMeantAsWrittenIsSavedWhileAGroupIsMissing() {
+    var asked = new AtomicInteger();
+    server.beforeHeld =
+        () -> {
+          asked.incrementAndGet();
+          throw new Refusal(Reason.UNAVAILABLE, "a group is missing");
+        };
+    json(add(server, "?verbatim_ids=true", DIGEST + "\ns," + upper(DIGEST)), 200);
+    assertThat(asked).hasValue(0);
+    json(add(server, "?verbatim_ids=true", upper(DIGEST)), 200);
+    problem(add(server, "", DIGEST), 503);
+    server.beforeHeld = () -> {};
+    json(add(server, "", DIGEST), 200);
+  }
+
+  /// An earlier release has stored many digests in upper case, and a batch guesses lower.
+  private List<String> guessWrong() {
+    json(add(server, "", "h"), 200);
+    List<String> stored = many("A");
+    stored.stream().map(Household::of).forEach(server.storedEarlier::add);
+    json(add(server, "", DIGEST), 200);
+    server.storedLater.add(Household.of(DIGEST));
+    server.machine.restore(server.machine.save());
+    return stored;
+  }
+
+  private static List<String> many(String letter) {
+    return IntStream.range(0, 300).mapToObj(n -> letter.repeat(60) + (1000 + n)).toList();
+  }
+
+  private HttpResponse<String> addAll(String query, List<String> households) {
+    return add(server, query, String.join("\ns,", households));
+  }
+
+  private void expirePins() {
+    for (int tick = 0; tick < 3; tick++) {
+      long now = server.machine.progress().timeMillis();
+      server.machine.apply(
+          Versioned.write(new Envelope(0, new Command.Tick(now, now + 60_000, 1))));
+    }
+    assertThat(server.machine.progress().horizon()).isGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theUsualFeedCorrectsACaseThatWasGuessedFromNewHouseholds(boolean late) {
+    List<String> stored = guessWrong();
+    if (late) {
+      expirePins();
+    }
+    json(add(server, "", DIGEST), 200);
+    problem(addAll("", stored.subList(0, 50)), 400);
+
+    json(addAll("", stored), 200);
+    assertThat(problem(add(server, "", DIGEST), 400)).contains("--upper-case");
+    many("b").stream().map(Household::of).forEach(server.storedEarlier::add);
+    problem(addAll("", many("b")), 400);
+  }
+
+  @Test
+  void aBatchInTheGuessedCaseIsRefusedIfItsHouseholdsAreStoredInTheOther() {
+    guessWrong();
+    assertThat(problem(addAll("", many("a")), 400)).contains("--upper-case");
+    json(add(server, "", upper(DIGEST)), 200);
+  }
+
+  @Test
+  void aGuessThatAnEarlierHouseholdConfirmsIsFinal() {
+    List<String> stored = guessWrong();
+    server.storedEarlier.add(Household.of("c".repeat(64)));
+    json(add(server, "", "c".repeat(64)), 200);
+    problem(addAll("", stored), 400);
+  }
+
+  @Test
+  void digestsThatAreKeptApartCorrectNoGuess() {
+    guessWrong();
+    json(addAll("?verbatim_ids=true", many("B")), 200);
+    many("B").stream().map(Household::of).forEach(server.storedLater::add);
+    problem(addAll("", many("B")), 400);
+  }
+
+  @Test
+  void aGuessStopsNoFeedWhileAGroupIsMissing() {
+    List<String> stored = guessWrong();
+    server.beforeHeld =
+        () -> {
+          throw new Refusal(Reason.UNAVAILABLE, "a group is missing");
+        };
+    json(add(server, "", DIGEST), 200);
+    server.beforeHeld = () -> {};
+    json(addAll("", stored), 200);
   }
 
   @Test

@@ -31,7 +31,7 @@ class MistakesTest extends WithGateway {
 
   @Test
   @ExpectedToFail(
-      value = "a deletion that matches nothing looks like the repeat of one that was made",
+      value = "without known_only, it looks like the deletion before a first load",
       withExceptions = AssertionError.class)
   void aMisspelledDeletionIsRefused() {
     json(server.upload("segment,household\ncars,h\n"), 200);

@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
@@ -102,6 +103,8 @@ final class TestGateway implements AutoCloseable, Queries {
   volatile Runnable beforeAppend = () -> {};
   volatile Runnable beforeTotal = () -> {};
   final List<Household> storedEarlier = new CopyOnWriteArrayList<>();
+  final List<Household> storedLater = new CopyOnWriteArrayList<>();
+  volatile Runnable beforeHeld = () -> {};
   final RoaringBitmap empty = new RoaringBitmap();
 
   private final AtomicLong nonces = new AtomicLong();
@@ -302,8 +305,15 @@ final class TestGateway implements AutoCloseable, Queries {
   }
 
   @Override
-  public int held(List<Household> households, Deadline deadline) {
-    return (int) households.stream().filter(storedEarlier::contains).count();
+  public int held(List<Household> households, @Nullable Long snapshot, Deadline deadline) {
+    beforeHeld.run();
+    return (int)
+        households.stream()
+            .filter(
+                each ->
+                    storedEarlier.contains(each)
+                        || (snapshot == null && storedLater.contains(each)))
+            .count();
   }
 
   @Override

@@ -120,6 +120,28 @@ class RequestsTest {
   }
 
   @Test
+  void batchesThatShareABlockCountTogetherTowardsTheirLoadsLimit() {
+    long load = open();
+    var most = stage(load, RoaringBitmap.bitmapOfRange(0, ChangeLimits.SEGMENTS));
+    var more = stage(load, RoaringBitmap.bitmapOfRange(1, ChangeLimits.SEGMENTS + 1));
+    var late = stage(load + 1, RoaringBitmap.bitmapOf(1));
+
+    assertThat(apply(block(most, most, more, late)).verdicts())
+        .extracting(Verdict::refused)
+        .containsExactly(null, null, Reason.TOO_LARGE, Reason.LOAD_EXPIRED);
+    assertThat(verdict(more)).isEqualTo(Verdict.NEW);
+
+    long older = open();
+    var replayed =
+        block(
+            stage(older, RoaringBitmap.bitmapOfRange(0, ChangeLimits.SEGMENTS)),
+            stage(older, RoaringBitmap.bitmapOfRange(1, ChangeLimits.SEGMENTS + 1)));
+    long before = machine.progress().snapshot();
+    machine.apply(Versioned.write(new Envelope(0, replayed, null, null)));
+    assertThat(machine.progress().snapshot()).isEqualTo(before + 1);
+  }
+
+  @Test
   void onlyALoadThatIsStillIdleExpires() {
     long idle = open();
     long resumed = open();

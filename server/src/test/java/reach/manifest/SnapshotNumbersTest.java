@@ -87,6 +87,7 @@ class SnapshotNumbersTest {
     ManifestMachine machine = founded("first");
     long rolledOut = apply(machine, new Command.ActivateSpec(2, SPEC)).number();
     assertThat(restore(machine, 815)).isGreaterThan(rolledOut);
+    assertThat(apply(machine, new Command.Read()).unusedThrough()).isZero();
   }
 
   @Test

@@ -59,6 +59,8 @@ class HistoryIT extends WithCluster {
     assertThat(launch("plan", "-k", 1, "--snapshot", old).err())
         .containsAnyOf("never had snapshot " + old, "does not exist yet");
     assertThat(launch("plan", "-k", 1, "--snapshot", 1).err()).contains("never had snapshot 1");
+    assertThat(launch("count", "new", "--min-snapshot", 1).err()).contains("never had snapshot 1");
+    launch("count", "new", "--min-snapshot", 0).succeeded();
     for (long empty : List.of(0L, snapshot() - 1, snapshot() - 1_000)) {
       assertThat(launch("plan", "-k", 1, "--snapshot", empty).succeeded()).doesNotContain("new");
     }
