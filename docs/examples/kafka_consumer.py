@@ -1,7 +1,8 @@
-"""Copies a Kafka topic of changes into Reach: kafka_consumer.py CLUSTER_FOLDER BROKERS TOPIC
+"""Copies a Kafka topic of changes into Reach: kafka_consumer.py CLUSTER_FOLDER BROKERS TOPIC [--one-key]
 
 A message is JSON, such as {"segment": "acme/auto/7", "household": "h-1", "op": "add"}. Its key must
-be the household, so that each pair's changes stay in order in one partition.
+be the household, so that each pair's changes stay in order in one partition. --one-key says
+that no digest or UUID is a key in two cases, so that its case can be changed to the cluster's.
 """
 
 import json
@@ -41,8 +42,8 @@ def rows_of(messages):
 class Copier:
     """One member of the consumer group."""
 
-    def __init__(self, reach, consumer):
-        self.reach, self.consumer = reach, consumer
+    def __init__(self, reach, consumer, one_key=False):
+        self.reach, self.consumer, self.one_key = reach, consumer, one_key
         # A mark that was read while this consumer still had its partitions.
         self.mark = reach.mark()
 
@@ -86,6 +87,7 @@ class Copier:
                         return
                     if not cases:
                         raise
+                    self.require_one_order(messages[0].topic(), refusal)
                     case = cases.pop(0)
                     rows = [(segment, case(household), op) for segment, household, op in rows]
                 elif refusal.bad_rows:
@@ -93,6 +95,14 @@ class Copier:
                         skip(rows.pop(bad["line"] - 2), bad["detail"])  # Line 1 is the header.
                 else:
                     raise
+
+    def require_one_order(self, topic, refusal):
+        """Two spellings of a key go to two partitions, so a removal could overtake its add."""
+        if not self.one_key and len(self.consumer.list_topics(topic, timeout=60).topics[topic].partitions) != 1:
+            sys.exit(
+                "stopped: digests or UUIDs need another case, and a household's changes have no order if it is"
+                f" a key in both; if none is, start again with --one-key. Reach said: {refusal}"
+            )
 
     def run(self, topic):
         self.consumer.subscribe([topic], on_assign=self.take_over)
@@ -119,7 +129,7 @@ def cases_of(rows):
 
 
 if __name__ == "__main__":
-    folder, brokers, topic = sys.argv[1:]
+    folder, brokers, topic = (word for word in sys.argv[1:] if word != "--one-key")
     settings = {
         "bootstrap.servers": brokers,
         "group.id": "reach",
@@ -130,7 +140,7 @@ if __name__ == "__main__":
     while True:
         consumer = kafka.Consumer(settings)
         try:
-            Copier(reach, consumer).run(topic)
+            Copier(reach, consumer, "--one-key" in sys.argv).run(topic)
         except kafka.KafkaException as error:
             print(f"starting again from the committed offsets: {error}", file=sys.stderr)
             consumer.close()

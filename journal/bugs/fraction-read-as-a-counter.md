@@ -13,3 +13,4 @@
 **Test.** `AmbiguousNamesTest`.
 
 **Failed try.** An independent test of the fix found that Python leaves a fraction of 0 out, so `10:30:05.500000.csv` went before `10:30:05.csv`. A time with no fraction is compared as if it had `.0`. `T930` is doubted as `T9` is.
+A later test found that this held only for times with a `T` or colons, so `1799317805.5.csv` still went before `1799317805.csv`. Two patterns knew what a time is. Now one does, and a name gets `.0` wherever another goes on with a fraction.

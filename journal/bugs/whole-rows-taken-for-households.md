@@ -13,3 +13,4 @@
 **Test.** `AmbiguousNamesTest`.
 
 **Failed try.** An independent test of the fix found that one empty date, or dates as plain numbers, let every `h1|…` pass. The rule now asks what is before the `|`: a provider is one of a few names, and households are many.
+A later test listed each household twice, and "a few" was half of the rows. It is now at most 20, and half of the distinct values after the `|`. A day such as `20270105` is a date too.

@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.groupingBy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /// Orders a folder's files of changes, where the last row for a pair wins.
@@ -28,9 +30,8 @@ final class FileOrder {
       Pattern.compile(
           "(?!.*(?<!\\d)(19|20)\\d\\d[-_.]?\\d\\d[-_.]?\\d\\d.$).*(\\d{6}|\\d[:_.-]\\d\\d)[.,]");
 
-  /// A time of day with no fraction, as Python writes one whose fraction is 0.
-  private static final Pattern WHOLE_SECOND =
-      Pattern.compile("(\\dT\\d\\d[_-]?\\d\\d[_-]?\\d\\d|\\d\\d:\\d\\d:\\d\\d)(?![.,]?\\d)");
+  private static final Pattern POINT = Pattern.compile("\\d[.,](?=\\d)");
+  private static final Pattern WHOLE_NUMBER = Pattern.compile("\\d(?![.,]?\\d)");
 
   private static final Pattern COUNTER = Pattern.compile("\\D*(0|[1-9]\\d{0,4})\\P{Alnum}?");
   private static final int SORTED_DIGITS = 20;
@@ -41,12 +42,32 @@ final class FileOrder {
 
   static List<Path> of(List<Path> files) {
     List<Path> ordered = new ArrayList<>();
-    addInOrder(files.stream().map(FileOrder::named).toList(), 0, ordered);
+    Map<String, String> zeros = zeroFractions(files);
+    addInOrder(files.stream().map(file -> named(file, zeros)).toList(), 0, ordered);
     return ordered;
   }
 
-  private static Named named(Path file) {
-    String path = WHOLE_SECOND.matcher(file.toString()).replaceAll("$0.0");
+  /// For each path that goes on with a fraction of a second, what a whole second lacks there.
+  /// Python, for one, leaves a fraction of 0 out.
+  private static Map<String, String> zeroFractions(List<Path> files) {
+    Map<String, String> zeros = new HashMap<>();
+    for (Path file : files) {
+      String path = file.toString();
+      for (Matcher point = POINT.matcher(path); point.find(); ) {
+        if (BEFORE_FRACTION.matcher(path.substring(0, point.end())).matches()) {
+          zeros.put(path.substring(0, point.end() - 1), path.charAt(point.end() - 1) + "0");
+        }
+      }
+    }
+    return zeros;
+  }
+
+  private static Named named(Path file, Map<String, String> zeros) {
+    String written = file.toString();
+    String path =
+        WHOLE_NUMBER
+            .matcher(written)
+            .replaceAll(last -> "$0" + zeros.getOrDefault(written.substring(0, last.end()), ""));
     return new Named(file, WORD.matcher(path).results().map(MatchResult::group).toList());
   }
 

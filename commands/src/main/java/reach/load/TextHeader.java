@@ -37,6 +37,9 @@ record TextHeader(
   private static final Pattern DATE_OR_PHRASE =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\d.*|\\d\\d?[/.]\\d\\d?[/.]\\d+|.*\\s.*");
 
+  private static final Pattern DAY = Pattern.compile("20\\d\\d(0[1-9]|1[0-2])[0-3]\\d");
+  private static final int MOST_PROVIDERS = 20;
+
   /// How many bytes the whole lines at the start of a slow pipe take, or 0 if they are too few to
   /// find the header. Only the next line can tell whether a lone word is a header or a household,
   /// and a header may still follow what looks like a title.
@@ -162,9 +165,11 @@ record TextHeader(
     /// In `auth0|17`, one of a few names comes first, and no date follows.
     private static boolean mayBeProvidersIds(List<CsvRecord> split) {
       long names = RowLikeness.cells(0, split).stream().distinct().count();
+      List<String> ids = RowLikeness.cells(1, split);
       long dates =
-          RowLikeness.cells(1, split).stream().filter(DATE_OR_PHRASE.asMatchPredicate()).count();
-      return names <= Math.max(2, split.size() / 2) && dates * 2 <= split.size();
+          ids.stream().filter(DATE_OR_PHRASE.asMatchPredicate().or(DAY.asMatchPredicate())).count();
+      return names <= Math.clamp(ids.stream().distinct().count() / 2, 2, MOST_PROVIDERS)
+          && dates * 2 <= split.size();
     }
 
     private static boolean hasOneCell(CsvRecord row) {

@@ -93,6 +93,8 @@ class AmbiguousNamesTest {
         "# exported 2027-01-07\nh1|2027-01-07\nh2|2027-01-07\n",
         "# exported 2027-01-07\nh1\nh2\n",
         "v2\nh1|a1\nh2|a2\n",
+        "household\nh1|20270105\nh1|20270106\nh2|20270105\nh2|20270106\n",
+        "household\nh1|web\nh1|app\nh2|web\nh2|app\nh3|web\nh3|app\n",
         "household\nh1;7\nh2;8\n",
         "household\nh1|2027-01-07\nh2|\nh3|2027-01-07\n",
         "household\nh1|1799353538\nh2|1799353538\nh3|1799353539\n",
@@ -101,6 +103,15 @@ class AmbiguousNamesTest {
   void aRowOrATitleIsNotTakenForAHousehold(String text) {
     assertThat(Loaded.text(text, "--segment=a").refusal())
         .containsAnyOf("--columns", "--delimiter");
+  }
+
+  @Test
+  void manyNamesBeforeABarAreNoProviders() {
+    var text = new StringBuilder("household\n");
+    for (int row = 0; row < 300; row++) {
+      text.append("h").append(row / 3).append('|').append(1799353538 + row).append('\n');
+    }
+    assertThat(Loaded.text(text.toString(), "--segment=a").refusal()).contains("--delimiter");
   }
 
   @ParameterizedTest
@@ -133,6 +144,12 @@ class AmbiguousNamesTest {
     "2027.01.07.9.csv,2027.01.07.10.csv",
     "2027-01-07T10:30:05.csv,2027-01-07T10:30:05.500000.csv",
     "20270107T103005Z.csv,20270107T103005.500Z.csv",
+    "2027-01-07_10-30-05.csv,2027-01-07_10-30-05.5.csv",
+    "2027-01-07 10.30.05.csv,2027-01-07 10.30.05.5.csv",
+    "20270107103005.csv,20270107103005.5.csv",
+    "2027-01-07/103005_a.csv,2027-01-07/103005.5_a.csv",
+    "1799317805.csv,'1799317805,5.csv'",
+    "1799317805.csv,1799317805.5.csv",
     "v1.9.csv,v1.10.csv",
     "c-1799353538.250.csv,c-1799353538.500.csv"
   })

@@ -197,6 +197,26 @@ class LateRequestsIT extends WithCluster {
     assertThat(count("emails")).isEqualTo(4);
   }
 
+  @Test
+  void theConsumerJoinsNoSpellingsWhoseChangesHaveNoOrder() throws Exception {
+    String device = "123E4567-E89B-12D3-A456-42661417400";
+    Files.createFile(temp.resolve("partitions"));
+    // The removal was produced last, and its partition is read first.
+    publish(
+        Stream.of(
+            message("devices", device.toLowerCase(Locale.ROOT) + 1, "remove"),
+            message("devices", device + 1, "add"),
+            message("devices", device + 2, "add")));
+    Process first = consumer(gateway);
+    await().atMost(WAIT).until(() -> !first.isAlive());
+    assertThat(temp.resolve("sender-0.log")).content().contains("--one-key");
+    assertThat(temp.resolve("offset")).hasContent("0");
+
+    consumer(gateway, "--one-key");
+    awaitOffset(3);
+    assertThat(count("devices")).isEqualTo(2);
+  }
+
   private static String message(String segment, String household, String op) {
     return Json.MAPPER.writeValueAsString(
         Map.of("segment", segment, "household", household, "op", op));
@@ -211,7 +231,7 @@ class LateRequestsIT extends WithCluster {
   }
 
   /// Starts one, in a group that has committed nothing yet.
-  private Process consumer(URI url) throws Exception {
+  private Process consumer(URI url, String... options) throws Exception {
     assumeTrue(Outcome.ofProcess(temp, "sh", "-c", "command -v python3").exit() == 0);
     Files.writeString(temp.resolve("offset"), "0");
     Path folder = Files.createTempDirectory(temp, "consumer");
@@ -221,6 +241,7 @@ class LateRequestsIT extends WithCluster {
     var python =
         new ProcessBuilder(
             "python3", "-B", program.toString(), folder.toString(), temp.toString(), "changes");
+    python.command().addAll(List.of(options));
     python
         .environment()
         .put("PYTHONPATH", Path.of(getClass().getResource("kafka").toURI()).toString());

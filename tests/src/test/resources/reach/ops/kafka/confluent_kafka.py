@@ -5,6 +5,7 @@ import collections
 import os
 import pathlib
 import time
+import types
 
 TopicPartition = collections.namedtuple("TopicPartition", "topic partition offset")
 
@@ -39,6 +40,11 @@ class Consumer:
         if (self.folder / "owner").read_text() != str(os.getpid()):
             raise KafkaException("this consumer is no member of the group")
         (self.folder / "offset").write_text(str(offsets[0].offset if offsets else self.position))
+
+    def list_topics(self, topic, timeout):
+        """Only here does the topic have more partitions than one, if there is a file `partitions`."""
+        count = 2 if (self.folder / "partitions").exists() else 1
+        return types.SimpleNamespace(topics={topic: types.SimpleNamespace(partitions=range(count))})
 
     def close(self):
         raise SystemExit
