@@ -60,7 +60,7 @@ export function toLink({ k, lists, snapshot, cluster, exact }) {
 
 /** Null if the link is damaged. */
 export function fromLink(fields) {
-  const isWhole = (name) => /^\d{1,15}$/.test(fields.get(name) ?? "");
+  const isWhole = (name) => /^\d+$/.test(fields.get(name) ?? "") && Number.isSafeInteger(Number(fields.get(name)));
   if (fields.get("v") !== "1" || !isWhole("k") || (fields.has("snapshot") && !isWhole("snapshot"))) return null;
   const entries = (name, isPrefix) => fields.getAll(name).map((text) => ({ text, isPrefix }));
   return {

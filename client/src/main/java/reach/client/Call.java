@@ -28,6 +28,7 @@ record Call(
   static final String JSON = "application/json";
   static final String CSV = "text/csv";
 
+  private static final int LARGE_BYTES = 256 << 10;
   private static final Pattern CHANGE_ID = Pattern.compile("^(/v1/(loads|erasures))/[^/]+");
 
   Call(String method, String path, String contentType, byte[] body, Duration timeout) {
@@ -60,10 +61,17 @@ record Call(
     return withKey(UUID.randomUUID().toString());
   }
 
-  /// The path without its query or a change's ID: calls to one endpoint take about equally long.
+  /// The path without its query or a change's ID, and a large body's size to within a factor of
+  /// four: calls to one endpoint take about equally long.
   String endpoint() {
     int query = path.indexOf('?');
-    return CHANGE_ID.matcher(query < 0 ? path : path.substring(0, query)).replaceFirst("$1");
+    String bare = CHANGE_ID.matcher(query < 0 ? path : path.substring(0, query)).replaceFirst("$1");
+    return isLarge() ? bare + " " + Integer.numberOfLeadingZeros(body.length()) / 2 : bare;
+  }
+
+  /// Whether a slow link may take longer over its body than a gateway over its answer.
+  boolean isLarge() {
+    return body.length() >= LARGE_BYTES;
   }
 
   static HttpRequest.Builder at(URI gateway, String path) {

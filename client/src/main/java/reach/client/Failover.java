@@ -200,6 +200,10 @@ final class Failover {
     /// Whether its wait tells how long others at its endpoint will take.
     private boolean isTypical = true;
 
+    /// Whether it is large, and no call like it has shown how fast the link is. Until then a copy
+    /// might only slow it, so one is sent only if the last gateway has stopped.
+    private boolean mayBeOnSlowLink;
+
     private @Nullable Kept kept;
 
     Race(Call call, boolean repeatable, Deadline deadline) {
@@ -218,6 +222,10 @@ final class Failover {
         while (!deadline.passed()) {
           if (closed) {
             throw new Refusal(Reason.UNAVAILABLE, "the client is closed");
+          }
+          if (mayBeOnSlowLink && gateways.knowsUsualWait(call.endpoint())) {
+            mayBeOnSlowLink = false;
+            askAnother = askAnother.atMost(gateways.patience(call.endpoint()));
           }
           if (running.isEmpty() || (repeatable && (askAnother.passed() || isStalled()))) {
             startNext();
@@ -246,14 +254,14 @@ final class Failover {
     }
 
     private boolean isStalled() {
-      if (running.size() != 1) {
+      if (running.size() != 1 && !mayBeOnSlowLink) {
         return false;
       }
-      Attempt only = running.get(0);
-      long waitedNanos = deadline.clock().nanos() - only.startNanos();
-      return gateways.hasStalled(only.gateway(), call.endpoint())
+      Attempt last = running.get(running.size() - 1);
+      long waitedNanos = deadline.clock().nanos() - last.startNanos();
+      return gateways.hasStalled(last.gateway(), call.endpoint())
           || (waitedNanos > Gateways.LEAST_PATIENCE.toNanos()
-              && pulses.hasStopped(only.gateway(), gateways.all(), http));
+              && pulses.hasStopped(last.gateway(), gateways.all(), http));
     }
 
     /// Whether no gateway was left to ask for long.
@@ -292,8 +300,10 @@ final class Failover {
       var attempt = new Attempt(gateway, response, start, fresh);
       running.add(attempt);
       var unused = response.whenComplete((answer, failure) -> finished.add(attempt));
-      askAnother = Deadline.after(gateways.patience(call.endpoint()).multipliedBy(running.size()));
       Duration quiet = reconnectAfter(call);
+      mayBeOnSlowLink = call.isLarge() && !gateways.knowsUsualWait(call.endpoint());
+      Duration patience = mayBeOnSlowLink ? quiet : gateways.patience(call.endpoint());
+      askAnother = Deadline.after(patience.multipliedBy(running.size()));
       reconnect = Deadline.after(quiet.multipliedBy(1L << Math.min(freshClients.size(), 10)));
     }
 

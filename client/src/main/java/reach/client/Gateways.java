@@ -116,6 +116,10 @@ final class Gateways {
         endpoint, wait, (usual, last) -> usual.plus(last.minus(usual).dividedBy(WAITS_AVERAGED)));
   }
 
+  synchronized boolean knowsUsualWait(String endpoint) {
+    return usualWaits.containsKey(endpoint);
+  }
+
   /// How long to wait for one gateway before asking another as well.
   synchronized Duration patience(String endpoint) {
     Duration usual = usualWaits.getOrDefault(endpoint, Duration.ZERO);

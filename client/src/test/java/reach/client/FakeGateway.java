@@ -41,6 +41,7 @@ public final class FakeGateway implements AutoCloseable {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
   private final AtomicLong marks = new AtomicLong();
+  private final AtomicLong pulses = new AtomicLong();
   private volatile boolean paused;
 
   public FakeGateway(Function<Request, Reply> behaviour) {
@@ -69,6 +70,11 @@ public final class FakeGateway implements AutoCloseable {
     paused = true;
   }
 
+  /// How often it was asked for `/healthz`.
+  public long pulses() {
+    return pulses.get();
+  }
+
   public URI url() {
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
   }
@@ -92,6 +98,7 @@ public final class FakeGateway implements AutoCloseable {
       if (request.uri().equals("/v1/fence") && !paused) {
         reply = new Reply(200, "{\"mark\": %d}".formatted(marks.incrementAndGet()));
       } else if (request.uri().equals("/healthz")) {
+        pulses.incrementAndGet();
         reply = paused ? Reply.SILENCE : new Reply(200, "{}");
       } else {
         requests.add(request);

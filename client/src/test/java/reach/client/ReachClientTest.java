@@ -265,6 +265,48 @@ class ReachClientTest {
         .isEqualTo(SNAPSHOT.body());
   }
 
+  /// The gateway stands for a slow link, and answers once it has been asked for its pulse twice.
+  @Test
+  void aFirstLargeUploadIsNotCopiedWhileItsGatewayLives() {
+    List<FakeGateway> both = new ArrayList<>();
+    Function<Request, Reply> slow =
+        _ -> {
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .until(
+                  () ->
+                      both.stream().anyMatch(each -> each.pulses() > 1)
+                          || both.stream().noneMatch(each -> each.requests().isEmpty()));
+          return SNAPSHOT;
+        };
+    both.addAll(List.of(gateway(slow), gateway(slow)));
+    var gateways = new Gateways(both.stream().map(FakeGateway::url).toList());
+    gateways.answered(both.getFirst().url(), "/v1/batches", Duration.ofMillis(1));
+
+    uploadLarge(gateways);
+    assertThat(both.stream().mapToInt(each -> each.requests().size()).sum()).isOne();
+  }
+
+  @Test
+  void aFirstLargeUploadGoesAroundTwoPausedGateways() {
+    var asked = new AtomicInteger();
+    Function<Request, Reply> third = _ -> asked.incrementAndGet() < 3 ? Reply.SILENCE : SNAPSHOT;
+    List<FakeGateway> all = List.of(gateway(third), gateway(third), gateway(third));
+    var gateways = new Gateways(all.stream().map(FakeGateway::url).toList());
+    URI last = gateways.all().getLast();
+    all.stream().filter(each -> !each.url().equals(last)).forEach(FakeGateway::pause);
+
+    uploadLarge(gateways);
+    assertThat(all).allMatch(each -> each.requests().size() == 1);
+  }
+
+  private void uploadLarge(Gateways gateways) {
+    var failover = new Failover(HttpClient::newHttpClient, gateways, "token");
+    opened.add(failover::close);
+    failover.repeatable(
+        new Call("POST", "/v1/batches", Call.CSV, new byte[1 << 20], Duration.ofMinutes(1)));
+  }
+
   @Test
   void retryWaitsForRetryAfter() {
     var calls = new AtomicInteger();

@@ -202,6 +202,12 @@ class PageIT {
   }
 
   @Test
+  void linkMayNameTheLargestSnapshot() {
+    browser.open(page + "#k=1&snapshot=" + ((1L << 53) - 1) + "&pool_prefix=cars/&v=1");
+    browser.awaitText("#problem", "snapshot does not exist");
+  }
+
+  @Test
   void unknownSegmentIsMarkedAndCanBeRemoved() {
     browser.find("#any_of").sendKeys("geo/mars");
     run(1);
