@@ -45,6 +45,7 @@ Chance raises that gain, so both dropped the segment that truly leads. Both now 
 **Still open.** The counts have an allowance, and stop after 24 turns, or after three that change nothing. States and bands after 12 tied first picks so got 86% in 2 of 24 seeds.
 Small ties whose better sides go on off the list give no sign. No fix can do without a bound: exact greedy depends on every pair of every racer,
 and 30 s do not suffice to read them all at each step. A screen that goes by rows also shows an unlisted racer at a small step only about half the time.
+[Following exact greedy](score-bands-lead-greedy-on.md) has since mended the first two, where the target is within its bound.
 
 **Cost.** In one process, on 12M wide pairs with 24M live ones, 4 of 100 plans count ties. The mean plan scans 2% more, makes 4.6 rounds and not 4.4, and takes
 about a fifth more CPU, mostly for the bound. These are the means of 100 standard plans on 20M pairs with 2M live ones, before and after. The machine was
@@ -58,4 +59,4 @@ busy, and the CPU differed by under a fifth either way.
 | sparse | 1.40M, 1.41M | 3.94, 3.94 |
 | small | 0.86M, 0.87M | 3.53, 3.53 |
 
-**Tests.** `NearTieTest`, in which three cases of what is still open are expected to fail, and `ScaledBoundsTest.catalogOfNearTies`.
+**Tests.** `NearTieTest`, in which one case of what is still open is expected to fail, and `ScaledBoundsTest.catalogOfNearTies`.

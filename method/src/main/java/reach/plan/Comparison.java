@@ -57,15 +57,26 @@ final class Comparison implements Sample.Reader {
 
   /// A guess at what comparing these segments costs, in pairs.
   static double cost(Sample sample, int[] segments) {
+    return cost(sample, segments, 1);
+  }
+
+  /// The same on a sample that is some times as large.
+  static double cost(Sample sample, int[] segments, double times) {
     // A sum of whole numbers does not depend on their order.
     return COLUMN_COST * segments.length
-        + (double) Arrays.stream(segments).mapToLong(s -> Math.round(sample.guessLength(s))).sum();
+        + times
+            * (double)
+                Arrays.stream(segments).mapToLong(s -> Math.round(sample.guessLength(s))).sum();
   }
 
   static Result of(Context context, Plan plan, Steps steps, int[] segments) {
     boolean dear = cost(plan.sample(), segments) > 2.0 * context.budgets.pageWeight();
-    Comparison comparison =
-        new Comparison(context, plan.sample(), steps, dear ? 0 : NEAR_DEVIATIONS);
+    return of(context, plan, steps, segments, dear ? 0 : NEAR_DEVIATIONS);
+  }
+
+  /// @param nearDeviations how far short of a bar a segment may be and still be near
+  static Result of(Context context, Plan plan, Steps steps, int[] segments, double nearDeviations) {
+    Comparison comparison = new Comparison(context, plan.sample(), steps, nearDeviations);
     int[] ascending = segments.clone();
     Arrays.sort(ascending);
     plan.sample().read(comparison.worthReading(plan, ascending), comparison);

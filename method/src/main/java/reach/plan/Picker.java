@@ -217,6 +217,17 @@ final class Picker {
     return Optional.empty();
   }
 
+  /// Picks again among a plan's listed segments, on all of the target and with only the included
+  /// ones fixed.
+  Plan onWholeTarget(Plan plan) {
+    Sample last = plan.sample();
+    Sample whole =
+        last.threshold.isWhole() && last.fixed.length == problem.include().length
+            ? last
+            : sampleAfter(plan, Threshold.WHOLE, problem.include());
+    return pick(whole, plan.picks(), plan.list().segments());
+  }
+
   /// Picks again on a larger sample, among the listed segments that chance may have held back.
   Plan deepen(Plan plan, double factor) {
     int[] contenders = contenders(plan, 1.5, width);

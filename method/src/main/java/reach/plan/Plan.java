@@ -1,7 +1,9 @@
 package reach.plan;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import reach.sketch.Greedy;
@@ -64,6 +66,29 @@ record Plan(Shortlist list, int slots, List<Greedy.Pick> steps) {
 
   boolean hasSpareSlots() {
     return steps.size() < slots;
+  }
+
+  /// What the pick in the last slot adds, and 0 if that is spare.
+  double lastGain() {
+    return gain(slots - 1);
+  }
+
+  /// The fixed segments and those on the list.
+  IntOpenHashSet listed() {
+    return new IntOpenHashSet(SegmentLists.join(sample().fixed, list.segments()));
+  }
+
+  /// A pool's other segments that are larger than a size, unless some of them were not noted.
+  Optional<int[]> unlistedOver(Candidates pool, double size) {
+    IntOpenHashSet listed = listed();
+    return pool.largerThan(size)
+        .map(large -> Arrays.stream(large).filter(s -> !listed.contains(s)).toArray());
+  }
+
+  /// For a plan on the whole target, whose gains need no count.
+  Outcome exactOutcome() {
+    int households = (int) Math.min(Integer.MAX_VALUE, sample().households());
+    return new Outcome(picks(), Counts.exact(covers()), households, (int) list.pairs());
   }
 
   /// The gain that a segment must exceed to be a rival at each step.

@@ -14,8 +14,8 @@ import reach.sketch.Arc;
 /// The screen bounds what was lost by leaving segments off the shortlist. The count shows the
 /// *overfit*, the share by which the picking sample overstates the picks' reach. A segment that
 /// chance made look better than the best one adds that much overfit, so this bounds what the steps
-/// themselves lost. [Calibration], [Detours], [Picker#polish] and [Ties] guard against what a wrong
-/// step costs later.
+/// themselves lost. [Calibration], [Detours], [Picker#polish], [ExactPath] and [Ties] guard against
+/// what a wrong step costs later.
 final class Planner {
   /// The pilot, which sets the threshold, has this share of the picking sample.
   private static final double PILOT_SHARE = 1 / 16.0;
@@ -64,6 +64,9 @@ final class Planner {
 
   /// Whether a check has called for a sample that is larger than the aim.
   private boolean grown;
+
+  /// Whether a screen has bettered a plan by more than its tolerance, or seen large leads.
+  private boolean rivalled;
 
   /// Unlisted segments that screens saw nearly tie at a large step, the latest first.
   private int[] racers = new int[0];
@@ -270,6 +273,7 @@ final class Planner {
     Optional<Ranking> scouted = rough ? screen.scout(before) : Optional.empty();
     if (scouted.isPresent()) {
       Plan next = picker.admit(before, scouted.get());
+      rivalled |= next.improvementOn(before) > next.tolerance();
       if (next.improvementOn(before) > FAR_FROM_SETTLED) {
         return new Screened(next, 1);
       }
@@ -319,6 +323,7 @@ final class Planner {
         }
       }
     }
+    rivalled |= gained > plan.tolerance() || result.excess() > Stakes.TOLERATED * found.chance();
     rough = gained > FAR_FROM_SETTLED;
     if (rough) {
       return new Screened(plan, 1);
@@ -406,9 +411,16 @@ final class Planner {
     }
     long reach = outcome.counts().reach();
     double most = Math.min(mostReach(), plan.sample().householdsAtMost() / plan.sample().rate());
-    return ties.settle(plan, reach, most, this::filled)
-        .filter(path -> path.counts().reach() > outcome.counts().high())
-        .orElse(outcome);
+    ExactPath exact = new ExactPath(context, picker);
+    if (ExactPath.mayMatter(plan, most, rivalled || ties.showSigns())) {
+      Ties.withinBounds(() -> exact.follow(plan));
+    }
+    Outcome best = better(outcome, exact.best());
+    return exact.isFound() ? best : better(best, ties.settle(plan, reach, most, this::filled));
+  }
+
+  private static Outcome better(Outcome outcome, Optional<Outcome> other) {
+    return other.filter(path -> path.counts().reach() > outcome.counts().high()).orElse(outcome);
   }
 
   /// A path with the plan for any slots that it left spare.

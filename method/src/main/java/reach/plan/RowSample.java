@@ -26,7 +26,7 @@ final class RowSample {
   private static final double DEVIATIONS = 2.5;
 
   /// What a row costs besides its pairs, in pairs.
-  private static final double ROW_COST = 80;
+  static final double ROW_COST = 80;
 
   /// @param arc the hashes that are kept
   /// @param weight the sampled households that one kept household stands for

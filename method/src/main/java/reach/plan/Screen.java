@@ -2,7 +2,6 @@ package reach.plan;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
@@ -129,13 +128,7 @@ final class Screen {
   }
 
   private Optional<int[]> largeEnough(RowSample rows) {
-    IntOpenHashSet listed = listed(rows.plan);
-    return pool.largerThan(rows.last().leastSize())
-        .map(large -> Arrays.stream(large).filter(s -> !listed.contains(s)).toArray());
-  }
-
-  private static IntOpenHashSet listed(Plan plan) {
-    return new IntOpenHashSet(SegmentLists.join(plan.sample().fixed, plan.list().segments()));
+    return rows.plan.unlistedOver(pool, rows.last().leastSize());
   }
 
   /// Counts the rows, raising the cap until what it hides cannot matter.
@@ -155,7 +148,7 @@ final class Screen {
 
   private RowCounter count(RowSample rows, Steps steps) {
     Plan plan = rows.plan;
-    IntOpenHashSet listed = listed(plan);
+    IntOpenHashSet listed = plan.listed();
     IntPredicate outside = segment -> pool.contains(segment) && !listed.contains(segment);
     RowCounter counter = new RowCounter(context, rows, steps, outside);
     Optional<Segments> large =

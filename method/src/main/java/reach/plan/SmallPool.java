@@ -21,7 +21,8 @@ final class SmallPool {
     if (!pool.isHuge() && fits(context, pairs)) {
       int[] all = SegmentLists.join(pool.largest(), pool.largerThan(0).orElseThrow());
       return Optional.of(
-          baseline.betterThanExact(outcome(greedy(context, wholeSample(context), all, baseline))));
+          baseline.betterThanExact(
+              greedy(context, wholeSample(context), all, baseline).exactOutcome()));
     }
     Optional<Outcome> outcome =
         pool.isHuge() ? fromTheLargest(context, baseline) : WholeTarget.ofSmallPool(context);
@@ -54,7 +55,7 @@ final class SmallPool {
                         : step.households().length > pool.sizeOf(last))
             .count();
     if (certain == problem.slots()) {
-      return Optional.of(outcome(plan));
+      return Optional.of(plan.exactOutcome());
     }
     int[] picks = SegmentLists.first(plan.picks(), problem.include().length + (int) certain);
     sample.clear();
@@ -77,11 +78,5 @@ final class SmallPool {
     Shortlist list = Shortlist.read(sample, segments, Long.MAX_VALUE);
     baseline.observe(list);
     return new Plan(list, problem.slots(), list.greedy(problem.slots(), problem.byName()));
-  }
-
-  private static Outcome outcome(Plan plan) {
-    int households = (int) Math.min(Integer.MAX_VALUE, plan.sample().households());
-    return new Outcome(
-        plan.picks(), Counts.exact(plan.covers()), households, (int) plan.list().pairs());
   }
 }

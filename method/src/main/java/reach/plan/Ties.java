@@ -87,6 +87,10 @@ final class Ties {
     inDoubt |= lastInDoubt;
   }
 
+  boolean showSigns() {
+    return inDoubt || beaten;
+  }
+
   /// Exact greedy's path with its exact counts, if the ties could matter and can be settled.
   ///
   /// @param reach the plan's
@@ -96,7 +100,7 @@ final class Ties {
     double tolerated = Stakes.TOLERATED * (double) reach;
     if (plan.sample().threshold.equals(safeAt)
         || most - (double) reach <= tolerated
-        || !(inDoubt || beaten)) {
+        || !showSigns()) {
       return Optional.empty();
     }
     List<Outcome> paths = new ArrayList<>();
@@ -109,7 +113,7 @@ final class Ties {
   }
 
   /// A plan that has passed its checks is not refused because further work outgrew a bound.
-  private static void withinBounds(Runnable work) {
+  static void withinBounds(Runnable work) {
     try {
       work.run();
     } catch (Refusal refusal) {

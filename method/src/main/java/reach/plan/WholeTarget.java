@@ -100,6 +100,11 @@ final class WholeTarget {
     return households <= FEW_HOUSEHOLDS ? Math.max(usual, maxPairs(context) * 0.7) : usual;
   }
 
+  /// Whether this many rows should be few enough to hold.
+  static boolean mayFit(Context context, double households) {
+    return households * context.problem.meanDegree() <= maxPairs(context) * 0.7;
+  }
+
   static int maxPairs(Context context) {
     return context.budgets.heldPairs() / 8 * 3;
   }

@@ -108,6 +108,29 @@ class DeterminismTest {
     compareShardings(pairs, new Random(3));
   }
 
+  /// The target lies in the bands far more than their sizes suggest, so the list that should hold
+  /// them all is cut.
+  @Test
+  void norDoTheyOnExactGreedysPath() throws IOException {
+    Random random = new Random(4);
+    segments = 3_001;
+    List<Pair> pairs = new ArrayList<>();
+    for (int i = 0; i < 40_000; i++) {
+      Household household = Household.of("h" + i);
+      pairs.add(new Pair(household, i < 8_000 ? "s/0" : "s/1"));
+      for (int model = 0; i < 8_000 && model < 50; model++) {
+        pairs.add(new Pair(household, "s/" + (2 + 50 * model + random.nextInt(50))));
+      }
+    }
+    allBudgets =
+        Stream.of(400_000, 1_200_000)
+            .map(
+                held -> new Budgets(20_000, 133, 64, 15_000, held, 1_800_000, 60_000, 1_500, 5_000))
+            .toList();
+    questions = List.of(plan(30).excluding("s/0", "s/1").allOf("s/0"));
+    compareShardings(pairs, random);
+  }
+
   private void compareShardings(List<Pair> pairs, Random random) throws IOException {
     List<Object> first = answers(pairs, new Sharding(1, 1), 1, random);
     pairs.addAll(List.copyOf(pairs.subList(0, 50_000)));

@@ -122,9 +122,6 @@ class NearTieTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing on the shortlist shows that such ties matter, so they are not counted",
-      withExceptions = AssertionError.class)
   void norDoSmallTiesWhoseBetterSidesGoOnOffTheList() throws IOException {
     int[] bought = data.fresh(1_810);
     data.add("bought", bought);
@@ -135,9 +132,6 @@ class NearTieTest {
 
   /// Each turn settles one of the first picks, which does not move the reach.
   @Test
-  @ExpectedToFail(
-      value = "counting ends after three turns that change nothing",
-      withExceptions = AssertionError.class)
   void raceAfterManyTiedPicksMaySetThePlansCourse() throws IOException {
     int[] all = addStatesAndBands(9_980);
     Random random = new Random(2);

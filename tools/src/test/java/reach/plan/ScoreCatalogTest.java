@@ -1,0 +1,90 @@
+package reach.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reach.plan.Ask.ids;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import reach.api.PlanAnswer;
+import reach.api.PlanRequest;
+import reach.sketch.SketchSpec;
+import reach.study.Lab;
+
+/// Exact greedy settles on one model's bands, at a step that a few households decide.
+class ScoreCatalogTest {
+  @TempDir Path dir;
+
+  /// Plans for the last two catalogs are chosen on a part of the target.
+  @ParameterizedTest
+  @CsvSource({
+    "25, 83086, 27, 100, 0.5, false, 8",
+    "5, 55906, 46, 100, 0.3, false, 8",
+    "18, 33410, 48, 200, 0.7, false, 13",
+    "220, 104119, 33, 100, 0.3, false, 4",
+    "1000, 127902, 36, 100, 0.3, true, 12"
+  })
+  void plansKeepUpWithGreedy(
+      long seed,
+      int households,
+      int models,
+      int bands,
+      double correlation,
+      boolean crossed,
+      int questions)
+      throws IOException {
+    ScoreCatalog catalog = new ScoreCatalog(seed, households, models, bands, correlation, crossed);
+    try (Lab lab = new Lab(catalog.data.source(), dir)) {
+      for (int question = 0; question < questions; question++) {
+        PlanRequest request = catalog.ask().request();
+        Lab.Score score = lab.score(request, Ask.seeded(question));
+        assertThat(score.quality()).as("quality of %s", request).isGreaterThan(0.98);
+        assertThat(score.error()).as("error of %s", request).isBetween(-0.02, 0.02);
+      }
+    }
+  }
+
+  @Test
+  void soDoTheyIfNoShortlistHoldsThePool() throws IOException {
+    checkPlans(500_000, 200_000, 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "sizes rule out none of a huge pool, and the target's rows are too many to hold",
+      withExceptions = AssertionError.class)
+  void soDoTheyIfThePoolIsHugeToo() throws IOException {
+    checkPlans(1_200_000, 2_000, 0.95);
+  }
+
+  /// The pool has 2,700 segments, and 560,000 pairs in the target.
+  private void checkPlans(int heldPairs, int hugePool, double quality) throws IOException {
+    Budgets usual = Budgets.of(SketchSpec.DEFAULT);
+    Budgets budgets =
+        new Budgets(
+            usual.leastCovered(),
+            usual.coveredPerPick(),
+            usual.leastCap(),
+            usual.cheapPairs(),
+            heldPairs,
+            usual.maxCovered(),
+            usual.pageWeight(),
+            hugePool / 2,
+            hugePool);
+    try (Lab lab = new Lab(new ScoreCatalog(25, 83_086, 27, 100, 0.5, false).data.source(), dir)) {
+      for (int k = 58; k < 90; k += 10) {
+        Ask ask = Ask.plan(k).from("m/").allOf("any/25");
+        PlanAnswer answer = lab.plan(ask.request(), Ask.seeded(3), budgets);
+        assertThat(lab.score(ask.request(), answer).quality())
+            .as("quality of %d picks", k)
+            .isGreaterThanOrEqualTo(quality);
+        assertThat(ids(lab.plan(ask.exact().compared().request(), Ask.seeded(3), budgets)))
+            .isEqualTo(ids(answer));
+      }
+    }
+  }
+}
