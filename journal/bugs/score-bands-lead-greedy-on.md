@@ -1,7 +1,7 @@
 # Plans on percentiles of scores got 80% to 93% of greedy
 
 **Found by** an independent test of plans, on a random sweep of ordinary catalogs: 41 to 55 scoring models, each cut into about 100 bands, with a target and
-the default settings. Its four cases got 91.5%, 92.3%, 81.1% and 86.7%. Sweeps in one process then put 18 of 880 plans on plain percentiles under 95%, and 16 of 280 on bands
+the default settings. Its four cases got 91.5%, 92.3%, 81.1% and 86.7%. Sweeps in one process then put 14 of 880 plans on plain percentiles under 95%, and 16 of 280 on bands
 that are crossed with another attribute. The worst got 80.2%.
 
 **Cause.** One model's bands are disjoint, so each that greedy takes favours the others. At some step greedy settles on one model, and it then ends up to a quarter ahead
