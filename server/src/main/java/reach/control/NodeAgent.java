@@ -9,6 +9,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import reach.log.LogNode;
 import reach.manifest.BootNumber;
+import reach.manifest.LeaderRelay;
 import reach.manifest.ManifestClient;
 import reach.runtime.Host;
 import reach.runtime.Loop;
@@ -30,6 +31,7 @@ public final class NodeAgent implements AutoCloseable {
   private final BootNumber boot;
   private final Optional<LogNode> log;
   private final Optional<ShardNode> shards;
+  private final LeaderRelay relay;
   private final Loop booting;
   private final ReplicaLag lag = new ReplicaLag();
   private volatile long bootInManifest;
@@ -48,6 +50,7 @@ public final class NodeAgent implements AutoCloseable {
     this.log = log;
     this.shards = shards;
     this.otherRolesReady = otherRolesReady;
+    relay = LeaderRelay.serve(host, manifest);
     booting = Loop.onEveryNode(host, "boot");
   }
 
@@ -102,6 +105,7 @@ public final class NodeAgent implements AutoCloseable {
   /// A late repeat of a `Boot` command gives the node a boot number that it never hears of, which
   /// voids its reports. It then asks for another.
   private Duration keepCurrent() {
+    relay.fetchIfMissed();
     if (boot.get() == 0 || boot.get() < bootInManifest) {
       boot.renew();
       log.ifPresent(LogNode::auditSoon);

@@ -65,6 +65,9 @@ public final class ManifestClient implements ManifestReader {
   private volatile Bulletin bulletin =
       new Bulletin("", Progress.START, 0, List.of(), false, UNCHECKED, null);
   private volatile Deadline bulletinExpiry;
+  private volatile Deadline heartbeatDue;
+  private volatile boolean hadHeartbeat;
+  private volatile boolean bulletinIsRelayed;
   private volatile Deadline tokensExpiry;
   private volatile Deadline contactExpiry;
   private volatile long leaderHeardNanos;
@@ -82,6 +85,7 @@ public final class ManifestClient implements ManifestReader {
     deputies = new DeputyCalls(config, hedger);
     layout = Layout.first(config);
     bulletinExpiry = scheduler.after(Duration.ZERO);
+    heartbeatDue = scheduler.after(Timing.BRIEF_TIMEOUT);
     tokensExpiry = bulletinExpiry;
     contactExpiry = scheduler.after(Timing.BRIEF_TIMEOUT);
     leaderHeardNanos = scheduler.clock().nanos();
@@ -326,9 +330,9 @@ public final class ManifestClient implements ManifestReader {
   }
 
   /// Has the leader run a round of heartbeats.
-  ClusterStatus askStatus(Deadline deadline) {
-    return Versioned.read(
-        askLeader(ClusterStatus.METHOD, new byte[0], deadline), ClusterStatus.class);
+  public ClusterStatus askStatus(Deadline deadline) {
+    String method = bulletinIsRelayed ? LeaderRelay.STATUS : ClusterStatus.METHOD;
+    return Versioned.read(askLeader(method, new byte[0], deadline), ClusterStatus.class);
   }
 
   /// The voters, with the last known leader first.
@@ -345,9 +349,38 @@ public final class ManifestClient implements ManifestReader {
       noteContact();
     }
     learn(news.progress(), Optional.empty());
-    bulletin = news;
+    synchronized (this) {
+      take(news, false);
+      heartbeatDue = scheduler.after(longestSilence().dividedBy(2));
+      hadHeartbeat = true;
+    }
     tokenTrust.heardLeader();
+  }
+
+  /// Takes in another node's bulletin, unless a heartbeat or a new era comes while it is fetched.
+  void hearRelayed(Supplier<Bulletin> fetch) {
+    int before = eras.get();
+    Bulletin news = fetch.get();
+    synchronized (this) {
+      if (eras.get() == before && missesHeartbeats()) {
+        take(news, true);
+      }
+    }
+  }
+
+  private void take(Bulletin news, boolean relayed) {
+    bulletin = news;
+    bulletinIsRelayed = relayed;
     bulletinExpiry = scheduler.after(Timing.MAX_HEARTBEAT_GAP);
+  }
+
+  boolean missesHeartbeats() {
+    return heartbeatDue.passed();
+  }
+
+  /// The one that a recent heartbeat brought.
+  synchronized Optional<Bulletin> freshBulletin() {
+    return hadHeartbeat && !missesHeartbeats() ? Optional.of(bulletin) : Optional.empty();
   }
 
   private synchronized void noteContact() {
@@ -388,7 +421,7 @@ public final class ManifestClient implements ManifestReader {
   }
 
   /// Drops what the leader has said of the shards, since the voters have restarted.
-  public void noteNewEra() {
+  public synchronized void noteNewEra() {
     Bulletin old = bulletin;
     bulletin =
         new Bulletin(
