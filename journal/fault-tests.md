@@ -411,6 +411,20 @@ Each run had 8 nodes on 8 cores of its own, of a 32-core virtual machine whose l
 A first start of seed 1 ended before any load, because the harness could not find its nodes under a path with `..` in it. Two trials, of 16 plans at once and of the quick compiler, were stopped before their checks.
 Seeds 124 and 301 were not run again, since their cause is not fixed. `restart_without_one` broke nothing in its three turns. Only calls with a timeout of 1 s are judged in it, and none took over 2.1 s, so we did not find the cause of one earlier 4.8 s.
 
+### With cheaper tries of near ties
+
+Each was run once, on 8 cores of its own, while other work kept the machine's load at 75 to 150. `705f585` has the same planner as `a821b09`.
+**Each broke `SHORT_WAIT` once, and kept every other promise.** No answer was left unjudged.
+
+| commit | run | faults | answers judged | worst error; quality | the long wait |
+|---|---|---|---|---|---|
+| `a821b09` | seed 1, standard | 44 | 72,627 | 0.74%; 98.9% | **5.3 s against 4.7,** in the last of seven single failures. The other six had at most 4.3 s. |
+| `705f585` | seed 301 | 9 | 14,650 | 0.85%; 98.8% | **5.9 s against 4.7,** in the first fault. Its other three single failures had at most 3.7 s. |
+| `705f585` | seed 124 | 6 | 7,288 | 0.61%; 99.4% | **14.8 s against 4.1,** in the first fault. Its second pause had 1.4 s. |
+
+In seed 1, plans at that gateway took up to 4.6 s just before the kill, so the wait grew by under 1 s. The cluster then had ten nodes on the 8 cores, and answered about 30 plans a second.
+Seed 124's first plans took up to 14.9 s in a trial with no fault at all.
+
 ### Nodes that half work
 
 These faults had 4 planners and 200,000 households, and all 8 nodes shared busy cores.

@@ -1,6 +1,6 @@
 # One failure can cost more than 3 s
 
-This bug is open. One of its causes is eased.
+This bug is open. Two of its causes are eased.
 
 **Found by** the fault harness, in seeds 1, 124 and 301 of [the check of 0.5.0](../fault-tests.md#the-check-of-050), and again in [that of 0.6.0](../fault-tests.md#the-check-of-060).
 
@@ -12,7 +12,7 @@ This bug is open. One of its causes is eased.
 |---|---|
 | Cold JVMs | In seeds 124 and 301 the call was among the first, and the next pause cost 1.6 and 2.8 s. In seed 124, compiling still took two fifths of the cores after 40 s of plans. |
 | Planners pile up at one gateway | They ask again at once, so they collect at the slower one, which is often the one that has just restarted. It ran four plans at once, while the other had no queue. |
-| Dear plans | Plans over 200 segments of nearly one size try many near ties, and take up to four times as long as others. They were the longest call in all seven failures of seed 1. |
+| Dear plans | Plans over 200 segments of nearly one size try many near ties, and take up to four times as long as others. They were the longest call in all seven failures of seed 1. They get dearer as a run adds pairs: on data like that of its end, `Detours` took two fifths of a gateway's samples. |
 
 The harness's limit is 3 s over the p99 of calls that fit between faults. Those gaps last 2 s, so the limit is at most 5 s whatever the load. It was not changed.
 
@@ -24,10 +24,15 @@ The harness's limit is 3 s over the p99 of calls that fit between faults. Those 
 | Up to 16 | Stopped early. The first plans took up to 7.8 s, and nothing suggested a gain over 8. |
 | Only the quick compiler, which bounds what compiler settings can give | Seed 124's first plans took 5.7 s and not 15.1. That still fails, and it [halves a warm gateway's speed](../cold-jvms.md). |
 | Plans of its own before a gateway reports ready | Not built. Seed 124's waits were still over 4.3 s after 30 s of real plans on all 8 cores, so each start would need more than that, and would take it from the nodes that serve. |
-| Passing waiting plans to an idle gateway | Not built. It is the next thing to try for seed 1, and would do nothing for the other two. |
+| Tries of near ties walk the shortlist's rows and share their first steps, each race is ranked once, and `Ceiling` sums in a plain loop | Kept. 300 plans had the same picks, and `Detours` took about half as long. Seed 1 [failed once, with 5.3 s](../fault-tests.md#with-cheaper-tries-of-near-ties), where it had failed five times with up to 8.8. |
+| Walking the rows in batches, so that cache misses overlap | No gain that the profile could show. |
+| Skipping the tries where `Ceiling` shows that no choice is far better | Not built. Its 2.5% and a plan's overfit would leave almost none of the promised 5%. |
+| Compiler threads at a lower priority; JVMs sized for two cores; no profiles of branches | With no fault, seed 124's first plans took up to 16.3, 13.7 and 14.0 s, against 14.9. With the first, the shards' queries used twice the CPU and were no quicker. |
+| Two compiler threads; delaying profiled code while the optimiser is busy | No gain, but these two trials shared their cores. |
+| Passing waiting plans to an idle gateway | Not built. In seed 1's last failure neither was idle: their median waits were 2.0 and 3.7 s. It cannot help while a gateway is the node that is out, and would let a paused gateway hold up the other's planners. |
 
 These are single runs, and other work on the machine's other cores changed their speed, so small differences mean nothing.
 
-**Cost.** With over 20 plans waiting, up to 8 run on a machine that ran 4 to 7. Cheap ones then wait less, and the dearest run longer.
+**Cost.** With over 20 plans waiting, up to 8 run on a machine that ran 4 to 7. Cheap ones then wait less, and the dearest run longer. While it tries near ties, a plan reserves 8 more bytes for each sampled household.
 
-**Tests.** `QuerySchedulerTest.aGatewayThatGetsItsNeighboursPlannersRunsTheirPlansToo` covers the change. `ColdStartIT.aGatewayThatIsReadyHasRunThePlanner` shows the first cause, and is expected to fail.
+**Tests.** `QuerySchedulerTest.aGatewayThatGetsItsNeighboursPlannersRunsTheirPlansToo` and `NearEqualTest.triesOfNearTiesDoNotEachCopyTheShortlist` cover the changes. `ColdStartIT.aGatewayThatIsReadyHasRunThePlanner` shows the first cause, and is expected to fail.
