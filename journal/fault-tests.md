@@ -413,7 +413,7 @@ Seeds 124 and 301 were not run again, since their cause is not fixed. `restart_w
 
 ### With cheaper tries of near ties
 
-Each was run once, on 8 cores of its own, while other work kept the machine's load at 75 to 150. `705f585` has the same planner as `a821b09`.
+Each was run once, on 8 cores of its own, while other work kept the machine's load at 75 to 150. `705f585` has the same planner as `a821b09`, and none was run on the planner of `4e5c453`.
 **Each broke `SHORT_WAIT` once, and kept every other promise.** No answer was left unjudged.
 
 | commit | run | faults | answers judged | worst error; quality | the long wait |
