@@ -54,6 +54,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Near ties that no sample can call gave 75% to 88% of greedy](bugs/small-ties-add-up.md)
 - [The random catalogs did not hit every bound](bugs/random-catalogs-missed-some-bounds.md)
 - [`DensityTest` failed once on a busy machine](bugs/density-test-fails-by-chance.md)
+- [Plans on percentiles of scores got 80% to 93% of greedy](bugs/score-bands-lead-greedy-on.md)
 
 ### Segment names
 
@@ -84,6 +85,9 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [One node's folder could run on two machines](bugs/one-folder-runs-twice.md)
 - [The catalog can stay down with nothing lost](bugs/restarted-voter-waits-for-the-others.md)
 - [Three copies that were damaged in different places were all lost](bugs/three-damaged-copies-are-all-lost.md)
+- [A stray replica was deleted, and its loss was not recorded](bugs/old-stray-is-deleted-unseen.md)
+- [A zeroed stretch of a log, or damage to both orders, lost a group](bugs/zeroed-log-or-both-orders-lose-a-group.md)
+- [A rebuilt cluster answered an old `min_snapshot`](bugs/min-snapshot-of-a-rebuilt-cluster.md)
 
 ### Late and repeated requests
 
@@ -120,6 +124,12 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A fraction of a second was read as a counter](bugs/fraction-read-as-a-counter.md)
 - [A partition's value was cut at an unescaped slash](bugs/partition-cut-at-a-slash.md)
 - [Whole rows were taken for households](bugs/whole-rows-taken-for-households.md)
+- [A list that was cut inside its last ID erased a bystander](bugs/cut-list-takes-out-a-bystander.md)
+- [The Kafka consumer lost removals when it joined a digest's two cases](bugs/kafka-consumer-joins-unordered-spellings.md)
+- [Printed lists and prefixed digests were loaded as IDs](bugs/printed-values-loaded-as-ids.md)
+- [A second header was loaded as a pair](bugs/second-header-loaded-as-a-pair.md)
+- [On a slow link, a load sent each batch to every gateway](bugs/slow-link-gets-every-batch-many-times.md)
+- [A verbatim feed of digests stopped while a group was down](bugs/verbatim-feed-stops-with-a-group-down.md)
 
 ### Backups
 
@@ -153,6 +163,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Idle connections took 1.1 GB of a gateway's heap](bugs/idle-connections-fill-gateway-heap.md)
 - [Could the table of sizes outgrow a message?](bugs/size-table-against-the-message-cap.md)
 - [A small heap ran out with few households](bugs/small-heap-on-many-cores.md)
+- [Batches in one block took a load past its limit](bugs/load-limits-not-summed-in-a-block.md)
+- [A leader that had heard no shard node took batches without limit](bugs/new-leader-knows-no-household-limit.md)
 
 ### Outages and waits
 
@@ -171,17 +183,20 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Two damaged copies on full disks waited for each other](bugs/two-damaged-copies-wait-for-each-other.md)
 - [A purge could wait for two pin periods](bugs/purge-waits-two-pin-periods.md)
 - [Small batches fill the log long before its disks](bugs/log-full-of-small-blocks.md)
+- [A gateway that was cut off from the leader alone refused every batch](bugs/gateway-cut-from-the-leader-refuses-batches.md)
 
 ### Access
 
 - [A revoked token worked for as long as it held a request open](bugs/revoked-token-holds-request-open.md)
 - [A secret in the access log, an open folder, and credentials that outlived their end](bugs/secrets-and-expired-credentials.md)
 - [A node's key could not be revoked](bugs/leaked-node-key-cannot-be-revoked.md)
+- [A revoked token read the metrics of a node that was briefly away](bugs/revoked-token-outlives-a-short-absence.md)
 
 ### The page
 
 - [The page hid a cancelled run, lost a form on reload, and blamed the wrong box](bugs/page-hides-cancelled-run.md)
 - [The page lost exclusions, and showed old answers as the new question's](bugs/page-loses-exclusions.md)
+- [The page took a link with a large snapshot for damaged](bugs/link-refuses-large-snapshot.md)
 
 ### Operators' tools
 
