@@ -70,10 +70,11 @@ final class IdLists {
         if (!id.isBlank()) {
           require(ids.size() < IdLimits.PER_LIST, tooLong);
           ids.add(id);
+          bytes.noteId(id);
         }
       }
       require(
-          !needsLineEnd || !bytes.isMissing(),
+          !needsLineEnd || !bytes.mayCutId(),
           file + ": " + LineEnd.message("a shortened ID may name another segment"));
     } catch (IOException e) {
       throw FileErrors.cannotRead(file.toString(), e);

@@ -8,14 +8,28 @@ import java.io.InputStream;
 public final class LineEnd extends FilterInputStream {
   private boolean inLine;
   private boolean ended;
+  private int longestId;
+  private boolean lastIdIsShort;
 
   public LineEnd(InputStream in) {
     super(in);
   }
 
   /// Whether all has been read, and it stopped inside a line.
-  public boolean isMissing() {
+  boolean isMissing() {
     return ended && inLine;
+  }
+
+  /// Notes the ID that a line ends in.
+  public void noteId(String id) {
+    lastIdIsShort = id.length() < longestId;
+    longestId = Math.max(longestId, id.length());
+  }
+
+  /// Whether the text stopped inside a line, on an ID that is shorter than an earlier one. Many
+  /// programs end no last line, so that alone is no sign of a cut.
+  public boolean mayCutId() {
+    return isMissing() && lastIdIsShort;
   }
 
   /// Call it once all has been read.

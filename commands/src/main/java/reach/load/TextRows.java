@@ -95,9 +95,10 @@ final class TextRows {
         if (row.getStartingLineNumber() > header.line()) {
           sink.atLine(row.getStartingLineNumber());
           boolean isShort = endsInShortId(row);
+          end.noteId(row.getField(row.getFieldCount() - 1));
           if (end.isMissing()
               && !options.unendedLine
-              && (isShort || options.erasing || removesByItsLastCell(row))
+              && (isShort || mayTakeOutABystander(row, end))
               && !each.hasNext()) {
             throw new BadInput(
                 LineEnd.message(
@@ -123,6 +124,11 @@ final class TextRows {
     idsOfOneLength = idsOfOneLength == 0 || length == idLength ? idsOfOneLength + 1 : -1;
     idLength = length;
     return isShort;
+  }
+
+  /// The length of a list says nothing of its last ID's.
+  private boolean mayTakeOutABystander(CsvRecord row, LineEnd end) {
+    return (options.erasing || removesByItsLastCell(row)) && (end.mayCutId() || columns.listed());
   }
 
   private boolean removesByItsLastCell(CsvRecord row) {

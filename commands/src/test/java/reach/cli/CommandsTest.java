@@ -337,6 +337,21 @@ class CommandsTest {
     assertThat(segments).containsExactly("7");
   }
 
+  @Test
+  void anUnendedListIsTakenIfItsLastIdIsAsLongAsAny() throws IOException {
+    String whole = Files.writeString(folder.resolve("a.txt"), "15\r\n1502").toString();
+
+    assertThat(run(new EraseCommand(), 200, "{\"erasure\":\"e\",\"snapshot\":9}", whole).request())
+        .isEqualTo("{\"households\":[\"15\",\"1502\"]}");
+    var segments = new TreeSet<>(List.of("15", "1502", "7"));
+    run(
+        new DeleteCommand(),
+        request -> deletingTwoAtMost(segments, request),
+        "--segment-file",
+        whole);
+    assertThat(segments).containsExactly("7");
+  }
+
   /// Gives this answer to the first request for a path, and 401 to the rest.
   private static Function<FakeGateway.Request, FakeGateway.Reply> revokedAfter(
       String path, FakeGateway.Reply first) {

@@ -120,6 +120,21 @@ class DamagedFilesTest {
   }
 
   @Test
+  void removalTakesAnUnendedLastIdThatIsAsLongAsAny() {
+    assertThat(Loaded.text("segment,household\na,15\na,1502", "--remove").saved())
+        .containsExactly("-a>15", "-a>1502");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it looks like a whole list from a program that ends no last line",
+      withExceptions = AssertionError.class)
+  void removalRefusesACutIdThatIsStillAsLongAsAny() {
+    String cut = "segment,household\na,999\na,100";
+    assertThat(Loaded.text(cut, "--remove").report().succeeded()).isFalse();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "text that is cut at a line's end is a valid, shorter file",
       withExceptions = AssertionError.class)

@@ -91,9 +91,7 @@ class CorrectionsIT extends WithModel {
       String load = client.openLoad().load();
       client.stage(
           load, "segment,household\nnew,h1\nnew,h19999\n".getBytes(UTF_8), TIMEOUT, Set.of());
-      String printed =
-          launch("erase", "--unended-line", write("\uFEFF" + String.join("\r\n", erased)))
-              .succeeded();
+      String printed = launch("erase", write("\uFEFF" + String.join("\r\n", erased))).succeeded();
       erasure = printed.substring(printed.indexOf("erasure-")).strip();
       assertThat(launch("erase", "--status", erasure).out()).contains("Not purged");
       client.commit(load);
