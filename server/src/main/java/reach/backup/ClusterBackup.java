@@ -155,7 +155,7 @@ final class ClusterBackup {
     var _ = ask(new Command.NoteBackup(snapshot));
     ListName list = archive.finish(backup, generation, abandoned);
     readBackOwn(List.of(), list);
-    LOG.info("Backed up {} to {}", backup.id(list), location.place());
+    LOG.info("Backed up {} to {}", list.id(), location.place());
     return new Result(
         snapshot, cluster, backup.pairs(), backup.bytes(), sentBytes.get() + writer.sentBytes());
   }

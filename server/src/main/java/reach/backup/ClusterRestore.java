@@ -52,7 +52,7 @@ final class ClusterRestore {
     location = order.location();
     ListName list = archive.locate(order.snapshot(), order.series());
     backup = archive.read(list);
-    backupId = backup.id(list);
+    backupId = list.id();
     later = new LaterErasures(archive, list, order.insist());
   }
 

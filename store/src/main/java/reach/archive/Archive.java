@@ -170,7 +170,9 @@ public final class Archive implements AutoCloseable {
     }
     Backup backup = Json.read(json, Backup.class);
     if (backup.snapshot() != list.snapshot() || !backup.cluster().equals(list.cluster())) {
-      throw damaged(path + " holds the list of " + backup.id(list));
+      throw damaged(
+          "%s holds the list of snapshot %d of cluster %s"
+              .formatted(path, backup.snapshot(), backup.cluster()));
     }
     return backup;
   }

@@ -72,18 +72,6 @@ public record Backup(
     return format > 1;
   }
 
-  /// Equal for backups that hold the same data. A cluster that is rolled back keeps its name and
-  /// uses its numbers again, so those two do not suffice.
-  public String id(ListName list) {
-    return "snapshot %d (series %d, %d pairs) of cluster %s"
-        .formatted(snapshot, list.series(), pairs(), cluster);
-  }
-
-  /// Whether an [#id] is that of a backup of a cluster.
-  static boolean isOf(String id, String cluster) {
-    return id.endsWith(" of cluster " + cluster);
-  }
-
   List<ListName> unreplacedAmong(List<ListName> lists) {
     return lists.stream().filter(list -> unreplaced.contains(list.path())).toList();
   }

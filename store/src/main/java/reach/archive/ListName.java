@@ -92,6 +92,17 @@ public record ListName(long series, long snapshot, String cluster, long turn, St
     return new ListName(series, backup.snapshot(), backup.cluster(), turn, digest);
   }
 
+  /// Tells the backup from every other, in any place. A cluster that is rolled back keeps its name
+  /// and uses its numbers again, so those two do not suffice.
+  public String id() {
+    return "snapshot %d (backup %s) of cluster %s".formatted(snapshot, digest, cluster);
+  }
+
+  /// Whether an [#id] is that of a backup of the same cluster.
+  boolean sharesClusterWith(String id) {
+    return id.endsWith(" of cluster " + cluster);
+  }
+
   String path() {
     return Copy.FINAL.path(this);
   }

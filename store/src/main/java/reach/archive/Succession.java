@@ -55,7 +55,7 @@ public final class Succession {
   /// cluster that producers reached before its restore looks like one that is being loaded again,
   /// so each stays until the cluster has as many pairs, or has been restored from it.
   ///
-  /// @param restoredFrom the [Backup#id] that the cluster was restored from, or empty
+  /// @param restoredFrom the [ListName#id] that the cluster was restored from, or empty
   /// @param abandoned from [#abandonedSeries], whose backups count as another cluster's
   public List<String> unreplaced(long pairs, String restoredFrom, long abandoned) {
     List<ListName> candidates = new ArrayList<>();
@@ -70,11 +70,8 @@ public final class Succession {
       }
     }
     return candidates.stream()
-        .filter(
-            list ->
-                readIfPossible(list)
-                    .map(other -> other.pairs() > pairs && !other.id(list).equals(restoredFrom))
-                    .orElse(true))
+        .filter(list -> !list.id().equals(restoredFrom))
+        .filter(list -> readIfPossible(list).map(other -> other.pairs() > pairs).orElse(true))
         .map(ListName::path)
         .toList();
   }
@@ -113,12 +110,11 @@ public final class Succession {
   /// Refuses if a backup of so many pairs would hide a far larger one of another cluster, or one
   /// whose size cannot be read.
   ///
-  /// @param restoredFrom the [Backup#id] that the cluster was restored from, or empty
+  /// @param restoredFrom the [ListName#id] that the cluster was restored from, or empty
   /// @param abandoned from [#abandonedSeries], whose backups count as another cluster's
   public void requireFilled(long pairs, String restoredFrom, long abandoned) {
     for (ListName list : lists.reversed()) {
-      boolean own =
-          isOwn(list, abandoned) || (pairs > 0 && Backup.isOf(restoredFrom, list.cluster()));
+      boolean own = isOwn(list, abandoned) || (pairs > 0 && list.sharesClusterWith(restoredFrom));
       long held;
       try {
         held = archive.readEither(list).pairs();

@@ -50,10 +50,6 @@ class SuccessionTest {
         abandoned);
   }
 
-  private String id(ListName list) {
-    return archive.read(list).id(list);
-  }
-
   private void requireFilled(String cluster, long pairs) {
     new Succession(archive, cluster).requireFilled(pairs, "", 0);
   }
@@ -70,7 +66,7 @@ class SuccessionTest {
     assertThatThrownBy(() -> requireFilled("new", 99)).hasMessageContaining("--take-over");
     requireFilled("new", 100);
     requireFilled("old", 0);
-    new Succession(archive, "new").requireFilled(1, id(archive.locate(null, null)), 0);
+    new Succession(archive, "new").requireFilled(1, archive.locate(null, null).id(), 0);
   }
 
   @Test
@@ -91,7 +87,7 @@ class SuccessionTest {
 
   @Test
   void itOutlivesASecondNewClusterAndADamagedListButNotItsOwnRestore() throws IOException {
-    String old = id(backUp("old", 60, 1_000));
+    String old = backUp("old", 60, 1_000).id();
     backUp("second", 1, 200);
     backUp("third", 2, 300);
     ListName damaged = backUp("third", 3, 300);
@@ -106,13 +102,13 @@ class SuccessionTest {
   @Test
   void aRestoreOfTheSmallerBackupAfterARollBackDoesNotReplaceTheLarger() {
     backUp("a", 21, 1_000);
-    backUp("restored", 100, 200, id(backUp("a", 3, 200)));
+    backUp("restored", 100, 200, backUp("a", 3, 200).id());
     assertThat(new Pruning(archive).run(1).kept()).containsExactly(21L, 100L);
   }
 
   @Test
   void aRestoreDoesNotReplaceALargerBackupThatItsSourceMadeAfterwards() {
-    String first = id(backUp("old", 50, 500));
+    String first = backUp("old", 50, 500).id();
     backUp("old", 60, 1_000);
     backUp("restored", 100, 500, first);
     assertThat(new Pruning(archive).run(1).kept()).containsExactly(60L, 100L);

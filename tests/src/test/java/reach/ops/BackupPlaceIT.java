@@ -140,10 +140,12 @@ class BackupPlaceIT extends WithCluster {
     restore("image", 0);
     up().succeeded();
     ingest("c");
+    Path other = temp.resolve("other");
+    assertThat(run("backup", "--to", other).succeeded()).contains(number);
     assertThat(run("backup", "--to", place).succeeded()).contains(number);
 
     startAfresh();
-    run("restore", "--from", place).succeeded();
+    run("restore", "--from", other).succeeded();
     assertThat(run("restore", "--from", place, "--snapshot", number, "--series", 1).err())
         .contains("not empty");
   }
