@@ -7,13 +7,13 @@
 
 **Cause.** Only [a replacement](cut-or-flipped-file-drops-households.md) required a line end.
 
-**Fix.** Whatever takes pairs out requires one after an ID that is shorter than an earlier one, unless `--unended-line` is given: `erase`, `delete`, and a load whose last row removes and ends in an ID. The row is withheld even from a large load.
+**Fix.** Whatever takes pairs out requires one after an ID that is shorter than all the others, or the first to be shorter than the one before, unless `--unended-line` is given: `erase`, `delete`, and a load whose last row removes and ends in an ID. The row is withheld even from a large load.
 
 **Tried and undone.** The first form refused every unended list. That stopped whole opt-out lists from editors and scripts, even of UUIDs, and two of the project's own tests of plain use had to change.
-Such lists are far more common than a cut that leaves the longest ID.
+Refusing any last ID below the longest still failed those two tests, whose lists are unsorted numbers. Such lists are far more common than cuts, and a nightly job would have failed by chance.
 
-**Still open.** `1000` that is cut to `100` below `999`, or in a list of one, has the same bytes as a whole list, and is taken.
+**Still open.** A cut that leaves an ID of a length that could be expected, as among unsorted numbers, gives the same bytes as a whole list, and is taken.
 
-**Cost.** Lists from programs that do not end their last line need the option, if their last ID is not one of the longest.
+**Cost.** Lists from programs that do not end their last line need the option, if their last ID is that short.
 
-**Tests.** `CommandsTest.aListThatMayBeCutInsideItsLastIdTakesOutNoBystander` and `DamagedFilesTest.removalRefusesALastIdThatIsUnended`. `DamagedFilesTest.removalRefusesACutIdThatIsStillAsLongAsAny` is expected to fail.
+**Tests.** `CommandsTest.aListThatMayBeCutInsideItsLastIdTakesOutNoBystander` and `DamagedFilesTest.removalRefusesALastIdThatIsUnended`. `DamagedFilesTest.removalRefusesACutIdOfALengthThatCanBeExpected` is expected to fail.

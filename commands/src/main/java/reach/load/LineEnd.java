@@ -8,7 +8,9 @@ import java.io.InputStream;
 public final class LineEnd extends FilterInputStream {
   private boolean inLine;
   private boolean ended;
-  private int longestId;
+  private int lastLength;
+  private int leastLength = Integer.MAX_VALUE;
+  private boolean lengthsHaveFallen;
   private boolean lastIdIsShort;
 
   public LineEnd(InputStream in) {
@@ -22,12 +24,16 @@ public final class LineEnd extends FilterInputStream {
 
   /// Notes the ID that a line ends in.
   public void noteId(String id) {
-    lastIdIsShort = id.length() < longestId;
-    longestId = Math.max(longestId, id.length());
+    boolean falls = id.length() < lastLength;
+    lastIdIsShort = falls && (!lengthsHaveFallen || id.length() < leastLength);
+    lengthsHaveFallen |= falls;
+    lastLength = id.length();
+    leastLength = Math.min(leastLength, lastLength);
   }
 
-  /// Whether the text stopped inside a line, on an ID that is shorter than an earlier one. Many
-  /// programs end no last line, so that alone is no sign of a cut.
+  /// Whether the text stopped inside a line, on an ID that is shorter than all the others, or the
+  /// first to be shorter than the one before. Many programs end no last line, so that alone is no
+  /// sign of a cut.
   public boolean mayCutId() {
     return isMissing() && lastIdIsShort;
   }

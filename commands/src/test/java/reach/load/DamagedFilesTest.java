@@ -119,8 +119,17 @@ class DamagedFilesTest {
         .containsExactly("-a>15");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a,7\na,1500\na,1501\na,15", "a,1500\na,151\na,1501\na,15"})
+  void removalRefusesAnUnendedIdThatBreaksTheListsLengths(String rows) {
+    assertThat(Loaded.text("segment,household\n" + rows, "--remove").refusal())
+        .contains("--unended-line");
+  }
+
   @Test
-  void removalTakesAnUnendedLastIdThatIsAsLongAsAny() {
+  void removalTakesAnUnendedLastIdOfALengthThatCanBeExpected() {
+    assertThat(Loaded.text("segment,household\na,1502\na,15\na,1503\na,16", "--remove").saved())
+        .hasSize(4);
     assertThat(Loaded.text("segment,household\na,15\na,1502", "--remove").saved())
         .containsExactly("-a>15", "-a>1502");
   }
@@ -129,7 +138,7 @@ class DamagedFilesTest {
   @ExpectedToFail(
       value = "it looks like a whole list from a program that ends no last line",
       withExceptions = AssertionError.class)
-  void removalRefusesACutIdThatIsStillAsLongAsAny() {
+  void removalRefusesACutIdOfALengthThatCanBeExpected() {
     String cut = "segment,household\na,999\na,100";
     assertThat(Loaded.text(cut, "--remove").report().succeeded()).isFalse();
   }
