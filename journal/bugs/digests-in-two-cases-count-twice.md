@@ -31,17 +31,28 @@ that commits before that still wins.
 the snapshot before it, which holds only earlier digests. While that is kept, batches look there: one household in the guessed case confirms it, and 200 in the other correct it. Later, only a batch that would be refused asks,
 and can correct it in the same way. A batch that keeps another case apart on purpose ends the guess (`theUsualFeedCorrectsACaseThatWasGuessedFromNewHouseholds` and the four tests after it).
 
+An independent test on a cluster that was upgraded from 0.5.0 found three ways in which the usual feed did not correct a guess.
+
+| how it showed | cause | fix | test in `DigestCaseTest` |
+|---|---|---|---|
+| A feed with 20 segments for each household was refused, and the advice doubled it. | The sample kept repeats, so it had under 200 households. | It keeps distinct IDs. | `aFeedWithManyRowsForEachHouseholdCorrectsAGuess` |
+| One batch of it with `verbatim_ids` made the wrong guess final. | Such a batch was never looked up, and passed for one that is kept apart. | It is looked up and can correct the guess. It ends the guess only if half or more of its households are new. | `aFeedThatIsMeantAsWrittenCorrectsAGuess` and the two after it |
+| A removal was refused, and with the advice it removed nothing. | Only a batch that added was judged by what the shards hold. | A removal is held to the stored case, for that batch alone. | `householdsAreRemovedInTheirStoredCaseWhateverWasGuessed` and the one after it |
+
 | try | why it was dropped |
 |---|---|
 | Settle nothing until a batch finds a household. | It soon finds those of the first batch. Until then two new feeds could overlap beyond the sample. |
 | Refuse a first batch that finds none. | It is also every first feed of digests in a cluster of other IDs. |
 | Let any later batch correct the case. | Two stored feeds in different cases would take it from each other. |
+| Let a removal correct it. | Removing 200 strays would bar the usual feed for good. |
+| Let no batch with `verbatim_ids` end a guess. | A feed that is kept apart would take the case with its second batch. |
 | Let a single household correct it. | One stray would bar the usual feed for good. |
 
 **Open.** The households of the batches before a correction stay in the wrong case, since nothing told them from new ones. Batches of under 200 stored households correct nothing, and a restore makes a guess final.
-Households that are stored in both cases count twice until one is removed. `aFirstBatchOfOtherHouseholdsDoesNotSettleAnotherCaseThanIsStored` is expected to fail.
+Households that are stored in both cases count twice until one is removed. A removal in a wrongly guessed case misses, if it is small or comes after the pin period.
+Strays in a first batch make a wrong case final, and so do new households with `verbatim_ids` after a guess. `aFirstBatchOfOtherHouseholdsDoesNotSettleAnotherCaseThanIsStored` and the three tests after it are expected to fail.
 
-**Cost.** One more command in the catalog for a gateway's first batch of each length. After a guess, each batch takes two more commands and two lookups for the pin period. An erased digest takes two fingerprints. Two feeds of one length in different cases
+**Cost.** One more command in the catalog for a gateway's first batch of each length. After a guess, each batch takes two more commands and two lookups for the pin period. A batch with `verbatim_ids` in another case than the cluster's takes two more commands, and two lookups while that is a guess. An erased digest takes two fingerprints. Two feeds of one length in different cases
 need `verbatim_ids`, and so does a feed in mixed case that earlier releases took. The manifest's checkpoint and a backup's list each have one more field.
 
 **Tests.** `DigestCaseTest`, `DigestCaseIT`, `ErasuresTest.aDigestIsErasedInBothCasesUnlessItIsMeantAsWritten` and `WaivedRulesTest`.

@@ -12,3 +12,7 @@ The gateway refuses a row of its own two names. Judging the segment's cell too w
 **Cost.** A household such as `user` needs `--verbatim-ids`. A header whose word for the household is not like any of the usual names is still a row.
 
 **Tests.** `TextTest.secondHeaderWithOtherNamesIsNoPair`, `idOfLettersMaySpellAColumnsName` and `MistakesTest.aSecondHeaderIsNoPair`.
+
+**Failed try.** An independent test of the fix loaded `segment,sha256_email` as a pair, since a name could have a digit only in its last word. A digest's name may come earlier too.
+
+**Open.** Any other word is a valid household, so `secondHeaderWithAnUnusualNameIsNoPair` is expected to fail.

@@ -8,7 +8,8 @@ final class ColumnNames {
   private static final Pattern NAME =
       Pattern.compile(
           "[A-Z]?[a-z]+([A-Z][a-z]+)*(Id|ID|Code|Key|Name|Hash)s?"
-              + "|(?i:[a-z_ ]*[_ ](id|code|key|name|hash|email|md5|sha1|sha256)s?"
+              + "|(?i:[a-z_ ]*((md5|sha1|sha256)[a-z_ ]*)?"
+              + "[_ ](id|code|key|name|hash|email|md5|sha1|sha256)s?"
               + "|(u|uu|hh|user|device|customer|cookie|ma|household|seg|segment|audience)?ids?"
               + "|(e-?mail|household|hh|user|segment|seg|audience)s?|idfa|md5|sha1|sha256)");
 

@@ -329,12 +329,22 @@ class TextTest {
         "user_id,audience",
         "household,seg",
         "segment,email_sha256",
+        "segment,sha256_email",
+        "segment,hashed_md5_email",
         "SegmentName,CookieID"
       })
   void secondHeaderWithOtherNamesIsNoPair(String header) {
     String text = "segment,household\n" + "a,h-10001\n".repeat(10_000) + header + "\nb,h2\n";
     assertThat(Loaded.text(text).refusal()).contains("line 10002", "joined");
     assertThat(Loaded.text(text, "--verbatim-ids").saved()).hasSize(10_002);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a word that is none of the usual names for a column is a valid household",
+      withExceptions = AssertionError.class)
+  void secondHeaderWithAnUnusualNameIsNoPair() {
+    assertThat(Loaded.text(PLAIN + "audience,subscriber\nb,h2\n").report().succeeded()).isFalse();
   }
 
   @Test

@@ -64,7 +64,7 @@ final class CaseGuard {
   ChangeRequest.Digests check(DigestCases checked, DigestSample sample, Deadline deadline) {
     Known last = known;
     DigestCases added = DigestCases.NONE.orElse(sample.added());
-    DigestCases judged = checked.orElse(added.without(last.cases));
+    DigestCases judged = checked.orElse(added);
     List<List<String>> lists =
         sample.unknown().stream().filter(ids -> judged.hasLengthsOf(lengthOf(ids))).toList();
     if (lists.isEmpty()
@@ -73,11 +73,19 @@ final class CaseGuard {
       return new ChangeRequest.Digests(checked, sample.added());
     }
     DigestCases cases = settled(deadline);
+    DigestCases binding = checked;
     DigestCases settling = sample.added();
     for (List<String> ids : lists) {
       DigestCases length = lengthOf(ids);
       if (cases.hasLengthsOf(length)) {
-        cases = review(ids, cases.only(length), checked, added, deadline).orElse(cases);
+        DigestCases reviewed = review(ids, cases.only(length), checked, added, deadline);
+        if (!cases.includes(reviewed)) {
+          // The catalog may still have its guess. This batch must not end that, nor must a removal
+          // be held to it.
+          settling = settling.without(length);
+          binding = added.hasLengthsOf(length) ? binding : binding.without(length);
+        }
+        cases = reviewed.orElse(cases);
         continue;
       }
       Optional<Held> held =
@@ -93,7 +101,7 @@ final class CaseGuard {
       }
     }
     var _ = cases.with(checked);
-    return new ChangeRequest.Digests(checked, settling);
+    return new ChangeRequest.Digests(binding, settling);
   }
 
   /// The case to hold a batch to, for a length that has none. A few stored households may be
@@ -112,8 +120,9 @@ final class CaseGuard {
   }
 
   /// The case to hold a batch to, for a length that has one. While the snapshot from before a guess
-  /// is kept, it shows what was stored earlier. After that, only a batch that would be refused
-  /// asks, since a household in the guessed case may have come since.
+  /// is kept, it shows what was stored earlier. After that, only a batch in the other case asks,
+  /// since a household in the guessed case may have come since. A removal may be of strays, so it
+  /// corrects nothing.
   private DigestCases review(
       List<String> ids,
       DigestCases settled,
@@ -130,8 +139,11 @@ final class CaseGuard {
     }
     DigestCases own = checked.only(settled);
     boolean agrees = own.equals(settled);
-    if (before == 0 || own.equals(DigestCases.NONE) || (agrees && !isKept)) {
+    if (before == 0 || (agrees && !isKept)) {
       return settled;
+    }
+    if (own.equals(DigestCases.NONE)) {
+      return reviewUnchecked(ids, settled, added.only(settled), isKept ? before : null, deadline);
     }
     Held held = agrees ? heldIfAble(ids, before, deadline).orElse(null) : held(ids, null, deadline);
     if (held == null) {
@@ -142,7 +154,33 @@ final class CaseGuard {
       settle(stored, deadline);
       return stored;
     }
-    return settled;
+    boolean onlyRemoves = !added.hasLengthsOf(settled);
+    return onlyRemoves && (stored.equals(own) || held.areMoreThanStrays()) ? stored : settled;
+  }
+
+  /// For a batch that is meant as written. It gets the guessed case if it has that, or if it adds
+  /// new households in the other, which ends the guess as it commits. Otherwise it gets its own.
+  private DigestCases reviewUnchecked(
+      List<String> ids,
+      DigestCases guessed,
+      DigestCases own,
+      @Nullable Long snapshot,
+      Deadline deadline) {
+    if (own.equals(guessed)) {
+      return guessed;
+    }
+    Held held = heldIfAble(ids, snapshot, deadline).orElse(null);
+    if (held == null) {
+      return own;
+    }
+    if (!held.usualCase().equals(own)) {
+      return guessed;
+    }
+    if (held.areMoreThanStrays()) {
+      settle(own, deadline);
+      return own;
+    }
+    return 2 * Math.max(held.lower, held.upper) > ids.size() ? own : guessed;
   }
 
   private synchronized void remember(String name, DigestCases cases) {

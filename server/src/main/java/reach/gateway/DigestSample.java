@@ -2,10 +2,10 @@ package reach.gateway;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.util.ArrayList;
-import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import reach.base.DigestCases;
 import reach.base.IdRules;
@@ -18,7 +18,7 @@ final class DigestSample {
   private final DigestCases known;
 
   /// By each length's place in [DigestCases#bits].
-  private final Map<Integer, List<String>> unknown = new TreeMap<>();
+  private final Map<Integer, Set<String>> unknown = new TreeMap<>();
 
   private long added;
 
@@ -31,8 +31,8 @@ final class DigestSample {
     added |= removes ? 0 : bits;
     // One in mixed case can neither settle a case nor be held to one.
     if (Long.bitCount(bits) == 1 && !known.includes(new DigestCases(bits))) {
-      List<String> kept =
-          unknown.computeIfAbsent(Long.numberOfTrailingZeros(bits) / 2, _ -> new ArrayList<>());
+      Set<String> kept =
+          unknown.computeIfAbsent(Long.numberOfTrailingZeros(bits) / 2, _ -> new LinkedHashSet<>());
       if (kept.size() * length < MOST_BYTES_OF_A_LENGTH) {
         kept.add(new String(bytes, from, length, US_ASCII));
       }
@@ -43,8 +43,8 @@ final class DigestSample {
     return new DigestCases(added);
   }
 
-  /// A list for each length.
-  Collection<List<String>> unknown() {
-    return unknown.values();
+  /// A list of distinct IDs for each length.
+  List<List<String>> unknown() {
+    return unknown.values().stream().map(List::copyOf).toList();
   }
 }

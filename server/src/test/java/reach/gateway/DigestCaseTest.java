@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -288,6 +289,70 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
+  void aFeedWithManyRowsForEachHouseholdCorrectsAGuess() {
+    List<String> rows =
+        guessWrong().stream().flatMap(id -> Collections.nCopies(20, id).stream()).toList();
+    json(addAll("", rows), 200);
+    assertThat(problem(add(server, "", DIGEST), 400)).contains("--upper-case");
+  }
+
+  /// @param late whether the snapshot before the guess has gone, and the gateway has noticed
+  private List<String> guessWrong(boolean late) {
+    List<String> stored = guessWrong();
+    if (late) {
+      expirePins();
+      json(add(server, "", DIGEST), 200);
+    }
+    return stored;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFeedThatIsMeantAsWrittenCorrectsAGuess(boolean late) {
+    json(addAll("?verbatim_ids=true", guessWrong(late)), 200);
+    assertThat(problem(add(server, "", DIGEST), 400)).contains("--upper-case");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFewStoredHouseholdsThatAreMeantAsWrittenLeaveAGuessOpen(boolean late) {
+    List<String> stored = guessWrong(late);
+    json(addAll("?verbatim_ids=true", stored.subList(0, 5)), 200);
+    json(add(server, "", DIGEST), 200);
+    json(addAll("", stored), 200);
+  }
+
+  @Test
+  void aBatchThatIsMeantAsWrittenLeavesAGuessOpenWhileAGroupIsMissing() {
+    List<String> stored = guessWrong();
+    server.beforeHeld =
+        () -> {
+          throw new Refusal(Reason.UNAVAILABLE, "a group is missing");
+        };
+    json(addAll("?verbatim_ids=true", stored), 200);
+    server.beforeHeld = () -> {};
+    json(addAll("", stored), 200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void householdsAreRemovedInTheirStoredCaseWhateverWasGuessed(boolean late) {
+    List<String> stored = guessWrong(late);
+    json(removeAll(stored.subList(0, 1)), 200);
+    json(removeAll(stored), 200);
+    assertThat(problem(remove(upper(DIGEST)), 400)).contains("--fold-case");
+    json(add(server, "", DIGEST), 200);
+    json(addAll("", stored), 200);
+  }
+
+  @Test
+  void aRemovalInTheGuessedCaseIsRefusedIfItsHouseholdsAreStoredInTheOther() {
+    guessWrong();
+    assertThat(problem(removeAll(many("a")), 400)).contains("--upper-case");
+    json(remove(DIGEST), 200);
+  }
+
+  @Test
   void aGuessStopsNoFeedWhileAGroupIsMissing() {
     List<String> stored = guessWrong();
     server.beforeHeld =
@@ -307,6 +372,41 @@ class DigestCaseTest extends WithGateway {
     server.storedEarlier.add(Household.of(upper(DIGEST)));
     add(server, "", "a".repeat(64));
     problem(add(server, "", DIGEST), 400);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a few strays look the same as a few households of the usual feed",
+      withExceptions = AssertionError.class)
+  void straysInAFirstBatchDoNotBarTheUsualFeed() {
+    json(add(server, "", "h"), 200);
+    many("A").stream().map(Household::of).forEach(server.storedEarlier::add);
+    server.storedEarlier.add(Household.of(DIGEST));
+    json(add(server, "", DIGEST), 200);
+    json(addAll("", many("A")), 200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "new households that are meant as written may be kept apart on purpose",
+      withExceptions = AssertionError.class)
+  void newHouseholdsThatAreMeantAsWrittenDoNotBarTheUsualFeed() {
+    List<String> stored = guessWrong();
+    json(addAll("?verbatim_ids=true", many("B")), 200);
+    json(addAll("", stored), 200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a batch in the guessed case is looked up only while the earlier snapshot is kept",
+      withExceptions = AssertionError.class)
+  void aLateRemovalInAWronglyGuessedCaseIsRefused() {
+    guessWrong(true);
+    problem(removeAll(many("a")), 400);
+  }
+
+  private HttpResponse<String> removeAll(List<String> households) {
+    return remove(String.join(",remove\ns,", households));
   }
 
   private static HttpResponse<String> add(TestGateway gateway, String query, String household) {
