@@ -10,7 +10,7 @@ and four or more gateways with small batches made 333 a second. That was 25 minu
 **Cause.** Every voter holds a record of each block in its heap, so `BlockLog` bounds their number.
 
 **Fix.** The leader's bulletin gives the log's length. Past half the limit, gateways rest longer between small blocks, up to 1 s, so more batches share each (`BlockPace`). By that rule the log lasts 12 hours
-with 4 gateways, and 100 minutes with 40. It has not been run on a cluster at that size. The snapshot numbers would have given the length with no new field, but not across a skip.
+with 4 gateways, and 100 minutes with 40. That holds only for batches: requests that cannot share a block, such as deletions, get one each, and those that wait together are committed with no rest between them. It has not been run on a cluster at that size. The snapshot numbers would have given the length with no new field, but not across a skip.
 
 **Cost.** Past 250,000 blocks an acknowledgement takes up to 1 s longer, so a sender with one small batch under way gets one a second.
 

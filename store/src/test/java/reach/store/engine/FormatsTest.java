@@ -18,6 +18,8 @@ import java.util.Set;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.change.Change;
@@ -58,19 +60,23 @@ class FormatsTest {
   @Test
   void filesAreWrittenAsTheGoldenOnes(@TempDir Path golden) throws IOException {
     write(dir, 1);
-    for (Path file : SimulatedDisk.filesIn(GOLDEN)) {
-      Files.copy(file.endsWith("index") ? GOLDEN_INDEX : file, golden.resolve(file.getFileName()));
-    }
+    copyGolden(golden, true);
     assertThat(SimulatedDisk.contentsOf(dir))
         .usingRecursiveComparison()
         .isEqualTo(SimulatedDisk.contentsOf(golden));
   }
 
-  @Test
-  void goldenFilesOpen() throws IOException {
+  private static void copyGolden(Path folder, boolean withDigests) throws IOException {
     for (Path file : SimulatedDisk.filesIn(GOLDEN)) {
-      Files.copy(file, dir.resolve(file.getFileName()));
+      Path source = withDigests && file.endsWith("index") ? GOLDEN_INDEX : file;
+      Files.copy(source, folder.resolve(file.getFileName()));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void goldenFilesOpen(boolean withDigests) throws IOException {
+    copyGolden(dir, withDigests);
     try (Store store = LsmStore.open(dir, IDENTITY)) {
       store.verify();
       apply(store, new Change.Commit(7), pairs(0, C, 2));

@@ -257,10 +257,9 @@ class MendingTest {
   }
 
   @Test
-  void damageToBothListsAndRowsIsMendedFromAnotherDamagedCopy() throws IOException {
-    Files.delete(other.resolve(IndexFormat.FILE));
+  void damageToBothListsAndRowsIsMendedFromTheKeptChanges() throws IOException {
     damageBothOrders();
-    assertThat(mend(List.of(other), true)).isTrue();
+    assertThat(mend(List.of(), true)).isTrue();
     checkFrom(model.snapshots());
   }
 
@@ -276,6 +275,46 @@ class MendingTest {
     }
     assertThat(mend(List.of(other), true)).isTrue();
     checkFrom(model.snapshots());
+  }
+
+  @Test
+  void aSnapshotInPartsComesFromACopyThatCutItAlike() throws IOException {
+    mendAPartFromACopyWithMemtablesOf(1_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each copy cuts a large snapshot into frames of its own",
+      withExceptions = Refusal.class)
+  void aSnapshotInPartsComesFromACopyThatCutItOtherwise() throws IOException {
+    mendAPartFromACopyWithMemtablesOf(1_200);
+  }
+
+  /// The tables are never saved, so every log is needed.
+  private void mendAPartFromACopyWithMemtablesOf(int records) throws IOException {
+    var limits = new Limits(1_000, 1 << 20, 0, 1 << 30, 64);
+    Path donor = Files.createTempDirectory(other, "donor");
+    var _ = writeInParts(donor, new Limits(records, 1 << 20, 0, 1 << 30, 64));
+    dir = Files.createTempDirectory(other, "damaged");
+    Map<Household, Set<Integer>> rows = writeInParts(dir, limits);
+    List<Generation> parts = inIndex(Index::generations);
+    assertThat(parts).hasSizeGreaterThan(2);
+    flip(parts.get(1).log().file().path(), 30);
+
+    assertThat(mend(List.of(donor), true, limits)).isTrue();
+    try (Store store = Stores.open(dir, limits, 2)) {
+      store.verify();
+      assertThat(rowsAt(store, 1)).isEqualTo(rows);
+    }
+  }
+
+  private static Map<Household, Set<Integer>> writeInParts(Path folder, Limits limits)
+      throws IOException {
+    try (Store store = Stores.open(folder, limits, 1)) {
+      store.apply(List.of(Stores.randomPairs(1, 5_000, 500, 200, false)));
+      store.flush();
+      return rowsAt(store, 1);
+    }
   }
 
   @Test
