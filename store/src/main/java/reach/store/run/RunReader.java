@@ -53,13 +53,14 @@ public final class RunReader {
     return end;
   }
 
-  /// Appends the run's records from each selected key up to `span` further.
-  public void read(Run run, Probe starts, long span, Longs out) {
+  /// Appends the run's records from each selected key up to `span` further. It stops early once
+  /// `out` has more than `most`.
+  public void read(Run run, Probe starts, long span, Longs out, int most) {
     starts.locate(run.firsts);
     askDisk(run, starts, span);
     int warmed = 0;
     long from = 0;
-    for (int next = 0; next < starts.count(); ) {
+    for (int next = 0; next < starts.count() && out.size <= most; ) {
       if (next >= warmed) {
         warmed = Math.min(starts.count(), next + STAGE);
         prefetcher.fetch(run, starts, next, warmed);

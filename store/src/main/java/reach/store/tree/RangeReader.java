@@ -1,6 +1,7 @@
 package reach.store.tree;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reach.store.record.Longs;
 import reach.store.record.Merge;
 import reach.store.record.Probe;
@@ -13,6 +14,7 @@ import reach.store.run.RunReader;
 /// be added in order of age, newest or oldest first. It is reused, by one thread.
 public final class RangeReader {
   private static final int MOST_KEPT_RECORDS = 1 << 19;
+  private static final int MOST_IN_A_PIECE = 1 << 19;
 
   private final RecordIndex.Search search = new RecordIndex.Search();
   private final RunReader reader = new RunReader();
@@ -20,6 +22,7 @@ public final class RangeReader {
   private final Longs sum = new Longs();
   private final Longs part = new Longs();
   private final Longs spare = new Longs();
+  private @Nullable RangeReader pieceReader;
   private long span;
 
   /// Begins with some ascending major numbers, and the minor ones from `first` to `last`.
@@ -68,21 +71,66 @@ public final class RangeReader {
   /// Adds runs whose ranges follow each other.
   public void add(List<Run> disjoint) {
     part.size = 0;
-    disjoint.forEach(this::read);
+    disjoint.forEach(run -> read(run, Integer.MAX_VALUE));
     addPart();
   }
 
-  /// Adds a tree, newest runs first.
+  /// Adds a tree. Until its runs are merged, a list or row that has shrunk may have any number of
+  /// records that cancel, which its size does not show. Those are never all in the heap at once.
   public void add(Tree tree) {
-    int count = starts.keys.size;
-    if (count == 0) {
+    if (starts.keys.size == 0) {
       return;
     }
-    List<Partition> touched =
-        tree.partitions()
-            .subList(
-                tree.partitionOf(starts.keys.values[0]),
-                tree.partitionOf(starts.keys.values[count - 1] + span - 1) + 1);
+    List<Partition> touched = touchedIn(tree);
+    long removals = 0;
+    for (Partition partition : touched) {
+      for (Run run : partition.runs()) {
+        removals += run.summary().removals();
+      }
+    }
+    if (2 * removals <= MOST_IN_A_PIECE) {
+      boolean _ = addRuns(touched, Integer.MAX_VALUE);
+      return;
+    }
+    RangeReader piece = pieceReader == null ? new RangeReader() : pieceReader;
+    part.size = 0;
+    readInPieces(tree, piece, 0, starts.keys.size, 0, span);
+    pieceReader = piece.isSmall() ? piece : null;
+    addPart();
+  }
+
+  /// Appends a tree's sum of a stretch of some of the ranges, and halves that while it is too much.
+  private void readInPieces(Tree tree, RangeReader piece, int from, int to, long skip, long width) {
+    piece.sum.size = 0;
+    piece.starts.keys.size = 0;
+    for (int i = from; i < to; i++) {
+      piece.starts.keys.add(starts.keys.values[i] + skip);
+    }
+    piece.starts.start();
+    piece.span = width;
+    if (piece.addRuns(piece.touchedIn(tree), MOST_IN_A_PIECE)) {
+      part.addAll(piece.sum.values, 0, piece.sum.size);
+    } else if (to - from > 1) {
+      int middle = (from + to) >>> 1;
+      readInPieces(tree, piece, from, middle, skip, width);
+      readInPieces(tree, piece, middle, to, skip, width);
+    } else {
+      // An even width keeps a pair's addition and its removal together.
+      long half = width / 4 * 2;
+      readInPieces(tree, piece, from, to, skip, half);
+      readInPieces(tree, piece, from, to, skip + half, width - half);
+    }
+  }
+
+  private List<Partition> touchedIn(Tree tree) {
+    long[] keys = starts.keys.values;
+    return tree.partitions()
+        .subList(
+            tree.partitionOf(keys[0]), tree.partitionOf(keys[starts.keys.size - 1] + span - 1) + 1);
+  }
+
+  /// Adds runs newest first. It gives up, and says false, once it holds more than `most` records.
+  private boolean addRuns(List<Partition> touched, int most) {
     int places = 0;
     for (Partition partition : touched) {
       places = Math.max(places, partition.runs().size());
@@ -92,11 +140,15 @@ public final class RangeReader {
       part.size = 0;
       for (Partition partition : touched) {
         if (place < partition.runs().size()) {
-          read(partition.runs().get(place));
+          read(partition.runs().get(place), most - sum.size);
         }
+      }
+      if (part.size > most - sum.size) {
+        return false;
       }
       addPart();
     }
+    return true;
   }
 
   /// Turns the changes that were added so far into those that undo them.
@@ -124,13 +176,13 @@ public final class RangeReader {
     return sum;
   }
 
-  private void read(Run run) {
+  private void read(Run run, int most) {
     long[] keys = starts.keys.values;
     int from = Records.search(keys, 0, starts.keys.size, firstReaching(run.first()));
     int to = Records.search(keys, from, starts.keys.size, run.last() + 1);
     if (from < to) {
       starts.select(null, from, to);
-      reader.read(run, starts, span, part);
+      reader.read(run, starts, span, part, most);
     }
   }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,7 @@ import reach.sketch.Sharding;
 import reach.store.OwnProcess;
 import reach.store.SnapshotReader;
 import reach.store.Store;
+import reach.store.StoreContract;
 import reach.store.file.Disk;
 
 /// Work that would not fit a small heap if it were held all at once, in a process of its own.
@@ -44,6 +46,8 @@ class BoundedHeapTest {
   enum Work {
     CATCHING_UP_ON_DELETIONS,
     READING_ACROSS_DELETIONS,
+    VERIFYING_UNMERGED_DELETIONS,
+    ROW_THAT_HAS_SHRUNK,
     HOUSEHOLD_IN_EVERY_SEGMENT,
     LARGE_BLOCK_OF_PAIRS
   }
@@ -89,6 +93,8 @@ class BoundedHeapTest {
       switch (Work.valueOf(arguments[1])) {
         case CATCHING_UP_ON_DELETIONS -> catchUp(store);
         case READING_ACROSS_DELETIONS -> readAcross(store);
+        case VERIFYING_UNMERGED_DELETIONS -> verifyUnmerged(store);
+        case ROW_THAT_HAS_SHRUNK -> readShrunk(store);
         case HOUSEHOLD_IN_EVERY_SEGMENT -> readGiant(store);
         case LARGE_BLOCK_OF_PAIRS -> applyLargeBlock(store);
       }
@@ -101,6 +107,39 @@ class BoundedHeapTest {
     try (SnapshotReader reader = store.read(store.applied())) {
       assertThat(reader.population()).isZero();
     }
+  }
+
+  /// The deleted lists' sizes are 0, so a scrub reads them all in one batch.
+  private static void verifyUnmerged(Store store) throws IOException {
+    fill(store);
+    store.apply(
+        IntStream.range(0, SEGMENTS)
+            .filter(segment -> segment % 30 != 7)
+            .mapToObj(BoundedHeapTest::deletion)
+            .toList());
+    store.flush();
+    store.verify();
+  }
+
+  private static void readShrunk(Store store) throws IOException {
+    int segments = 100 * HOUSEHOLDS;
+    for (int first = 0; first < segments; first += HOUSEHOLDS) {
+      var batch = new PairBatch();
+      IntStream.range(first, first + HOUSEHOLDS).forEach(each -> batch.add(household(0), each));
+      apply(store, batch);
+    }
+    for (int first = 0; first < segments; first += HOUSEHOLDS) {
+      var batch = new PairBatch();
+      IntStream.range(first, first + HOUSEHOLDS)
+          .filter(each -> each % 999 != 0)
+          .forEach(each -> batch.remove(household(0), each));
+      store.apply(List.of(batch.slices(ONE_GROUP)[0]));
+      store.flush();
+    }
+    assertThat(StoreContract.rowsAt(store, store.applied()).get(household(0)))
+        .isEqualTo(
+            Set.copyOf(
+                IntStream.range(0, segments).filter(each -> each % 999 == 0).boxed().toList()));
   }
 
   /// A pair of a household with many takes only 4 bytes of a block.
