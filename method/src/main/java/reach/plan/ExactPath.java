@@ -2,7 +2,9 @@ package reach.plan;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import reach.sketch.Greedy;
 
 /// Finds exact greedy's own picks on the whole target, where that is not far larger than a plan's
 /// sample. For one plan.
@@ -20,6 +22,17 @@ final class ExactPath {
   /// It may read this many times the pairs that a shortlist can hold, times the sample's rate.
   private static final int LISTS = 8;
 
+  /// Small picks with less than this share of the reach cannot lose much. With more than the most,
+  /// the sample was sized for them.
+  private static final double LEAST_SMALL = 0.07;
+
+  private static final double MOST_SMALL = 0.9;
+
+  /// Small picks need this many peers each, whose sizes are within this factor.
+  private static final int PEERS = 8;
+
+  private static final double LIKE_SIZE = 1.2;
+
   private static final int MAX_PASSES = 12;
 
   /// A list with no room for all takes the segments within this many deviations of a pick.
@@ -35,19 +48,50 @@ final class ExactPath {
     this.picker = picker;
   }
 
-  /// Whether it may reach far more than a plan, beside which no segment adds more than the last
-  /// pick did.
+  /// The pairs that may be read to find it. That is none unless it may reach far more than a plan,
+  /// beside which no segment adds more than the last pick did.
   ///
+  /// @param reach the plan's
   /// @param most the reach that no plan can exceed
   /// @param contested whether screens showed that other segments or ties matter. Unrelated segments
   ///   leave as much room, and reading them whole would gain nothing.
-  static boolean mayMatter(Plan plan, double most, boolean contested) {
+  double allowance(Plan plan, long reach, double most, boolean contested) {
+    if (plan.slots() <= 1 || most <= (1 + ROOM_ON_WHOLE) * (double) reach) {
+      return 0;
+    }
     Sample sample = plan.sample();
-    double room = sample.threshold.isWhole() ? ROOM_ON_WHOLE : ROOM_ON_PART;
-    return plan.slots() > 1
-        && (contested || sample.threshold.isWhole())
-        && most * sample.rate() > (1 + ROOM_ON_WHOLE) * plan.value()
-        && plan.slots() * plan.lastGain() > room * plan.value();
+    double room = plan.slots() * plan.lastGain() / Math.max(1, plan.value());
+    double list = context.budgets.heldPairs();
+    double usual = LISTS * list * sample.rate();
+    if (sample.threshold.isWhole()) {
+      return room > ROOM_ON_WHOLE ? usual : 0;
+    }
+    double signed = contested && room > ROOM_ON_PART ? usual : 0;
+    // Larger picks thin the sample for the small ones, and its noise then hides their rivals. So
+    // those need no sign, and may have the allowance of the sample that they would get alone.
+    List<Greedy.Pick> small = plan.smallSteps();
+    double share = small.stream().mapToDouble(Greedy.Pick::gain).sum() / Math.max(1, plan.value());
+    return share > LEAST_SMALL && share < MOST_SMALL && haveManyPeers(plan, small)
+        ? Math.max(signed, Math.min(list, usual / share))
+        : signed;
+  }
+
+  /// Whether the pool has enough segments of these picks' middle size for several other families.
+  private boolean haveManyPeers(Plan plan, List<Greedy.Pick> picks) {
+    double[] sizes =
+        picks.stream()
+            .mapToDouble(pick -> context.sizeAtMost(plan.list().wanted[pick.column()]))
+            .sorted()
+            .toArray();
+    double size = sizes[sizes.length / 2];
+    return context
+        .problem
+        .pool()
+        .largerThan(size / LIKE_SIZE)
+        .map(
+            all -> Arrays.stream(all).filter(s -> context.sizeAtMost(s) < size * LIKE_SIZE).count())
+        .map(peers -> peers >= (long) PEERS * picks.size())
+        .orElse(true);
   }
 
   /// The path that reaches most among those that [#follow] has tried.
@@ -61,10 +105,11 @@ final class ExactPath {
   }
 
   /// Reads the target's rows, or the columns that sizes cannot rule out, whichever cost less.
-  void follow(Plan plan) {
+  ///
+  /// @param allowed the plan's [#allowance]
+  void follow(Plan plan, double allowed) {
     Problem problem = context.problem;
     Sample sample = plan.sample();
-    double allowed = (double) LISTS * context.budgets.heldPairs() * sample.rate();
     double households = sample.households() / sample.rate();
     double rows = households * (RowSample.ROW_COST + problem.meanDegree());
     double columns =

@@ -73,6 +73,11 @@ record Plan(Shortlist list, int slots, List<Greedy.Pick> steps) {
     return gain(slots - 1);
   }
 
+  /// The steps that add at most twice the [#lastGain].
+  List<Greedy.Pick> smallSteps() {
+    return steps.stream().filter(step -> step.gain() <= 2 * lastGain()).toList();
+  }
+
   /// The fixed segments and those on the list.
   IntOpenHashSet listed() {
     return new IntOpenHashSet(SegmentLists.join(sample().fixed, list.segments()));

@@ -412,8 +412,9 @@ final class Planner {
     long reach = outcome.counts().reach();
     double most = Math.min(mostReach(), plan.sample().householdsAtMost() / plan.sample().rate());
     ExactPath exact = new ExactPath(context, picker);
-    if (ExactPath.mayMatter(plan, most, rivalled || ties.showSigns())) {
-      Ties.withinBounds(() -> exact.follow(plan));
+    double allowed = exact.allowance(plan, reach, most, rivalled || ties.showSigns());
+    if (allowed > 0) {
+      Ties.withinBounds(() -> exact.follow(plan, allowed));
     }
     Outcome best = better(outcome, exact.best());
     return exact.isFound() ? best : better(best, ties.settle(plan, reach, most, this::filled));

@@ -98,6 +98,22 @@ class NearTieTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "on a whole sample, nothing tells unrelated segments from families of disjoint ones",
+      withExceptions = AssertionError.class)
+  void norAreTheyAllHeldInSmallTargets() throws IOException {
+    int[] all = data.fresh(60_000);
+    Random random = new Random(1);
+    IntStream.range(0, 10_000).forEach(i -> data.add("s/" + i, SetSystem.some(all, 300, random)));
+    data.add("target", Arrays.copyOf(all, 30_000));
+    try (Lab lab = new Lab(data.source(), dir)) {
+      Ask ask = Ask.plan(100).from("s/").allOf("target");
+      assertThat(lab.plan(ask.request(), Ask.seeded(0)).sketch().pairs())
+          .isLessThan(10_000 * 150 / 2);
+    }
+  }
+
   /// Exact greedy covers the regions with two slots to spare, and fills those with segments that
   /// the plan had no use for.
   @Test

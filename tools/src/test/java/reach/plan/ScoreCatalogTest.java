@@ -48,6 +48,23 @@ class ScoreCatalogTest {
     }
   }
 
+  /// The large segment alone covers the households that a sample aims for.
+  @ParameterizedTest
+  @CsvSource({"60000, false", "60000, true", "130000, false"})
+  void soDoTheyBesideOneLargeSegment(int size, boolean included) throws IOException {
+    ScoreCatalog catalog = new ScoreCatalog(1018, 36_444, 59, 100, 0.5, true);
+    catalog.data.add("m/large", catalog.data.fresh(size));
+    try (Lab lab = new Lab(catalog.data.source(), dir)) {
+      for (int k = 80; k <= 100; k += 10) {
+        Ask ask = Ask.plan(k).from("m/");
+        Lab.Score score =
+            lab.score((included ? ask.including("m/large") : ask).request(), Ask.seeded(0));
+        assertThat(score.quality()).as("quality of %d picks", k).isGreaterThan(0.98);
+        assertThat(score.error()).as("error of %d picks", k).isBetween(-0.02, 0.02);
+      }
+    }
+  }
+
   @Test
   void soDoTheyIfNoShortlistHoldsThePool() throws IOException {
     checkPlans(500_000, 200_000, 1);
