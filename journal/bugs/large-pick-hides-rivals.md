@@ -1,0 +1,32 @@
+# One large segment brought plans on score bands back to 87% of greedy
+
+**Found by** an independent test of [the fix for score bands](score-bands-lead-greedy-on.md). It added one segment of 80,000 other households to 53 crossed models of 55,000.
+Plans of 60 to 100 picks got 94.5% to 87.3%, and the same happened with that segment in `include`. In a sweep in one process, with 1 to 8 large segments, 17 of 180 plans were under 95%.
+
+**Cause.** The large pick meets the sample's aim alone, so the sample is thin for the later picks. Its noise makes those look better than their rivals, and the screens give
+none of the signs that `ExactPath` asked for. The low rate also shrank what `ExactPath` may read.
+
+**Fix.** The *small* picks are those that add at most twice the last gain. They need no sign if they have 7% to 90% of the reach, and the pool has 8 segments of about their size for each.
+They may read what their own sample would have allowed, up to 16M pairs. The test that sizes allow 5% more reach now uses the counted reach, as the sample overstates it.
+
+**Tried and left.** Costs are the means of 100 standard plans on wide data, with 60M pairs and 24M live ones.
+
+| idea | why not |
+|---|---|
+| Signs as shares of the small picks | Not built. Plans at 88% had leads of under 1% of the reach, and one at 94.8% had none. |
+| No sign for any plan with 5% of room | It reads unrelated segments whole. 3.80M scanned pairs and 6.7 rounds, from 2.92M and 5.3. |
+| No test for segments of like size | Every long tail qualifies: 4.03M pairs and 6.9 rounds. With 4 segments for each pick, 3.40M and 5.9. |
+
+**After.** Without the test for like sizes, the worst of 249 plans on 15 to 60 models got 96.3%, and such pools had 17 or more like segments for each small pick. With the final rule,
+the worst of 300 on 3 to 19 models got 96.4%. The thresholds come from these sweeps, and are not proved.
+
+**Cost.** In one process, before and after, on a busy machine. Each has 24M live pairs too.
+
+| wide | scanned pairs | rounds | CPU, ms |
+|---|---|---|---|
+| 12M pairs | 1.61M, 2.25M | 4.61, 4.89 | 186, 201 |
+| 60M pairs | 2.92M, 2.91M | 5.28, 5.28 | 119, 135 |
+
+**Still open.** Small picks whose pool takes over 16M pairs to read still need a sign.
+
+**Test.** `ScoreCatalogTest.soDoTheyBesideOneLargeSegment`. Without the fix, its three cases get as little as 90.9%, 90.9% and 94.5%.
