@@ -6,8 +6,8 @@ Plans of 60 to 100 picks got 94.5% to 87.3%, and the same happened with that seg
 **Cause.** The large pick meets the sample's aim alone, so the sample is thin for the later picks. Its noise makes those look better than their rivals, and the screens give
 none of the signs that `ExactPath` asked for. The low rate also shrank what `ExactPath` may read.
 
-**Fix.** The *small* picks are those that add at most twice the last gain. They need no sign if they have 7% to 90% of the reach, and the pool has 8 segments of about their size for each.
-They may read what their own sample would have allowed, up to 16M pairs. The test that sizes allow 5% more reach now uses the counted reach, as the sample overstates it.
+**Fix.** The *small* picks are those that add at most twice the last gain. They need no sign if they have 7% of the reach, included picks and those over four times that gain have 10%, and the pool has 8 segments of about their size for each.
+They may read what their own sample would have allowed, up to 16M pairs. The test that sizes allow 5% more reach now uses the lower of the counted reach and the sample's.
 
 **Tried and left.** Costs are the means of 100 standard plans on wide data, with 60M pairs and 24M live ones.
 
@@ -15,6 +15,8 @@ They may read what their own sample would have allowed, up to 16M pairs. The tes
 |---|---|
 | Signs as shares of the small picks | Not built. Plans at 88% had leads of under 1% of the reach, and one at 94.8% had none. |
 | No sign for any plan with 5% of room | It reads unrelated segments whole. 3.80M scanned pairs and 6.7 rounds, from 2.92M and 5.3. |
+| Any plan whose small picks have under 90% of the reach | Gains among unrelated segments fall that far, and `NearTieTest` forbids reading those. |
+| The counted reach alone against the most that a plan can reach | That bound has the sample's noise, and one near tie fell to 93.9%. |
 | No test for segments of like size | Every long tail qualifies: 4.03M pairs and 6.9 rounds. With 4 segments for each pick, 3.40M and 5.9. |
 
 **After.** Without the test for like sizes, the worst of 249 plans on 15 to 60 models got 96.3%, and such pools had 17 or more like segments for each small pick. With the final rule,

@@ -22,11 +22,16 @@ final class ExactPath {
   /// It may read this many times the pairs that a shortlist can hold, times the sample's rate.
   private static final int LISTS = 8;
 
-  /// Small picks with less than this share of the reach cannot lose much. With more than the most,
-  /// the sample was sized for them.
+  /// A small pick adds at most this many times the last gain, and a large one more than that many.
+  private static final double SMALL = 2;
+
+  private static final double LARGE = 4;
+
+  /// Small picks with less than this share of the reach cannot lose much.
   private static final double LEAST_SMALL = 0.07;
 
-  private static final double MOST_SMALL = 0.9;
+  /// Large and fixed picks with this share of the reach have thinned the sample.
+  private static final double LEAST_LARGE = 0.1;
 
   /// Small picks need this many peers each, whose sizes are within this factor.
   private static final int PEERS = 8;
@@ -56,10 +61,12 @@ final class ExactPath {
   /// @param contested whether screens showed that other segments or ties matter. Unrelated segments
   ///   leave as much room, and reading them whole would gain nothing.
   double allowance(Plan plan, long reach, double most, boolean contested) {
-    if (plan.slots() <= 1 || most <= (1 + ROOM_ON_WHOLE) * (double) reach) {
+    Sample sample = plan.sample();
+    // The sample may overstate the plan's reach, or understate both it and the target.
+    double least = Math.min((double) reach, plan.value() / sample.rate());
+    if (plan.slots() <= 1 || most <= (1 + ROOM_ON_WHOLE) * least) {
       return 0;
     }
-    Sample sample = plan.sample();
     double room = plan.slots() * plan.lastGain() / Math.max(1, plan.value());
     double list = context.budgets.heldPairs();
     double usual = LISTS * list * sample.rate();
@@ -69,9 +76,10 @@ final class ExactPath {
     double signed = contested && room > ROOM_ON_PART ? usual : 0;
     // Larger picks thin the sample for the small ones, and its noise then hides their rivals. So
     // those need no sign, and may have the allowance of the sample that they would get alone.
-    List<Greedy.Pick> small = plan.smallSteps();
-    double share = small.stream().mapToDouble(Greedy.Pick::gain).sum() / Math.max(1, plan.value());
-    return share > LEAST_SMALL && share < MOST_SMALL && haveManyPeers(plan, small)
+    List<Greedy.Pick> small = plan.stepsWithin(SMALL);
+    double share = plan.shareOf(small);
+    boolean thinned = 1 - plan.shareOf(plan.stepsWithin(LARGE)) > LEAST_LARGE;
+    return thinned && share > LEAST_SMALL && haveManyPeers(plan, small)
         ? Math.max(signed, Math.min(list, usual / share))
         : signed;
   }

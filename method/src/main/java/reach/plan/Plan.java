@@ -73,9 +73,14 @@ record Plan(Shortlist list, int slots, List<Greedy.Pick> steps) {
     return gain(slots - 1);
   }
 
-  /// The steps that add at most twice the [#lastGain].
-  List<Greedy.Pick> smallSteps() {
-    return steps.stream().filter(step -> step.gain() <= 2 * lastGain()).toList();
+  /// The steps that add at most some times the [#lastGain].
+  List<Greedy.Pick> stepsWithin(double times) {
+    return steps.stream().filter(step -> step.gain() <= times * lastGain()).toList();
+  }
+
+  /// The share of [#value] that some of the steps add.
+  double shareOf(List<Greedy.Pick> some) {
+    return some.stream().mapToDouble(Greedy.Pick::gain).sum() / Math.max(1, value());
   }
 
   /// The fixed segments and those on the list.
