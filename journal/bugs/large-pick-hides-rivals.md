@@ -19,16 +19,15 @@ They may read what their own sample would have allowed, up to 16M pairs. The tes
 | The counted reach alone against the most that a plan can reach | That bound has the sample's noise, and one near tie fell to 93.9%. |
 | No test for segments of like size | Every long tail qualifies: 4.03M pairs and 6.9 rounds. With 4 segments for each pick, 3.40M and 5.9. |
 
-**After.** Without the test for like sizes, the worst of 249 plans on 15 to 60 models got 96.3%, and such pools had 17 or more like segments for each small pick. With the final rule,
-the worst of 300 on 3 to 19 models got 96.4%. The thresholds come from these sweeps, and are not proved.
+**After.** The worst of 300 plans on 8 to 60 models, beside 1 to 8 large segments, got 97.2%. The thresholds come from these sweeps, and are not proved.
 
 **Cost.** In one process, before and after, on a busy machine. Each has 24M live pairs too.
 
 | wide | scanned pairs | rounds | CPU, ms |
 |---|---|---|---|
-| 12M pairs | 1.61M, 2.25M | 4.61, 4.89 | 186, 201 |
-| 60M pairs | 2.92M, 2.91M | 5.28, 5.28 | 119, 135 |
+| 12M pairs | 1.61M, 2.16M | 4.61, 4.84 | 186, 175 |
+| 60M pairs | 2.92M, 2.90M | 5.28, 5.28 | 119, 108 |
 
-**Still open.** Small picks whose pool takes over 16M pairs to read still need a sign.
+**Still open.** Small picks whose pool takes over 16M pairs to read still need a sign. `ScoreCatalogTest.soDoTheyBesideOneLargeSegmentIfThePoolIsLargeToo` shows that with the bounds scaled down.
 
 **Test.** `ScoreCatalogTest.soDoTheyBesideOneLargeSegment`. Without the fix, its three cases get as little as 90.9%, 90.9% and 94.5%.

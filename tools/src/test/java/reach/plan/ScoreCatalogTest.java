@@ -66,6 +66,20 @@ class ScoreCatalogTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "without a sign, no more is read than a shortlist holds",
+      withExceptions = AssertionError.class)
+  void soDoTheyBesideOneLargeSegmentIfThePoolIsLargeToo() throws IOException {
+    ScoreCatalog catalog = new ScoreCatalog(1018, 36_444, 59, 100, 0.5, true);
+    catalog.data.add("m/large", catalog.data.fresh(60_000));
+    try (Lab lab = new Lab(catalog.data.source(), dir)) {
+      PlanRequest request = Ask.plan(100).from("m/").request();
+      PlanAnswer answer = lab.plan(request, Ask.seeded(0), budgets(2_000_000, 200_000));
+      assertThat(lab.score(request, answer).quality()).isGreaterThanOrEqualTo(0.95);
+    }
+  }
+
+  @Test
   void soDoTheyIfNoShortlistHoldsThePool() throws IOException {
     checkPlans(500_000, 200_000, 1);
   }
@@ -80,18 +94,7 @@ class ScoreCatalogTest {
 
   /// The pool has 2,700 segments, and 560,000 pairs in the target.
   private void checkPlans(int heldPairs, int hugePool, double quality) throws IOException {
-    Budgets usual = Budgets.of(SketchSpec.DEFAULT);
-    Budgets budgets =
-        new Budgets(
-            usual.leastCovered(),
-            usual.coveredPerPick(),
-            usual.leastCap(),
-            usual.cheapPairs(),
-            heldPairs,
-            usual.maxCovered(),
-            usual.pageWeight(),
-            hugePool / 2,
-            hugePool);
+    Budgets budgets = budgets(heldPairs, hugePool);
     try (Lab lab = new Lab(new ScoreCatalog(25, 83_086, 27, 100, 0.5, false).data.source(), dir)) {
       for (int k = 58; k < 90; k += 10) {
         Ask ask = Ask.plan(k).from("m/").allOf("any/25");
@@ -103,5 +106,19 @@ class ScoreCatalogTest {
             .isEqualTo(ids(answer));
       }
     }
+  }
+
+  private static Budgets budgets(int heldPairs, int hugePool) {
+    Budgets usual = Budgets.of(SketchSpec.DEFAULT);
+    return new Budgets(
+        usual.leastCovered(),
+        usual.coveredPerPick(),
+        usual.leastCap(),
+        usual.cheapPairs(),
+        heldPairs,
+        usual.maxCovered(),
+        usual.pageWeight(),
+        hugePool / 2,
+        hugePool);
   }
 }
