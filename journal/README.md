@@ -88,6 +88,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A stray replica was deleted, and its loss was not recorded](bugs/old-stray-is-deleted-unseen.md)
 - [A zeroed stretch of a log, or damage to both orders, lost a group](bugs/zeroed-log-or-both-orders-lose-a-group.md)
 - [A rebuilt cluster answered an old `min_snapshot`](bugs/min-snapshot-of-a-rebuilt-cluster.md)
+- [After a large commit, one flipped bit in each copy's log loses the group](bugs/parts-of-a-snapshot-differ-between-copies.md)
 
 ### Late and repeated requests
 
@@ -165,6 +166,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A small heap ran out with few households](bugs/small-heap-on-many-cores.md)
 - [Batches in one block took a load past its limit](bugs/load-limits-not-summed-in-a-block.md)
 - [A leader that had heard no shard node took batches without limit](bugs/new-leader-knows-no-household-limit.md)
+- [Reading lists that had been deleted filled the heap](bugs/unmerged-deletions-fill-heap.md)
 
 ### Outages and waits
 

@@ -3,7 +3,12 @@ package reach.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import reach.base.Refusal;
+import reach.runtime.RelayedVoterCall;
 import reach.sim.Cluster.Shape;
 
 /// The gateway n3 does not vote, and starts while its link to the leader is cut.
@@ -41,6 +46,58 @@ class LeaderRelayTest {
           leader.start();
           cluster.network.heal();
         });
+  }
+
+  /// A node learns the history and the era by such a call, and passes no other until it has.
+  @Test
+  @ExpectedToFail(value = "only a deputy passes it on", withExceptions = Unanswered.class)
+  void aCallThatOnlyTheLeaderAnswersGoesThroughAFollower() {
+    requireAnswer(
+        cluster -> {
+          SimNode leader = cluster.raft.leader();
+          leader.host.transport().serve("history", (request, _) -> request);
+          cluster.voters().forEach(voter -> new RelayedVoterCall(voter.host, "history"));
+        },
+        gateway -> new RelayedVoterCall(gateway.host, "history").ask(new byte[0]));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the status is relayed only while heartbeats are missed",
+      withExceptions = Unanswered.class)
+  void soDoesTheStatusWhileHeartbeatsStillArrive() {
+    requireAnswer(
+        _ -> {},
+        gateway -> gateway.manifest.askStatus(gateway.process.after(Duration.ofSeconds(9))));
+  }
+
+  private static final class Unanswered extends AssertionError {
+    private static final long serialVersionUID = 1;
+  }
+
+  /// Only the gateway's calls to the leader are lost.
+  private static void requireAnswer(Consumer<Cluster> prepare, Consumer<SimNode> call) {
+    var refused = new AtomicBoolean();
+    ScenarioTest.play(
+        FOUR_GATEWAYS,
+        cluster -> {
+          prepare.accept(cluster);
+          cluster.network.cut("n3", cluster.raft.leader().toString());
+          refused.set(cluster.on(cluster.node("n3"), gateway -> isRefused(gateway, call)));
+          cluster.network.heal();
+        });
+    if (refused.get()) {
+      throw new Unanswered();
+    }
+  }
+
+  private static boolean isRefused(SimNode gateway, Consumer<SimNode> call) {
+    try {
+      call.accept(gateway);
+      return false;
+    } catch (Refusal _) {
+      return true;
+    }
   }
 
   private static SimNode startCutOff(Cluster cluster) {
