@@ -55,6 +55,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [The random catalogs did not hit every bound](bugs/random-catalogs-missed-some-bounds.md)
 - [`DensityTest` failed once on a busy machine](bugs/density-test-fails-by-chance.md)
 - [Plans on percentiles of scores got 80% to 93% of greedy](bugs/score-bands-lead-greedy-on.md)
+- [One large segment brought plans on score bands back to 87% of greedy](bugs/large-pick-hides-rivals.md)
+- [Plans among unrelated segments in a small target read the whole pool (open)](bugs/unrelated-segments-are-read-whole.md)
 
 ### Segment names
 
