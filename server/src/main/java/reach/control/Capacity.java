@@ -57,11 +57,14 @@ final class Capacity {
   private final Map<String, Long> limits = new HashMap<>();
   private final Map<Integer, GroupHouseholds> groups = new HashMap<>();
   private boolean anyFull;
+  private long origin;
   private Bulletin.@Nullable Room inherited;
 
   /// Goes by an earlier leader's figures for the nodes and groups that it does not hear of.
   void takeOver(Bulletin.Room room) {
+    countFrom(room.origin());
     inherited = room;
+    limits.putAll(room.limits());
     groups.values().forEach(GroupHouseholds::doubt);
   }
 
@@ -69,10 +72,21 @@ final class Capacity {
   Optional<Bulletin.Room> room() {
     return limits.isEmpty()
         ? Optional.ofNullable(inherited)
-        : Optional.of(new Bulletin.Room(smallestLimit(), largestGroup()));
+        : Optional.of(
+            new Bulletin.Room(smallestLimit(), largestGroup(), new TreeMap<>(limits), origin));
+  }
+
+  /// A restore empties every replica, even one that is silent now.
+  private void countFrom(long newOrigin) {
+    if (origin != newOrigin) {
+      origin = newOrigin;
+      groups.clear();
+      inherited = null;
+    }
   }
 
   Verdict update(Observation observation) {
+    countFrom(observation.origin());
     for (String node : observation.answers().keySet()) {
       observation.shard(node).ifPresent(shard -> limits.put(node, shard.households().limit()));
     }

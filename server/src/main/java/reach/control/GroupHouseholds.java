@@ -40,7 +40,11 @@ final class GroupHouseholds {
       if (shard == null || claim == null) {
         continue;
       }
-      HeldHouseholds held = shard.households();
+      // A replica from before a restore is about to be emptied.
+      HeldHouseholds held =
+          claim.applied() < observation.origin()
+              ? new HeldHouseholds(shard.households().limit(), Map.of())
+              : shard.households();
       long count = held.byGroup().getOrDefault(group, 0L);
       most = Math.max(most, count);
       numbers = Math.max(numbers, held.numbers().getOrDefault(group, 0L));

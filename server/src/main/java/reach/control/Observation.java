@@ -9,6 +9,7 @@ import reach.manifest.Layout;
 import reach.manifest.ManifestMachine;
 import reach.manifest.Placement;
 import reach.manifest.Progress;
+import reach.manifest.Restore;
 import reach.shard.ShardReport;
 
 /// The manifest at the start of a round, and what the nodes then said.
@@ -24,6 +25,12 @@ record Observation(
 
   Progress progress() {
     return manifest.progress();
+  }
+
+  /// The snapshot at which the cluster was last empty.
+  long origin() {
+    Restore restore = layout().view().restore();
+    return restore == null ? 0 : restore.origin();
   }
 
   IntStream groups() {

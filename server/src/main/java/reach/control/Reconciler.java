@@ -83,7 +83,7 @@ final class Reconciler {
         broadcast.call(
             retired.toPoll(state.layout()),
             Heartbeat.METHOD,
-            node -> heartbeat(state, node.name()),
+            node -> heartbeat(state, node),
             Heartbeat.Report.class);
     var observation = new Observation(state, answers, time.recentSnapshot());
     notBefore = host.scheduler().after(MIN_SPACING.plusMillis(nodes.size() / 2));
@@ -165,7 +165,8 @@ final class Reconciler {
     }
   }
 
-  private Heartbeat heartbeat(ManifestMachine.State state, String node) {
+  private Heartbeat heartbeat(ManifestMachine.State state, Member member) {
+    String node = member.name();
     var bulletin =
         new Bulletin(
             host.name(),
@@ -176,7 +177,10 @@ final class Reconciler {
             unservable().orElse(null),
             last.isPresent() ? last.get().room().full() : manifest.full().orElse(null),
             last.map(round -> round.room().overfull()).orElseGet(manifest::overfull),
-            capacity.room().orElse(null),
+            capacity
+                .room()
+                .map(room -> member.has(Role.CATALOG) ? room : room.withoutLimits())
+                .orElse(null),
             state.log().blocks().size());
     return new Heartbeat(
         bulletin,

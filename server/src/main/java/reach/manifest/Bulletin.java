@@ -1,6 +1,7 @@
 package reach.manifest;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// What the catalog's leader tells a node with each heartbeat.
@@ -27,7 +28,15 @@ public record Bulletin(
     @Nullable Room room,
     int logBlocks) {
   /// In households.
-  public record Room(long smallestLimit, long largestGroup) {}
+  ///
+  /// @param limits by node, of all that any leader has heard
+  /// @param origin of the last [Restore] to empty the cluster before the count, or 0
+  public record Room(long smallestLimit, long largestGroup, Map<String, Long> limits, long origin) {
+    /// For a node that cannot lead, so that a round's bytes do not grow as the nodes squared.
+    public Room withoutLimits() {
+      return new Room(smallestLimit, largestGroup, Map.of(), origin);
+    }
+  }
 
   /// With an empty log, and nothing known of the shard nodes' room.
   public Bulletin(

@@ -528,7 +528,12 @@ public final class ManifestClient implements ManifestReader {
     if (cause == null || !(spared ? heard.overfull() : request.bringsHouseholds())) {
       return 0;
     }
-    if (request.effect() instanceof ChangeRequest.Restored) {
+    if (request.effect() instanceof ChangeRequest.Restored(long origin)) {
+      Bulletin.Room room = heard.room();
+      if (room != null && room.origin() != origin) {
+        // The count is of another restore's households.
+        return 0;
+      }
       // Nothing else changes a cluster that is being restored, so waiting makes no room.
       throw new Refusal(
           Reason.CONFLICT,

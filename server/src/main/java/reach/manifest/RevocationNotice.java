@@ -23,7 +23,11 @@ final class RevocationNotice {
   /// Make it once the revocation is committed.
   RevocationNotice(ManifestClient manifest) {
     this.manifest = manifest;
-    trustLapses = manifest.scheduler().after(manifest.tokenTerm().plus(MARGIN));
+    trustLapses = manifest.scheduler().after(longestWait(manifest));
+  }
+
+  static Duration longestWait(ManifestClient manifest) {
+    return manifest.tokenTerm().plus(MARGIN);
   }
 
   void give(Deadline deadline) {

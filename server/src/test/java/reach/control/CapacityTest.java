@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
 import reach.manifest.BlockPage;
@@ -17,6 +19,7 @@ import reach.manifest.Layout;
 import reach.manifest.ManifestMachine;
 import reach.manifest.Placement;
 import reach.manifest.Progress;
+import reach.manifest.Restore;
 import reach.manifest.View;
 import reach.shard.HeldHouseholds;
 import reach.shard.ShardReport;
@@ -35,6 +38,7 @@ class CapacityTest {
   private final Capacity capacity = new Capacity();
   private final Map<String, Heartbeat.Report> answers = new HashMap<>();
   private final List<Block> unapplied = new ArrayList<>();
+  private @Nullable Restore restore;
 
   @Test
   void aWarningComesBeforeTheRefusalWhichALargerHeapEnds() {
@@ -181,7 +185,70 @@ class CapacityTest {
 
     allAnswer(2 * LIMIT, 500);
     assertThat(verdict().full()).isNull();
-    assertThat(capacity.room()).contains(new Bulletin.Room(2 * LIMIT, 500));
+    var limits = Map.of("n0", 2 * LIMIT, "n1", 2 * LIMIT, "n2", 2 * LIMIT, "n3", 2 * LIMIT);
+    assertThat(capacity.room()).contains(new Bulletin.Room(2 * LIMIT, 500, limits, 0));
+  }
+
+  @Test
+  void leadersHandOnTheLimitOfANodeThatIsDown() {
+    allAnswer(10 * LIMIT, 100);
+    answer("n3", LIMIT, 100);
+    var first = new Capacity();
+    first.update(observation());
+    answers.remove("n3");
+    var second = new Capacity();
+    second.takeOver(first.room().orElseThrow());
+    second.update(observation());
+    capacity.takeOver(second.room().orElseThrow());
+
+    allAnswer(10 * LIMIT, LIMIT);
+    answers.remove("n3");
+    assertThat(verdict().full()).contains("of n3 have seen 1600 households");
+    answer("n3", 2 * LIMIT, LIMIT);
+    assertThat(verdict().full()).isNull();
+  }
+
+  @Test
+  void aLargeNodeThatIsDownIsNotTakenForTheSmallest() {
+    allAnswer(10 * LIMIT, 1_000);
+    answer("n3", LIMIT, 1_000);
+    var first = new Capacity();
+    first.update(observation());
+    capacity.takeOver(first.room().orElseThrow());
+    answers.remove("n1");
+    assertThat(verdict().full()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "limits are kept only in the voters' memory",
+      withExceptions = AssertionError.class)
+  void theLimitOfANodeThatIsDownOutlastsARestartOfEveryVoter() {
+    allAnswer(10 * LIMIT, 100);
+    answer("n3", LIMIT, 100);
+    new Capacity().update(observation());
+
+    allAnswer(10 * LIMIT, LIMIT);
+    answers.remove("n3");
+    assertThat(verdict().full()).isNotNull();
+  }
+
+  @Test
+  void aRestoreIsNotChargedForWhatItEmpties() {
+    allAnswer(LIMIT, 2_000_000);
+    assertThat(verdict().overfull()).isTrue();
+
+    answers.remove("n1");
+    restore = new Restore("another", APPLIED + 1, List.of(), 0);
+    assertThat(verdict().overfull()).isFalse();
+    assertThat(capacity.room().map(Bulletin.Room::origin)).contains(APPLIED + 1);
+  }
+
+  @Test
+  void aRestoreIsChargedForWhatItBrings() {
+    restore = new Restore("large", APPLIED, List.of(), 0);
+    allAnswer(LIMIT, 2_000_000);
+    assertThat(verdict().overfull()).isTrue();
   }
 
   @Test
@@ -189,7 +256,7 @@ class CapacityTest {
     allAnswer(LIMIT, 100);
     verdict();
     answers.clear();
-    capacity.takeOver(new Bulletin.Room(LIMIT, 700));
+    capacity.takeOver(new Bulletin.Room(LIMIT, 700, Map.of(), 0));
     commit(320);
     assertThat(verdict().full()).contains("no replica");
   }
@@ -297,7 +364,7 @@ class CapacityTest {
   private Observation observation() {
     Layout layout =
         Layout.first(Configs.of(4, 4, placements.size()))
-            .with(new View(1, List.of(), List.of(), placements, List.of(), null, List.of()));
+            .with(new View(1, List.of(), List.of(), placements, List.of(), restore, List.of()));
     long newest = APPLIED + unapplied.size();
     var state =
         new ManifestMachine.State(

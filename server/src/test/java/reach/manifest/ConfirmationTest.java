@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -124,6 +126,33 @@ class ConfirmationTest {
     assertThatThrownBy(() -> manifest.requireRoom(restored, soon()))
         .isInstanceOfSatisfying(
             Refusal.class, refusal -> assertThat(refusal.reason().retryable()).isFalse());
+  }
+
+  @Test
+  void aRestoreIsRefusedOnlyByACountOfItsOwnHouseholds() {
+    var room = new Bulletin.Room(1, 2, Map.of(), 1);
+    manifest.hear(
+        new Bulletin("n0", Progress.START, 0, List.of(), false, null, "n1 is full", true, room, 0));
+    var counted = new ChangeRequest(null, new ChangeRequest.Restored(1));
+    var next = new ChangeRequest(null, new ChangeRequest.Restored(2));
+
+    assertThatThrownBy(() -> manifest.requireRoom(counted, soon()))
+        .hasMessageContaining("does not fit");
+    assertThat(manifest.requireRoom(next, soon())).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node's trust in its tokens lasts longer in a larger cluster",
+      withExceptions = AssertionError.class)
+  void aRevocationWaitsAtMostThreeSecondsForOneSilentNodeOfAHundred() {
+    var large =
+        new ManifestClient(
+            Configs.of(100, 4, 1),
+            new MemoryCatalog(machine::apply),
+            Hedgers.over(new LocalNetwork().join(new Address("node", 1))),
+            (_, _, _) -> {});
+    assertThat(RevocationNotice.longestWait(large)).isLessThanOrEqualTo(Duration.ofSeconds(3));
   }
 
   private static ChangeRequest adds(long name, long digest) {
