@@ -26,13 +26,22 @@ import reach.store.file.StoreFile;
 ///
 /// @param segments gives a saved segment's number in the other cluster
 /// @param sharding the other cluster's
+/// @param heapBytes the most that this node has
 /// @param changes takes one change at a time, as a slice for each group
 public record SnapshotExport(
-    IntUnaryOperator segments, Sharding sharding, Consumer<byte[][]> changes) {
-  private static final int BATCH_PAIRS = 500_000;
+    IntUnaryOperator segments, Sharding sharding, long heapBytes, Consumer<byte[][]> changes) {
+  private static final int MOST_BATCH_PAIRS = 500_000;
+
+  /// A batch is in the heap several times over as it is built, logged and applied, and a node that
+  /// is past its limit has little to spare.
+  private static final int HEAP_BYTES_A_BATCH_PAIR = 2_048;
 
   /// A household's fingerprint takes this much of some file.
   private static final int STORED_BYTES_A_HOUSEHOLD = 12;
+
+  public SnapshotExport(IntUnaryOperator segments, Sharding sharding, Consumer<byte[][]> changes) {
+    this(segments, sharding, Runtime.getRuntime().maxMemory(), changes);
+  }
 
   /// The node's own replicas may have all the room that it has for households. So the store is
   /// opened for a range of buckets at a time, whose households take about a 16th of the heap.
@@ -40,7 +49,7 @@ public record SnapshotExport(
   /// @param withPairs false for the erasures alone
   public void run(Path folder, String identity, long snapshot, boolean withPairs)
       throws IOException {
-    long atOnce = Runtime.getRuntime().maxMemory() / 16 / SharedHeap.HOUSEHOLD_BYTES;
+    long atOnce = heapBytes / 16 / SharedHeap.HOUSEHOLD_BYTES;
     run(folder, identity, snapshot, withPairs, atOnce);
   }
 
@@ -72,6 +81,10 @@ public record SnapshotExport(
     }
   }
 
+  private int batchPairs() {
+    return Math.clamp(heapBytes / HEAP_BYTES_A_BATCH_PAIR, 1, MOST_BATCH_PAIRS);
+  }
+
   private void erase(List<Household> households) {
     changes.accept(ErasureSlices.ofFingerprints(households, sharding));
   }
@@ -83,7 +96,7 @@ public record SnapshotExport(
       for (int slot = 0; slot < reader.numbersIn(bucket); slot++) {
         int household = HouseholdNumbers.of(bucket, slot);
         int degree = reader.degree(household);
-        if (pairs + degree > BATCH_PAIRS) {
+        if (pairs + degree > batchPairs()) {
           add(reader, households.toIntArray());
           households.clear();
           pairs = 0;
@@ -100,8 +113,8 @@ public record SnapshotExport(
         households,
         (keys, count) -> {
           // One household's row can be longer than the log's largest batch.
-          for (int from = 0; from < count; from += BATCH_PAIRS) {
-            add(reader, keys, from, Math.min(count, from + BATCH_PAIRS));
+          for (int from = 0; from < count; from += batchPairs()) {
+            add(reader, keys, from, Math.min(count, from + batchPairs()));
           }
         });
   }
