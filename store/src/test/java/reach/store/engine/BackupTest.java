@@ -256,6 +256,27 @@ class BackupTest {
   }
 
   @Test
+  void aSmallHeapGetsSmallBatches() throws IOException {
+    var pairs = new PairBatch();
+    IntStream.range(0, 200_000).forEach(i -> pairs.add(Stores.household(i / 10), i % 10));
+    Path folder = temp.resolve("small");
+    try (LsmStore store = LsmStore.open(folder, IDENTITY)) {
+      store.apply(List.<byte[]>of(pairs.slices(ONE_GROUP)[0]));
+      store.flush();
+    }
+    var batches = new ArrayList<byte[]>();
+    new SnapshotExport(segment -> segment, ONE_GROUP, 160 << 20, slices -> batches.add(slices[0]))
+        .run(folder, IDENTITY, 1, true);
+    var sizes =
+        batches.stream()
+            .flatMap(batch -> SliceFormat.read(batch).stream())
+            .mapToInt(change -> ((Change.Pairs) change).entries().length)
+            .summaryStatistics();
+    assertThat(sizes.getMax()).isLessThan(100_000);
+    assertThat(sizes.getSum()).isEqualTo(200_000);
+  }
+
+  @Test
   void aReplicaWithDamageInAnyFileIsNotSaved() throws IOException {
     try (LsmStore store = open("store")) {
       change(store, 12);
