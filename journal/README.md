@@ -169,6 +169,9 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Batches in one block took a load past its limit](bugs/load-limits-not-summed-in-a-block.md)
 - [A leader that had heard no shard node took batches without limit](bugs/new-leader-knows-no-household-limit.md)
 - [Reading lists that had been deleted filled the heap](bugs/unmerged-deletions-fill-heap.md)
+- [A new leader forgot the limit of a shard node that was down](bugs/new-leader-forgets-an-absent-nodes-limit.md)
+- [A backup that fitted was refused just after one that did not](bugs/restore-refused-by-the-last-ones-count.md)
+- [A node with a small heap died in a restore that should have been refused](bugs/small-heap-dies-in-a-restore.md)
 
 ### Outages and waits
 
