@@ -12,6 +12,8 @@
 **Tried and undone.** The first form refused every unended list. That stopped whole opt-out lists from editors and scripts, even of UUIDs, and two of the project's own tests of plain use had to change.
 Refusing any last ID below the longest still failed those two tests, whose lists are unsorted numbers. Such lists are far more common than cuts, and a nightly job would have failed by chance.
 
+A test of that rule found that a line of spaces counted as a short ID, and turned the check off. Blank rows are passed over.
+
 **Still open.** A cut that leaves an ID of a length that could be expected, as among unsorted numbers, gives the same bytes as a whole list, and is taken.
 
 **Cost.** Lists from programs that do not end their last line need the option, if their last ID is that short.

@@ -36,7 +36,7 @@ An independent test on a cluster that was upgraded from 0.5.0 found three ways i
 | how it showed | cause | fix | test in `DigestCaseTest` |
 |---|---|---|---|
 | A feed with 20 segments for each household was refused, and the advice doubled it. | The sample kept repeats, so it had under 200 households. | It keeps distinct IDs. | `aFeedWithManyRowsForEachHouseholdCorrectsAGuess` |
-| One batch of it with `verbatim_ids` made the wrong guess final. | Such a batch was never looked up, and passed for one that is kept apart. | It is looked up and can correct the guess. It ends the guess only if half or more of its households are new. | `aFeedThatIsMeantAsWrittenCorrectsAGuess` and the two after it |
+| One batch of it with `verbatim_ids` made the wrong guess final. | Such a batch was never looked up, and passed for one that is kept apart. | It is looked up, and ends the guess only if it is mostly of new households. It first corrected the guess too, but an independent test showed a side feed overturning a right one. | `aFeedThatIsMeantAsWrittenNeitherOverturnsAGuessNorEndsIt` and the two after it |
 | A removal was refused, and with the advice it removed nothing. | Only a batch that added was judged by what the shards hold. | A removal is held to the stored case, for that batch alone. | `householdsAreRemovedInTheirStoredCaseWhateverWasGuessed` and the one after it |
 
 | try | why it was dropped |

@@ -95,7 +95,9 @@ final class TextRows {
         if (row.getStartingLineNumber() > header.line()) {
           sink.atLine(row.getStartingLineNumber());
           boolean isShort = endsInShortId(row);
-          end.noteId(row.getField(row.getFieldCount() - 1));
+          if (!isBlank(row)) {
+            end.noteId(row.getField(row.getFieldCount() - 1));
+          }
           if (end.isMissing()
               && !options.unendedLine
               && (isShort || mayTakeOutABystander(row, end))
@@ -156,8 +158,12 @@ final class TextRows {
     }
   }
 
+  private static boolean isBlank(CsvRecord row) {
+    return row.getField(0).isBlank() && TextHeader.isBlank(row.getFields());
+  }
+
   private void readRow(CsvRecord row) {
-    if (row.getField(0).isBlank() && TextHeader.isBlank(row.getFields())) {
+    if (isBlank(row)) {
       return;
     }
     settleDoubt(row);

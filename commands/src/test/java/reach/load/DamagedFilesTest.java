@@ -120,7 +120,12 @@ class DamagedFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a,7\na,1500\na,1501\na,15", "a,1500\na,151\na,1501\na,15"})
+  @ValueSource(
+      strings = {
+        "a,7\na,1500\na,1501\na,15",
+        "a,1500\na,151\na,1501\na,15",
+        "a,1500\n \n,\na,1501\na,15"
+      })
   void removalRefusesAnUnendedIdThatBreaksTheListsLengths(String rows) {
     assertThat(Loaded.text("segment,household\n" + rows, "--remove").refusal())
         .contains("--unended-line");

@@ -176,11 +176,9 @@ final class CaseGuard {
     if (!held.usualCase().equals(own)) {
       return guessed;
     }
-    if (held.areMoreThanStrays()) {
-      settle(own, deadline);
-      return own;
-    }
-    return 2 * Math.max(held.lower, held.upper) > ids.size() ? own : guessed;
+    return held.areMoreThanStrays() || 2 * Math.max(held.lower, held.upper) > ids.size()
+        ? own
+        : guessed;
   }
 
   private synchronized void remember(String name, DigestCases cases) {

@@ -308,8 +308,11 @@ class DigestCaseTest extends WithGateway {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aFeedThatIsMeantAsWrittenCorrectsAGuess(boolean late) {
-    json(addAll("?verbatim_ids=true", guessWrong(late)), 200);
+  void aFeedThatIsMeantAsWrittenNeitherOverturnsAGuessNorEndsIt(boolean late) {
+    List<String> stored = guessWrong(late);
+    json(addAll("?verbatim_ids=true", stored), 200);
+    json(add(server, "", DIGEST), 200);
+    json(addAll("", stored), 200);
     assertThat(problem(add(server, "", DIGEST), 400)).contains("--upper-case");
   }
 

@@ -65,6 +65,39 @@ class ScoreCatalogTest {
     }
   }
 
+  /// The large segment has most of the reach, and the plan goes past one model's bands.
+  @Test
+  @ExpectedToFail(
+      value = "small picks with under 7% of the reach are taken to lose little",
+      withExceptions = AssertionError.class)
+  void soDoTheyWhereTheSmallPicksAddLittle() throws IOException {
+    ScoreCatalog catalog = new ScoreCatalog(1018, 36_444, 59, 100, 0.5, true);
+    catalog.data.add("m/large", catalog.data.fresh(110_000));
+    try (Lab lab = new Lab(catalog.data.source(), dir)) {
+      for (int k = 116; k <= 136; k += 10) {
+        Lab.Score score = lab.score(Ask.plan(k).from("m/").request(), Ask.seeded(0));
+        assertThat(score.quality()).as("quality of %d picks", k).isGreaterThanOrEqualTo(0.95);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "picks of under four times the last gain do not count as thinning the sample",
+      withExceptions = AssertionError.class)
+  void soDoTheyBesideManySegmentsOfTwiceTheirSize() throws IOException {
+    ScoreCatalog catalog = new ScoreCatalog(1018, 36_444, 59, 100, 0.5, true);
+    for (int other = 0; other < 80; other++) {
+      catalog.data.add("m/other/" + other, catalog.data.fresh(600 + other));
+    }
+    try (Lab lab = new Lab(catalog.data.source(), dir)) {
+      for (int k = 145; k <= 170; k += 5) {
+        Lab.Score score = lab.score(Ask.plan(k).from("m/").request(), Ask.seeded(0));
+        assertThat(score.quality()).as("quality of %d picks", k).isGreaterThanOrEqualTo(0.95);
+      }
+    }
+  }
+
   @Test
   @ExpectedToFail(
       value = "without a sign, no more is read than a shortlist holds",
