@@ -11,3 +11,5 @@ So `plans` failed on a store that had been through `live`. So would `replica`, w
 **Fix.** A question that names an emptied segment is counted and left out, once the store has taken live changes.
 
 **Test.** `DensityTest.measuresOnlyAStoreThatIsFull` now plans again after `live`.
+
+**Cost.** None: only the study changed.

@@ -28,7 +28,7 @@ A further test then had a file refused, while a later batch of it, with only new
 that commits before that still wins.
 
 **A first batch of new households** settled its own case for good, and the usual feed was then refused, with advice that would have doubled it. Now the catalog notes such a case as a guess (`Command.GuessCase`), with
-the snapshot before it, which holds only earlier digests. While that is kept, batches look there: one household in the guessed case confirms it, and 200 in the other correct it. Later, only a batch that would be refused asks,
+the snapshot before it, which holds only earlier digests. While that is kept, batches look there: 200 households in the guessed case confirm it, and 200 in the other correct it. Later, only a batch that would be refused asks,
 and can correct it in the same way. A batch that keeps another case apart on purpose ends the guess (`theUsualFeedCorrectsACaseThatWasGuessedFromNewHouseholds` and the four tests after it).
 
 An independent test on a cluster that was upgraded from 0.5.0 found three ways in which the usual feed did not correct a guess.
@@ -49,8 +49,9 @@ An independent test on a cluster that was upgraded from 0.5.0 found three ways i
 | Let a single household correct it. | One stray would bar the usual feed for good. |
 
 **Open.** The households of the batches before a correction stay in the wrong case, since nothing told them from new ones. Batches of under 200 stored households correct nothing, and a restore makes a guess final.
-Households that are stored in both cases count twice until one is removed. A removal in a wrongly guessed case misses, if it is small or comes after the pin period.
-Strays in a first batch make a wrong case final, and so do new households with `verbatim_ids` after a guess. `aFirstBatchOfOtherHouseholdsDoesNotSettleAnotherCaseThanIsStored` and the three tests after it are expected to fail.
+Households that are stored in both cases count twice until one is removed. A removal beside adds misses them in the same way.
+New households with `verbatim_ids` after a guess make it final: once the snapshot before the guess has gone, a feed that is kept apart and the usual feed are both "200 stored households in the other case", and no lookup tells them apart.
+`aFirstBatchOfOtherHouseholdsDoesNotSettleAnotherCaseThanIsStored` and `newHouseholdsThatAreMeantAsWrittenDoNotBarTheUsualFeed` are expected to fail. [Strays](strays-make-a-wrong-case-final.md) and [removals](removal-in-a-guessed-case-misses.md) have their own entries.
 
 **Cost.** One more command in the catalog for a gateway's first batch of each length. After a guess, each batch takes two more commands and two lookups for the pin period. A batch with `verbatim_ids` in another case than the cluster's takes two more commands, and two lookups while that is a guess. An erased digest takes two fingerprints. Two feeds of one length in different cases
 need `verbatim_ids`, and so does a feed in mixed case that earlier releases took. The manifest's checkpoint and a backup's list each have one more field.

@@ -16,3 +16,5 @@ Fixed where the input shows the mistake, and open where it is also a valid reque
 
 The manual states each open one, and none loses acknowledged data. `MistakesTest` has swapped columns and the deletion, expected to fail.
 An exclusion that matches nothing has its documented answer, which names it.
+
+**Cost.** No time. Scripts that deleted a name never seen, replaced from an empty file or merged files by name now get exit status 1 or a refusal, which the changelog lists.

@@ -9,3 +9,5 @@
 **Fix.** A batch asks only if it could be refused, or could settle the case. A verbatim one that gets no answer in 2 s is saved, and settles nothing.
 
 **Test.** `DigestCaseTest.aBatchThatIsMeantAsWrittenIsSavedWhileAGroupIsMissing`.
+
+**Cost.** While a group is away and a length has no case, each verbatim batch in one case waits those 2 s.

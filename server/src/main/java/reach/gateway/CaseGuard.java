@@ -21,11 +21,13 @@ import reach.sketch.Household;
 ///
 /// They are refused and not folded. Only fingerprints are stored, so a folded ID would part from
 /// its pairs, and from an erasure, in the other case. Releases before 0.6.0 noted no case, but the
-/// shards show in which they hold a batch's households. If they hold none, the batch's case is a
+/// shards show in which they hold a batch's households. If they hold few, the batch's case is a
 /// guess, which later batches confirm or correct. Thread-safe.
 final class CaseGuard {
   /// The cases in which a batch needs no question. The catalog may have corrected one since.
-  private record Known(String cluster, DigestCases cases) {}
+  ///
+  /// @param certain those that were no guess, in which a batch that only removes needs none either
+  private record Known(String cluster, DigestCases cases, DigestCases certain) {}
 
   /// How many of a batch's digests of one length the shards hold in each case.
   private record Held(String example, int lower, int upper) {
@@ -48,7 +50,7 @@ final class CaseGuard {
 
   private final Backend backend;
   private final ClusterName cluster;
-  private volatile Known known = new Known("", DigestCases.NONE);
+  private volatile Known known = new Known("", DigestCases.NONE, DigestCases.NONE);
 
   CaseGuard(Backend backend, ClusterName cluster) {
     this.backend = backend;
@@ -56,7 +58,8 @@ final class CaseGuard {
   }
 
   DigestSample newSample() {
-    return new DigestSample(known.cases);
+    Known last = known;
+    return new DigestSample(last.cases, last.certain);
   }
 
   /// Refuses a batch in another case than the cluster's, before its segments use up names. The
@@ -109,20 +112,21 @@ final class CaseGuard {
   /// the same file, with only new households, would settle that one.
   private DigestCases firstCase(Held held, DigestCases added, Deadline deadline) {
     DigestCases stored = held.usualCase();
-    if (stored.equals(DigestCases.NONE)) {
-      if (!added.equals(DigestCases.NONE)) {
-        backend.manifest().submit(new Command.GuessCase(added.bits(), true), deadline);
+    if (held.areMoreThanStrays()) {
+      if (!stored.includes(added)) {
+        settle(stored, deadline);
       }
-    } else if (held.areMoreThanStrays() && !stored.includes(added)) {
-      settle(stored, deadline);
+    } else if (!added.equals(DigestCases.NONE) && stored.orElse(added).equals(added)) {
+      backend.manifest().submit(new Command.GuessCase(added.bits(), true), deadline);
     }
     return stored;
   }
 
   /// The case to hold a batch to, for a length that has one. While the snapshot from before a guess
-  /// is kept, it shows what was stored earlier. After that, only a batch in the other case asks,
-  /// since a household in the guessed case may have come since. A removal may be of strays, so it
-  /// corrects nothing.
+  /// is kept, it shows what was stored earlier. After that, a batch that adds asks only if it is in
+  /// the other case, since a household in the guessed case may have come since. A batch that only
+  /// removes is held to the case in which its households are stored now. They may be strays, so it
+  /// settles nothing.
   private DigestCases review(
       List<String> ids,
       DigestCases settled,
@@ -135,27 +139,33 @@ final class CaseGuard {
     long before = guess.number();
     boolean isKept = before > 0 && before >= guess.progress().horizon();
     if (!isKept) {
-      remember(name, settled);
+      remember(name, settled, before == 0 ? settled : DigestCases.NONE);
     }
     DigestCases own = checked.only(settled);
     boolean agrees = own.equals(settled);
-    if (before == 0 || (agrees && !isKept)) {
+    boolean adds = added.hasLengthsOf(settled);
+    if (before == 0 || (agrees && adds && !isKept)) {
       return settled;
     }
     if (own.equals(DigestCases.NONE)) {
       return reviewUnchecked(ids, settled, added.only(settled), isKept ? before : null, deadline);
     }
-    Held held = agrees ? heldIfAble(ids, before, deadline).orElse(null) : held(ids, null, deadline);
+    Held held =
+        agrees
+            ? heldIfAble(ids, adds ? before : null, deadline).orElse(null)
+            : held(ids, null, deadline);
     if (held == null) {
       return settled;
     }
     DigestCases stored = held.usualCase();
-    if (stored.equals(settled) ? agrees : held.areMoreThanStrays() && added.hasLengthsOf(settled)) {
+    if (!adds) {
+      return stored.orElse(settled);
+    }
+    if (held.areMoreThanStrays() && (agrees || !stored.equals(settled))) {
       settle(stored, deadline);
       return stored;
     }
-    boolean onlyRemoves = !added.hasLengthsOf(settled);
-    return onlyRemoves && (stored.equals(own) || held.areMoreThanStrays()) ? stored : settled;
+    return settled;
   }
 
   /// For a batch that is meant as written. It gets the guessed case if it has that, or if it adds
@@ -181,8 +191,11 @@ final class CaseGuard {
         : guessed;
   }
 
-  private synchronized void remember(String name, DigestCases cases) {
-    known = new Known(name, known.cluster.equals(name) ? cases.orElse(known.cases) : cases);
+  private synchronized void remember(String name, DigestCases cases, DigestCases certain) {
+    known =
+        known.cluster.equals(name)
+            ? new Known(name, cases.orElse(known.cases), certain.orElse(known.certain))
+            : new Known(name, cases, certain);
   }
 
   private void settle(DigestCases stored, Deadline deadline) {
@@ -229,7 +242,7 @@ final class CaseGuard {
     String name = cluster.get();
     var command = new Command.MatchCases(DigestCases.NONE.bits(), false);
     var all = new DigestCases(backend.manifest().submit(command, deadline).number());
-    remember(name, DigestCases.NONE);
+    remember(name, DigestCases.NONE, DigestCases.NONE);
     return all;
   }
 }

@@ -16,23 +16,31 @@ final class DigestSample {
   private static final int MOST_BYTES_OF_A_LENGTH = 128 << 10;
 
   private final DigestCases known;
+  private final DigestCases certain;
 
   /// By each length's place in [DigestCases#bits].
   private final Map<Integer, Set<String>> unknown = new TreeMap<>();
 
+  /// Those that are removed in a case that is only a guess, in the same way.
+  private final Map<Integer, Set<String>> removed = new TreeMap<>();
+
   private long added;
 
-  DigestSample(DigestCases known) {
+  /// @param certain the known cases that are no guess
+  DigestSample(DigestCases known, DigestCases certain) {
     this.known = known;
+    this.certain = certain;
   }
 
   void add(byte[] bytes, int from, int length, boolean removes) {
     long bits = IdRules.caseBits(bytes, from, length);
     added |= removes ? 0 : bits;
     // One in mixed case can neither settle a case nor be held to one.
-    if (Long.bitCount(bits) == 1 && !known.includes(new DigestCases(bits))) {
+    var own = new DigestCases(bits);
+    if (Long.bitCount(bits) == 1 && !(removes ? certain : known).includes(own)) {
       Set<String> kept =
-          unknown.computeIfAbsent(Long.numberOfTrailingZeros(bits) / 2, _ -> new LinkedHashSet<>());
+          (known.includes(own) ? removed : unknown)
+              .computeIfAbsent(Long.numberOfTrailingZeros(bits) / 2, _ -> new LinkedHashSet<>());
       if (kept.size() * length < MOST_BYTES_OF_A_LENGTH) {
         kept.add(new String(bytes, from, length, US_ASCII));
       }
@@ -43,8 +51,12 @@ final class DigestSample {
     return new DigestCases(added);
   }
 
-  /// A list of distinct IDs for each length.
+  /// A list of distinct IDs for each length. Removals in a guessed case count only if the batch
+  /// adds none of their length, so that a feed does not ask for ever.
   List<List<String>> unknown() {
-    return unknown.values().stream().map(List::copyOf).toList();
+    var lists = new TreeMap<>(removed);
+    lists.keySet().removeIf(place -> (added >>> 2 * place & 3) != 0);
+    lists.putAll(unknown);
+    return lists.values().stream().map(List::copyOf).toList();
   }
 }

@@ -273,10 +273,10 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
-  void aGuessThatAnEarlierHouseholdConfirmsIsFinal() {
+  void aGuessThatManyEarlierHouseholdsConfirmIsFinal() {
     List<String> stored = guessWrong();
-    server.storedEarlier.add(Household.of("c".repeat(64)));
-    json(add(server, "", "c".repeat(64)), 200);
+    many("c").stream().map(Household::of).forEach(server.storedEarlier::add);
+    json(addAll("", many("c")), 200);
     problem(addAll("", stored), 400);
   }
 
@@ -378,13 +378,11 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a few strays look the same as a few households of the usual feed",
-      withExceptions = AssertionError.class)
   void straysInAFirstBatchDoNotBarTheUsualFeed() {
     json(add(server, "", "h"), 200);
     many("A").stream().map(Household::of).forEach(server.storedEarlier::add);
     server.storedEarlier.add(Household.of(DIGEST));
+    json(add(server, "", DIGEST), 200);
     json(add(server, "", DIGEST), 200);
     json(addAll("", many("A")), 200);
   }
@@ -400,12 +398,40 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a batch in the guessed case is looked up only while the earlier snapshot is kept",
-      withExceptions = AssertionError.class)
   void aLateRemovalInAWronglyGuessedCaseIsRefused() {
     guessWrong(true);
     problem(removeAll(many("a")), 400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsARemovalOfOneHousehold(boolean late) {
+    List<String> stored = guessWrong(late);
+    assertThat(problem(remove(many("a").getFirst()), 400)).contains("--upper-case");
+    json(remove(stored.getFirst()), 200);
+  }
+
+  @Test
+  void aLateRemovalConfirmsNoGuess() {
+    List<String> stored = guessWrong(true);
+    many("b").stream().map(Household::of).forEach(server.storedLater::add);
+    json(removeAll(many("b")), 200);
+    json(addAll("", stored), 200);
+  }
+
+  @Test
+  void aLateRemovalIsSavedWhileAGroupIsMissingAndAnAddAsksNothing() {
+    guessWrong(true);
+    var asked = new AtomicInteger();
+    server.beforeHeld =
+        () -> {
+          asked.incrementAndGet();
+          throw new Refusal(Reason.UNAVAILABLE, "a group is missing");
+        };
+    json(add(server, "", DIGEST), 200);
+    assertThat(asked).hasValue(0);
+    json(remove(DIGEST), 200);
+    assertThat(asked).hasValue(1);
   }
 
   private HttpResponse<String> removeAll(List<String> households) {

@@ -38,7 +38,12 @@ final class IngestBenchmark {
         for (byte[] csv : batches) {
           try (var batch =
               new Batch(
-                  dictionary, dir, 0, _ -> {}, () -> {}, new DigestSample(DigestCases.NONE))) {
+                  dictionary,
+                  dir,
+                  0,
+                  _ -> {},
+                  () -> {},
+                  new DigestSample(DigestCases.NONE, DigestCases.NONE))) {
             BatchCsv.read(
                 new ByteArrayInputStream(csv),
                 new IdRules(),
