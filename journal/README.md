@@ -133,6 +133,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A second header was loaded as a pair](bugs/second-header-loaded-as-a-pair.md)
 - [On a slow link, a load sent each batch to every gateway](bugs/slow-link-gets-every-batch-many-times.md)
 - [A verbatim feed of digests stopped while a group was down](bugs/verbatim-feed-stops-with-a-group-down.md)
+- [A few strays made a wrong case of digests final](bugs/strays-make-a-wrong-case-final.md)
+- [A removal in a wrongly guessed case removed nothing](bugs/removal-in-a-guessed-case-misses.md)
 
 ### Backups
 
