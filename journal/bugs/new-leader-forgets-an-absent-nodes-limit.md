@@ -12,6 +12,6 @@
 
 **Cost.** Each voter's heartbeat grows by a name and a number for each shard node.
 
-**Left.** The limits are only in memory. If every voter restarts while the node is down, its limit is unknown until it answers. That needs the limits in the catalog, which was not tried.
+**Replaced.** The limits were only in memory, and are now [in the catalog](restarted-voters-forget-household-limits.md).
 
-**Tests.** In `CapacityTest`, `leadersHandOnTheLimitOfANodeThatIsDown` and `aLargeNodeThatIsDownIsNotTakenForTheSmallest`. `theLimitOfANodeThatIsDownOutlastsARestartOfEveryVoter` is expected to fail.
+**Tests.** In `CapacityTest`, `leadersHandOnTheLimitOfANodeThatIsDown` and `aLargeNodeThatIsDownIsNotTakenForTheSmallest`.

@@ -9,7 +9,7 @@
 **Fix.** The leader's bulletin carries the smallest limit and the largest group, and the next leader goes by those for what it has not heard. A voter that has had no bulletin acknowledges nothing until it has seen
 replicas, unless the log was never truncated. For that case the limit is that of a 256 MB heap. A former leader had the same fault in another form, as it trusted the counts of its last term.
 
-**Not taken.** Limits in the catalog would need a command for every change of a count.
+**Not taken.** Counts in the catalog would need a command for every change. The limits have since [moved there](restarted-voters-forget-household-limits.md).
 
 **Cost.** A cluster whose shard nodes have never answered refuses adds after about 30 MB of log for each node.
 

@@ -13,4 +13,7 @@ This was examined and left as it is. The [guarantees](../../docs/guarantees.md#w
 **The option that lost,** not built. In the first case the voters could begin a new era and go by the commit marks, as they do when most have restarted. But the marks have [gaps](../../docs/catalog.md#old-disks) that today need most voters' disks to be old.
 One old disk would then be enough. An operator who knows that the disk is its own can already go on, by accepting the loss.
 
+**Cost.** Nothing was changed, so nothing is slower. Keeping the rule costs availability: in the first two cases every request is refused until an absent node returns, is replaced by one with an empty disk, or an operator accepts the loss.
+Five voters make the first case need three faults at once.
+
 **Tests.** `RecoveryRulesTest.aSilentVoterIsAwaitedAndThenFencedOut` and `theCheckOfOldDisksFailsWithoutAnyOnePartOfTheMarks`.

@@ -5,17 +5,15 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
 import reach.manifest.Bulletin;
 
-/// Keeps the shard nodes from being sent more households than their heaps hold. It remembers what
-/// nodes last said, since one that is silent or behind must later take all that its groups have.
+/// Keeps the shard nodes from being sent more households than their heaps hold. The catalog has
+/// their limits. This remembers what they last held, since one that is silent or behind must later take all that its groups have.
 final class Capacity {
   /// A slice takes at least a fingerprint for each of its households.
   private static final int SLICE_BYTES_A_HOUSEHOLD = 12;
@@ -31,7 +29,7 @@ final class Capacity {
   /// And by the rows of a batch, which alone can take a small node that far.
   private static final int OVERFULL_HOUSEHOLDS = 1_000_000;
 
-  /// The limit of a node with a heap of 256 MB, presumed while no leader has heard of any.
+  /// The limit of a node with a heap of 256 MB, presumed while the catalog knows of none.
   private static final long UNHEARD_LIMIT = 2_500_000;
 
   /// @param full why no pairs may be added; absent if they may
@@ -54,26 +52,23 @@ final class Capacity {
     long guessed;
   }
 
-  private final Map<String, Long> limits = new HashMap<>();
   private final Map<Integer, GroupHouseholds> groups = new HashMap<>();
+  private Map<String, Long> limits = Map.of();
+  private long smallestLimit = UNHEARD_LIMIT;
   private boolean anyFull;
   private long origin;
-  private Bulletin.@Nullable Room inherited;
+  private long inheritedLargest;
 
-  /// Goes by an earlier leader's figures for the nodes and groups that it does not hear of.
+  /// Goes by an earlier leader's figures for the groups that it does not hear of.
   void takeOver(Bulletin.Room room) {
     countFrom(room.origin());
-    inherited = room;
-    limits.putAll(room.limits());
+    inheritedLargest = room.largestGroup();
     groups.values().forEach(GroupHouseholds::doubt);
   }
 
   /// What the next leader should [take over][#takeOver].
-  Optional<Bulletin.Room> room() {
-    return limits.isEmpty()
-        ? Optional.ofNullable(inherited)
-        : Optional.of(
-            new Bulletin.Room(smallestLimit(), largestGroup(), new TreeMap<>(limits), origin));
+  Bulletin.Room room() {
+    return new Bulletin.Room(largestGroup(), origin);
   }
 
   /// A restore empties every replica, even one that is silent now.
@@ -81,18 +76,22 @@ final class Capacity {
     if (origin != newOrigin) {
       origin = newOrigin;
       groups.clear();
-      inherited = null;
+      inheritedLargest = 0;
     }
   }
 
   Verdict update(Observation observation) {
     countFrom(observation.origin());
-    for (String node : observation.answers().keySet()) {
-      observation.shard(node).ifPresent(shard -> limits.put(node, shard.households().limit()));
-    }
+    limits = observation.manifest().householdLimits();
+    smallestLimit =
+        limits.entrySet().stream()
+            .filter(limit -> !observation.layout().isDraining(limit.getKey()))
+            .mapToLong(Map.Entry::getValue)
+            .min()
+            .orElse(UNHEARD_LIMIT);
     observation.groups().forEach(group -> of(group).update(observation));
     if (groups.values().stream().allMatch(GroupHouseholds::isKnown)) {
-      inherited = null;
+      inheritedLargest = 0;
     }
     long largest = largestGroup();
     SortedMap<String, Load> loads = new TreeMap<>();
@@ -185,23 +184,15 @@ final class Capacity {
     return !overfills(numbers, 0, limitOf(node));
   }
 
-  /// A node that this leader has not heard from is taken to be like the smallest that is known.
+  /// A node whose limit the catalog lacks is taken to be like the smallest that is known.
   private long likelyLimitOf(String node) {
-    return limits.getOrDefault(node, smallestLimit());
-  }
-
-  private long smallestLimit() {
-    return Stream.concat(
-            limits.values().stream(),
-            Stream.ofNullable(inherited).map(Bulletin.Room::smallestLimit))
-        .reduce(Math::min)
-        .orElse(UNHEARD_LIMIT);
+    return limits.getOrDefault(node, smallestLimit);
   }
 
   private long largestGroup() {
     return groups.values().stream()
         .mapToLong(GroupHouseholds::households)
-        .reduce(inherited == null ? 0 : inherited.largestGroup(), Math::max);
+        .reduce(inheritedLargest, Math::max);
   }
 
   private long limitOf(String node) {

@@ -177,10 +177,7 @@ final class Reconciler {
             unservable().orElse(null),
             last.isPresent() ? last.get().room().full() : manifest.full().orElse(null),
             last.map(round -> round.room().overfull()).orElseGet(manifest::overfull),
-            capacity
-                .room()
-                .map(room -> member.has(Role.CATALOG) ? room : room.withoutLimits())
-                .orElse(null),
+            capacity.room(),
             state.log().blocks().size());
     return new Heartbeat(
         bulletin,

@@ -1,6 +1,7 @@
 package reach.manifest;
 
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import reach.runtime.Coalescer;
 import reach.runtime.Host;
 import reach.runtime.Timing;
@@ -15,7 +16,8 @@ public final class BootNumber {
   private final AtomicLong number = new AtomicLong();
   private final Coalescer.Read<Long> renewal;
 
-  public BootNumber(Host host, ManifestClient manifest) {
+  /// @param householdLimit see [Command.Boot]
+  public BootNumber(Host host, ManifestClient manifest, @Nullable Long householdLimit) {
     this.host = host;
     long process = host.scheduler().randomLong();
     var count = new AtomicLong();
@@ -25,7 +27,7 @@ public final class BootNumber {
             "a boot number",
             () -> {
               var request = new Command.BootRequest(process, count.incrementAndGet());
-              var boot = new Command.Boot(host.config().self(), request);
+              var boot = new Command.Boot(host.config().self(), request, householdLimit);
               long given =
                   manifest.submit(boot, host.scheduler().after(Timing.ATTEMPT_TIMEOUT)).number();
               return number.accumulateAndGet(given, Math::max);

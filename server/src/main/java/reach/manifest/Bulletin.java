@@ -1,7 +1,6 @@
 package reach.manifest;
 
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// What the catalog's leader tells a node with each heartbeat.
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 ///   could
 /// @param full why the shard nodes have no room for more households; absent if they have
 /// @param overfull whether they have none even for an erasure's or a restore's
-/// @param room what the next leader goes by until it hears a shard node; absent if none was heard
+/// @param room what the next leader goes by for the groups that it has not heard of
 /// @param logBlocks how many blocks are not truncated
 public record Bulletin(
     String leader,
@@ -27,16 +26,9 @@ public record Bulletin(
     boolean overfull,
     @Nullable Room room,
     int logBlocks) {
-  /// In households.
-  ///
-  /// @param limits by node, of all that any leader has heard
+  /// @param largestGroup in households
   /// @param origin of the last [Restore] to empty the cluster before the count, or 0
-  public record Room(long smallestLimit, long largestGroup, Map<String, Long> limits, long origin) {
-    /// For a node that cannot lead, so that a round's bytes do not grow as the nodes squared.
-    public Room withoutLimits() {
-      return new Room(smallestLimit, largestGroup, Map.of(), origin);
-    }
-  }
+  public record Room(long largestGroup, long origin) {}
 
   /// With an empty log, and nothing known of the shard nodes' room.
   public Bulletin(

@@ -84,9 +84,17 @@ public sealed interface Command {
   /// current number.
   ///
   /// @param request absent in the logs of releases before 0.6.0
+  /// @param householdLimit how many its heap has room for; absent there too, and unless it is a
+  ///   shard node
   record Boot(
-      Member member, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BootRequest request)
-      implements Command {}
+      Member member,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BootRequest request,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long householdLimit)
+      implements Command {
+    public Boot(Member member, @Nullable BootRequest request) {
+      this(member, request, null);
+    }
+  }
 
   /// Tells a new request for a boot number from a copy of an earlier one.
   ///

@@ -33,7 +33,18 @@ public final class ManifestMachine implements StateMachine {
   ///
   /// @param boots each node's current boot number
   /// @param log every block that is not truncated
-  public record State(Progress progress, Layout layout, Map<String, Long> boots, BlockPage log) {}
+  /// @param householdLimits what each shard node's heap had room for at its last boot
+  public record State(
+      Progress progress,
+      Layout layout,
+      Map<String, Long> boots,
+      BlockPage log,
+      Map<String, Long> householdLimits) {
+    /// With no limit known.
+    public State(Progress progress, Layout layout, Map<String, Long> boots, BlockPage log) {
+      this(progress, layout, boots, log, Map.of());
+    }
+  }
 
   /// What a command gives, beside the state after it.
   private record Result(long number, List<Verdict> verdicts, @Nullable LoadContents load) {
@@ -53,6 +64,7 @@ public final class ManifestMachine implements StateMachine {
   private RequestTables requests = new RequestTables();
   private TreeMap<String, Long> boots = new TreeMap<>();
   private TreeMap<String, Command.BootRequest> grantedBoots = new TreeMap<>();
+  private TreeMap<String, Long> householdLimits = new TreeMap<>();
   private long epoch;
   private long unusedThrough;
   private TreeSet<Long> backedUp = new TreeSet<>();
@@ -260,8 +272,8 @@ public final class ManifestMachine implements StateMachine {
           requests.advanceTime(to);
         }
       }
-      case Command.Boot(Member member, var request) -> {
-        return Result.of(boot(member, request));
+      case Command.Boot(Member member, var request, var householdLimit) -> {
+        return Result.of(boot(member, request, householdLimit));
       }
       case Command.Truncate(long decidedOn, long through) -> {
         expectEpoch(decidedOn);
@@ -314,12 +326,13 @@ public final class ManifestMachine implements StateMachine {
     return Result.NONE;
   }
 
-  private long boot(Member member, Command.@Nullable BootRequest request) {
+  private long boot(Member member, Command.@Nullable BootRequest request, @Nullable Long householdLimit) {
     change(ViewChanges.join(layout, member));
     String node = member.name();
     if (request == null || !request.isCoveredBy(grantedBoots.get(node))) {
       boots.put(node, ++epoch);
       grantedBoots.compute(node, (_, _) -> request);
+      householdLimits.compute(node, (_, _) -> householdLimit);
     }
     return boots.getOrDefault(node, 0L);
   }
@@ -480,7 +493,7 @@ public final class ManifestMachine implements StateMachine {
   }
 
   public synchronized State state() {
-    return new State(progress(), layout, Map.copyOf(boots), log.page(0, Integer.MAX_VALUE));
+    return new State(progress(), layout, Map.copyOf(boots), log.page(0, Integer.MAX_VALUE), Map.copyOf(householdLimits));
   }
 
   /// The open loads that have had no batch for so long that they may be expired.
@@ -530,7 +543,8 @@ public final class ManifestMachine implements StateMachine {
             numbering.equals(BlockLog.Numbering.PLAIN) ? null : numbering,
             unusedThrough == 0 ? null : unusedThrough,
             new TreeMap<>(requests.cases().guesses()),
-            List.copyOf(backedUp));
+            List.copyOf(backedUp),
+ new TreeMap<>(householdLimits));
     return new ManifestCheckpoint(fields, log, requests).capture();
   }
 
@@ -548,6 +562,7 @@ public final class ManifestMachine implements StateMachine {
     epoch = saved.fields().epoch();
     boots = saved.fields().boots();
     grantedBoots = Objects.requireNonNullElseGet(saved.fields().grantedBoots(), TreeMap::new);
+    householdLimits = Objects.requireNonNullElseGet(saved.fields().householdLimits(), TreeMap::new);
     history = saved.fields().history();
     unusedThrough = Objects.requireNonNullElse(saved.fields().unusedThrough(), 0L);
     backedUp = new TreeSet<>(Objects.requireNonNullElse(saved.fields().backedUp(), List.of()));

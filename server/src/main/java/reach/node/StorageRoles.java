@@ -11,6 +11,7 @@ import reach.manifest.BootNumber;
 import reach.manifest.ManifestClient;
 import reach.runtime.Broadcast;
 import reach.runtime.Host;
+import reach.shard.HeldHouseholds;
 import reach.shard.ShardNode;
 import reach.shard.ShardReport;
 import reach.shard.StoreOpener;
@@ -26,7 +27,8 @@ public record StorageRoles(NodeAgent agent, Optional<LogNode> log, Optional<Shar
   public static StorageRoles start(
       Host host, ManifestClient manifest, StoreOpener opener, BooleanSupplier otherRolesReady) {
     Member self = host.config().self();
-    var boot = new BootNumber(host, manifest);
+    Long householdLimit = host.config().self().has(Role.SHARD) ? HeldHouseholds.limitOf(host) : null;
+ var boot = new BootNumber(host, manifest, householdLimit);
     Optional<LogNode> log =
         self.has(Role.LOG) ? Optional.of(LogNode.start(host, manifest)) : Optional.empty();
     Optional<ShardNode> shards =

@@ -36,11 +36,13 @@ public record HeldHouseholds(long limit, Map<Integer, Long> byGroup, Map<Integer
       byGroup.put(replica.claim().group(), replica.store().households());
       numbers.put(replica.claim().group(), replica.store().householdNumbers());
     }
-    boolean gateway = host.config().self().has(Role.GATEWAY);
-    return new HeldHouseholds(limitOf(Runtime.getRuntime().maxMemory(), gateway), byGroup, numbers);
+    return new HeldHouseholds(limitOf(host), byGroup, numbers);
   }
 
-  private static long limitOf(long heapBytes, boolean gateway) {
+  /// The [#limit] of this process.
+  public static long limitOf(Host host) {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    boolean gateway = host.config().self().has(Role.GATEWAY);
     long room = Math.max(heapBytes - FIXED_BYTES, heapBytes / 2);
     return Math.min(MOST, room / (gateway ? BYTES_EACH_BESIDE_A_GATEWAY : BYTES_EACH));
   }

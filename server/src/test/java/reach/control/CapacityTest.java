@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
 import reach.manifest.BlockPage;
@@ -37,6 +36,11 @@ class CapacityTest {
       List.of(Placement.settled(FIRST), Placement.settled(List.of("n1", "n2", "n3")));
   private final Capacity capacity = new Capacity();
   private final Map<String, Heartbeat.Report> answers = new HashMap<>();
+
+  /// What the catalog has from each node's last boot.
+  private final Map<String, Long> limits = new HashMap<>();
+
+  private List<String> draining = List.of();
   private final List<Block> unapplied = new ArrayList<>();
   private @Nullable Restore restore;
 
@@ -173,9 +177,9 @@ class CapacityTest {
     first.update(observation());
     answers.clear();
     var second = new Capacity();
-    second.takeOver(first.room().orElseThrow());
+    second.takeOver(first.room());
     second.update(observation());
-    capacity.takeOver(second.room().orElseThrow());
+    capacity.takeOver(second.room());
 
     commit(300);
     assertThat(verdict().full()).isNull();
@@ -185,8 +189,7 @@ class CapacityTest {
 
     allAnswer(2 * LIMIT, 500);
     assertThat(verdict().full()).isNull();
-    var limits = Map.of("n0", 2 * LIMIT, "n1", 2 * LIMIT, "n2", 2 * LIMIT, "n3", 2 * LIMIT);
-    assertThat(capacity.room()).contains(new Bulletin.Room(2 * LIMIT, 500, limits, 0));
+    assertThat(capacity.room()).isEqualTo(new Bulletin.Room(500, 0));
   }
 
   @Test
@@ -197,9 +200,9 @@ class CapacityTest {
     first.update(observation());
     answers.remove("n3");
     var second = new Capacity();
-    second.takeOver(first.room().orElseThrow());
+    second.takeOver(first.room());
     second.update(observation());
-    capacity.takeOver(second.room().orElseThrow());
+    capacity.takeOver(second.room());
 
     allAnswer(10 * LIMIT, LIMIT);
     answers.remove("n3");
@@ -214,15 +217,12 @@ class CapacityTest {
     answer("n3", LIMIT, 1_000);
     var first = new Capacity();
     first.update(observation());
-    capacity.takeOver(first.room().orElseThrow());
+    capacity.takeOver(first.room());
     answers.remove("n1");
     assertThat(verdict().full()).isNull();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "limits are kept only in the voters' memory",
-      withExceptions = AssertionError.class)
   void theLimitOfANodeThatIsDownOutlastsARestartOfEveryVoter() {
     allAnswer(10 * LIMIT, 100);
     answer("n3", LIMIT, 100);
@@ -234,6 +234,29 @@ class CapacityTest {
   }
 
   @Test
+  void aLeaderThatHasJustRestartedHandsOnNoLossOfLimits() {
+    allAnswer(10 * LIMIT, LIMIT);
+    answer("n3", LIMIT, LIMIT);
+    answers.remove("n3");
+    capacity.takeOver(new Capacity().room());
+    assertThat(verdict().full()).contains("of n3 have seen 1600 households");
+  }
+
+  @Test
+  void aDrainedNodeIsNoMeasureOfOneThatIsUnknown() {
+    placements = List.of(Placement.settled(FIRST));
+    answer("n1", 10 * LIMIT, 0);
+    answer("n2", 10 * LIMIT, 0);
+    answer("n3", LIMIT, 0);
+    answers.clear();
+    commit(2 * (int) LIMIT);
+    assertThat(verdict().full()).contains("no replica of a shard group of n0");
+
+    draining = List.of("n3");
+    assertThat(verdict().full()).isNull();
+  }
+
+  @Test
   void aRestoreIsNotChargedForWhatItEmpties() {
     allAnswer(LIMIT, 2_000_000);
     assertThat(verdict().overfull()).isTrue();
@@ -241,7 +264,7 @@ class CapacityTest {
     answers.remove("n1");
     restore = new Restore("another", APPLIED + 1, List.of(), 0);
     assertThat(verdict().overfull()).isFalse();
-    assertThat(capacity.room().map(Bulletin.Room::origin)).contains(APPLIED + 1);
+    assertThat(capacity.room().origin()).isEqualTo(APPLIED + 1);
   }
 
   @Test
@@ -256,7 +279,7 @@ class CapacityTest {
     allAnswer(LIMIT, 100);
     verdict();
     answers.clear();
-    capacity.takeOver(new Bulletin.Room(LIMIT, 700, Map.of(), 0));
+    capacity.takeOver(new Bulletin.Room(700, 0));
     commit(320);
     assertThat(verdict().full()).contains("no replica");
   }
@@ -343,6 +366,7 @@ class CapacityTest {
   }
 
   private void answer(String node, long limit, long eachGroup) {
+    limits.put(node, limit);
     Map<Integer, Long> held = new HashMap<>();
     List<ShardReport.Claim> claims = new ArrayList<>();
     for (int group = 0; group < placements.size(); group++) {
@@ -364,14 +388,15 @@ class CapacityTest {
   private Observation observation() {
     Layout layout =
         Layout.first(Configs.of(4, 4, placements.size()))
-            .with(new View(1, List.of(), List.of(), placements, List.of(), restore, List.of()));
+            .with(new View(1, List.of(), draining, placements, List.of(), restore, List.of()));
     long newest = APPLIED + unapplied.size();
     var state =
         new ManifestMachine.State(
             new Progress(newest, 0, APPLIED, 0, BOOT),
             layout,
             Map.of("n0", BOOT, "n1", BOOT, "n2", BOOT, "n3", BOOT),
-            new BlockPage(APPLIED, newest, List.copyOf(unapplied)));
+            new BlockPage(APPLIED, newest, List.copyOf(unapplied)),
+ Map.copyOf(limits));
     return new Observation(state, answers, APPLIED);
   }
 }

@@ -2,6 +2,7 @@ package reach.manifest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import reach.runtime.Versioned;
 
@@ -35,6 +36,18 @@ class BootTest {
   void everyBootInAnOlderReleasesLogGivesANumber() {
     var boot = new Command.Boot(Configs.member(0, 4), null);
     assertThat(apply(boot).number()).isLessThan(apply(boot).number());
+  }
+
+  @Test
+  void theLimitOfTheLastBootOutlastsALateCopyAndACheckpoint() {
+    var first = new Command.Boot(Configs.member(0, 4), new Command.BootRequest(7, 1), 900L);
+    apply(first);
+    apply(new Command.Boot(Configs.member(0, 4), new Command.BootRequest(7, 2), 500L));
+    apply(first);
+
+    var restarted = new ManifestMachine(Configs.of(4, 4, 2));
+    restarted.restore(machine.save());
+    assertThat(restarted.state().householdLimits()).isEqualTo(Map.of("n0", 500L));
   }
 
   private long boot(long process, long count) {

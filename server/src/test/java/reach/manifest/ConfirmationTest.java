@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -130,7 +129,7 @@ class ConfirmationTest {
 
   @Test
   void aRestoreIsRefusedOnlyByACountOfItsOwnHouseholds() {
-    var room = new Bulletin.Room(1, 2, Map.of(), 1);
+    var room = new Bulletin.Room(2, 1);
     manifest.hear(
         new Bulletin("n0", Progress.START, 0, List.of(), false, null, "n1 is full", true, room, 0));
     var counted = new ChangeRequest(null, new ChangeRequest.Restored(1));

@@ -200,13 +200,13 @@ final class Cluster {
   }
 
   void applied(Command command, Progress before, Progress after) {
-    if (command instanceof Command.Boot(Member member, var request)
+    if (command instanceof Command.Boot(Member member, var request, _)
         && (isNew(request) || after.epoch() > before.epoch())) {
       SimNode node = node(member.name());
       node.harmUnannounced &= node.harmedSinceStart;
     }
     if (after.epoch() > before.epoch() || after.truncated() > before.truncated()) {
-      world.note(command instanceof Command.Boot(Member m, _) ? "boot " + m.name() : "" + command);
+      world.note(command instanceof Command.Boot(Member m, _, _) ? "boot " + m.name() : "" + command);
     }
     tell(invariant -> invariant.applied(command, before, after));
   }

@@ -32,6 +32,21 @@ class MembershipTest {
   }
 
   @Test
+  void votersThatAllRestartStillKnowTheLimitOfAShardNodeThatIsDown() {
+    play(
+        FOUR_OF_EACH,
+        cluster -> {
+          cluster.node("n6").kill();
+          cluster.voters().forEach(SimNode::kill);
+          cluster.voters().forEach(SimNode::start);
+          cluster.passSeconds(5);
+          assertThat(cluster.raft.leader().machine.state().householdLimits())
+              .containsOnlyKeys("n3", "n4", "n5", "n6");
+          cluster.node("n6").start();
+        });
+  }
+
+  @Test
   void anUndrainedNodeHoldsDataAgainAndALateRepeatOfItsDrainDoesNothing() {
     play(
         FOUR_OF_EACH,
