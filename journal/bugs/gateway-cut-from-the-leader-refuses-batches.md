@@ -14,7 +14,6 @@ so no old verdict goes round. A relayed bulletin is dropped if a new era began m
 
 **Cost.** Two small calls a second from each gateway that gets no heartbeat. The status still shows that gateway as down.
 
-**Still open.** An independent test of this fix found two gaps. A gateway on an empty disk, or one that was down while the voters restarted, must first poll the leader for the history, and only deputies pass that on.
-It is rightly not ready until then. And if only the gateway's own calls are dropped, its status is not relayed. Asking a follower for `history.poll.relayed` may mend the first. It has not been tried.
+**Gaps.** An independent test of this fix found [two](new-gateway-cut-from-the-leader.md).
 
-**Tests.** `LeaderRelayTest`, in which those two are expected to fail.
+**Tests.** `LeaderRelayTest`. `RelayedBulletinTest` guards the era and the trust in tokens, and each of its tests fails with its rule taken out.

@@ -67,7 +67,6 @@ public final class ManifestClient implements ManifestReader {
   private volatile Deadline bulletinExpiry;
   private volatile Deadline heartbeatDue;
   private volatile boolean hadHeartbeat;
-  private volatile boolean bulletinIsRelayed;
   private volatile Deadline tokensExpiry;
   private volatile Deadline contactExpiry;
   private volatile long leaderHeardNanos;
@@ -331,8 +330,14 @@ public final class ManifestClient implements ManifestReader {
 
   /// Has the leader run a round of heartbeats.
   public ClusterStatus askStatus(Deadline deadline) {
-    String method = bulletinIsRelayed ? LeaderRelay.STATUS : ClusterStatus.METHOD;
+    String method = reachesLeader(deadline) ? ClusterStatus.METHOD : LeaderRelay.STATUS;
     return Versioned.read(askLeader(method, new byte[0], deadline), ClusterStatus.class);
+  }
+
+  /// Heartbeats show who leads, but not that this node can call it. A wrong no costs only a hop.
+  private boolean reachesLeader(Deadline deadline) {
+    return freshBulletin().isPresent()
+        && ping(leaderFirst().subList(0, 1), deadline.atMost(Timing.RELAY_HEDGE_DELAY)).isEmpty();
   }
 
   /// The voters, with the last known leader first.
@@ -350,7 +355,7 @@ public final class ManifestClient implements ManifestReader {
     }
     learn(news.progress(), Optional.empty());
     synchronized (this) {
-      take(news, false);
+      take(news);
       heartbeatDue = scheduler.after(longestSilence().dividedBy(2));
       hadHeartbeat = true;
     }
@@ -363,14 +368,13 @@ public final class ManifestClient implements ManifestReader {
     Bulletin news = fetch.get();
     synchronized (this) {
       if (eras.get() == before && missesHeartbeats()) {
-        take(news, true);
+        take(news);
       }
     }
   }
 
-  private void take(Bulletin news, boolean relayed) {
+  private void take(Bulletin news) {
     bulletin = news;
-    bulletinIsRelayed = relayed;
     bulletinExpiry = scheduler.after(Timing.MAX_HEARTBEAT_GAP);
   }
 

@@ -3,10 +3,8 @@ package reach.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 import reach.runtime.RelayedVoterCall;
 import reach.sim.Cluster.Shape;
@@ -50,7 +48,6 @@ class LeaderRelayTest {
 
   /// A node learns the history and the era by such a call, and passes no other until it has.
   @Test
-  @ExpectedToFail(value = "only a deputy passes it on", withExceptions = Unanswered.class)
   void aCallThatOnlyTheLeaderAnswersGoesThroughAFollower() {
     requireAnswer(
         cluster -> {
@@ -62,33 +59,23 @@ class LeaderRelayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the status is relayed only while heartbeats are missed",
-      withExceptions = Unanswered.class)
   void soDoesTheStatusWhileHeartbeatsStillArrive() {
     requireAnswer(
         _ -> {},
         gateway -> gateway.manifest.askStatus(gateway.process.after(Duration.ofSeconds(9))));
   }
 
-  private static final class Unanswered extends AssertionError {
-    private static final long serialVersionUID = 1;
-  }
-
   /// Only the gateway's calls to the leader are lost.
   private static void requireAnswer(Consumer<Cluster> prepare, Consumer<SimNode> call) {
-    var refused = new AtomicBoolean();
     ScenarioTest.play(
         FOUR_GATEWAYS,
         cluster -> {
           prepare.accept(cluster);
           cluster.network.cut("n3", cluster.raft.leader().toString());
-          refused.set(cluster.on(cluster.node("n3"), gateway -> isRefused(gateway, call)));
+          boolean refused = cluster.on(cluster.node("n3"), gateway -> isRefused(gateway, call));
+ assertThat(refused).isFalse();
           cluster.network.heal();
         });
-    if (refused.get()) {
-      throw new Unanswered();
-    }
   }
 
   private static boolean isRefused(SimNode gateway, Consumer<SimNode> call) {
