@@ -13,7 +13,8 @@ import reach.manifest.BlockPage;
 import reach.manifest.Bulletin;
 
 /// Keeps the shard nodes from being sent more households than their heaps hold. The catalog has
-/// their limits. This remembers what they last held, since one that is silent or behind must later take all that its groups have.
+/// their limits. This remembers what they last held, since one that is silent or behind must later
+/// take all that its groups have.
 final class Capacity {
   /// A slice takes at least a fingerprint for each of its households.
   private static final int SLICE_BYTES_A_HOUSEHOLD = 12;

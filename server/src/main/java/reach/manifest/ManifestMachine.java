@@ -326,7 +326,8 @@ public final class ManifestMachine implements StateMachine {
     return Result.NONE;
   }
 
-  private long boot(Member member, Command.@Nullable BootRequest request, @Nullable Long householdLimit) {
+  private long boot(
+      Member member, Command.@Nullable BootRequest request, @Nullable Long householdLimit) {
     change(ViewChanges.join(layout, member));
     String node = member.name();
     if (request == null || !request.isCoveredBy(grantedBoots.get(node))) {
@@ -493,7 +494,12 @@ public final class ManifestMachine implements StateMachine {
   }
 
   public synchronized State state() {
-    return new State(progress(), layout, Map.copyOf(boots), log.page(0, Integer.MAX_VALUE), Map.copyOf(householdLimits));
+    return new State(
+        progress(),
+        layout,
+        Map.copyOf(boots),
+        log.page(0, Integer.MAX_VALUE),
+        Map.copyOf(householdLimits));
   }
 
   /// The open loads that have had no batch for so long that they may be expired.
@@ -544,7 +550,7 @@ public final class ManifestMachine implements StateMachine {
             unusedThrough == 0 ? null : unusedThrough,
             new TreeMap<>(requests.cases().guesses()),
             List.copyOf(backedUp),
- new TreeMap<>(householdLimits));
+            new TreeMap<>(householdLimits));
     return new ManifestCheckpoint(fields, log, requests).capture();
   }
 

@@ -27,8 +27,9 @@ public record StorageRoles(NodeAgent agent, Optional<LogNode> log, Optional<Shar
   public static StorageRoles start(
       Host host, ManifestClient manifest, StoreOpener opener, BooleanSupplier otherRolesReady) {
     Member self = host.config().self();
-    Long householdLimit = host.config().self().has(Role.SHARD) ? HeldHouseholds.limitOf(host) : null;
- var boot = new BootNumber(host, manifest, householdLimit);
+    Long householdLimit =
+        host.config().self().has(Role.SHARD) ? HeldHouseholds.limitOf(host) : null;
+    var boot = new BootNumber(host, manifest, householdLimit);
     Optional<LogNode> log =
         self.has(Role.LOG) ? Optional.of(LogNode.start(host, manifest)) : Optional.empty();
     Optional<ShardNode> shards =

@@ -1,5 +1,6 @@
 package reach.control;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -236,7 +237,7 @@ class CapacityTest {
   @Test
   void aLeaderThatHasJustRestartedHandsOnNoLossOfLimits() {
     allAnswer(10 * LIMIT, LIMIT);
-    answer("n3", LIMIT, LIMIT);
+    limits.put("n3", LIMIT);
     answers.remove("n3");
     capacity.takeOver(new Capacity().room());
     assertThat(verdict().full()).contains("of n3 have seen 1600 households");
@@ -245,10 +246,7 @@ class CapacityTest {
   @Test
   void aDrainedNodeIsNoMeasureOfOneThatIsUnknown() {
     placements = List.of(Placement.settled(FIRST));
-    answer("n1", 10 * LIMIT, 0);
-    answer("n2", 10 * LIMIT, 0);
-    answer("n3", LIMIT, 0);
-    answers.clear();
+    limits.putAll(Map.of("n1", 10 * LIMIT, "n2", 10 * LIMIT, "n3", LIMIT));
     commit(2 * (int) LIMIT);
     assertThat(verdict().full()).contains("no replica of a shard group of n0");
 
@@ -366,7 +364,6 @@ class CapacityTest {
   }
 
   private void answer(String node, long limit, long eachGroup) {
-    limits.put(node, limit);
     Map<Integer, Long> held = new HashMap<>();
     List<ShardReport.Claim> claims = new ArrayList<>();
     for (int group = 0; group < placements.size(); group++) {
@@ -386,6 +383,7 @@ class CapacityTest {
   }
 
   private Observation observation() {
+    answers.forEach((node, report) -> limits.put(node, requireNonNull(report.shard()).households().limit()));
     Layout layout =
         Layout.first(Configs.of(4, 4, placements.size()))
             .with(new View(1, List.of(), draining, placements, List.of(), restore, List.of()));
@@ -396,7 +394,7 @@ class CapacityTest {
             layout,
             Map.of("n0", BOOT, "n1", BOOT, "n2", BOOT, "n3", BOOT),
             new BlockPage(APPLIED, newest, List.copyOf(unapplied)),
- Map.copyOf(limits));
+            Map.copyOf(limits));
     return new Observation(state, answers, APPLIED);
   }
 }

@@ -206,7 +206,8 @@ final class Cluster {
       node.harmUnannounced &= node.harmedSinceStart;
     }
     if (after.epoch() > before.epoch() || after.truncated() > before.truncated()) {
-      world.note(command instanceof Command.Boot(Member m, _, _) ? "boot " + m.name() : "" + command);
+      world.note(
+          command instanceof Command.Boot(Member m, _, _) ? "boot " + m.name() : "" + command);
     }
     tell(invariant -> invariant.applied(command, before, after));
   }

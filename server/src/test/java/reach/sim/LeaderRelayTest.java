@@ -73,7 +73,7 @@ class LeaderRelayTest {
           prepare.accept(cluster);
           cluster.network.cut("n3", cluster.raft.leader().toString());
           boolean refused = cluster.on(cluster.node("n3"), gateway -> isRefused(gateway, call));
- assertThat(refused).isFalse();
+          assertThat(refused).isFalse();
           cluster.network.heal();
         });
   }
