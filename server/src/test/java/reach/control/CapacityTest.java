@@ -383,7 +383,8 @@ class CapacityTest {
   }
 
   private Observation observation() {
-    answers.forEach((node, report) -> limits.put(node, requireNonNull(report.shard()).households().limit()));
+    answers.forEach(
+        (node, report) -> limits.put(node, requireNonNull(report.shard()).households().limit()));
     Layout layout =
         Layout.first(Configs.of(4, 4, placements.size()))
             .with(new View(1, List.of(), draining, placements, List.of(), restore, List.of()));
