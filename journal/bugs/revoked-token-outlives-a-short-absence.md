@@ -9,9 +9,7 @@
 **Fix.** A revocation is confirmed once every node has been told or refuses connections. Otherwise it waits out the lease, and then reads the catalog, which shows that the voters outlived it (`RevocationNotice`). If they did not, it gets 503.
 Waiting out 5 s would break the promise that a paused node costs 3 s at most. So the lease is 2.5 s, and stays 5 s once the node has seen the voters stopped.
 
-**Cost.** With a silent node, a revocation is answered after 2.7 s and 5 ms for each node, which is over 3 s from 60 nodes on. It works at once at the others. A node that is stalled for 2.5 s just as the voters stop serves metrics only to the founding token.
-
-**Not taken.** A cap on the lease would keep the wait under 3 s at any size. But a node asks whether the voters have stopped once two fifths of the lease pass in silence, and a round of heartbeats at 1,000 nodes with one silent is likely to take longer than that. Every node would then call the voters in every round. This was not measured. `ConfirmationTest.aRevocationWaitsAtMostThreeSecondsForOneSilentNodeOfAHundred` is expected to fail.
+**Cost.** With a silent node, a revocation is answered after 2.7 s, and at first [later in a large cluster](revocation-waits-longer-in-a-large-cluster.md). It works at once at the others. A node that is stalled for 2.5 s just as the voters stop serves metrics only to the founding token.
 
 **Assumed.** A heartbeat from before the revocation takes no more than 0.2 s longer to reach a node that is then cut off. A later one lengthens the lease by as much, and most voters would have to stop in just that time.
 

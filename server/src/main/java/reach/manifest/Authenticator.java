@@ -7,6 +7,7 @@ import java.util.Set;
 import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.rpc.Refusals;
+import reach.runtime.Coalescer;
 import reach.runtime.Loop;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
@@ -16,11 +17,23 @@ public record Authenticator(ManifestClient manifest) {
   /// Answered by every node with the newest version of the layout that it knows of.
   private static final String VIEW_VERSION = "manifest.view-version";
 
+  /// Answered by every node with whether most voters refuse its connections now.
+  private static final String VOTERS_STOPPED = "manifest.voters-stopped";
+
+  /// For a step of keeping the trust. A machine that refuses a connection does so at once.
+  private static final Duration GLANCE = Duration.ofMillis(250);
+
   /// Keeps a node's [TokenTrust], and tells others of changes that they missed. Call it once.
   public Loop watch(Loop loop) {
     manifest
         .transport()
         .serve(VIEW_VERSION, (_, _) -> Versioned.write(manifest.newestViewVersion()));
+    Coalescer.Read<Boolean> stopped =
+        Coalescer.sharing(
+            manifest.scheduler(),
+            "the voters",
+            () -> mostHaveStopped(manifest.pingVoters(manifest.scheduler().after(GLANCE))));
+    manifest.transport().serve(VOTERS_STOPPED, (_, until) -> Versioned.write(stopped.get(until)));
     loop.start(this::keepTrust);
     return loop;
   }
@@ -34,11 +47,25 @@ public record Authenticator(ManifestClient manifest) {
       if (manifest.hearsLeader()) {
         var _ = manifest.catalogAnswers(deadline);
       }
-    } else if (manifest.leaderSilence().compareTo(manifest.longestSilence().dividedBy(5)) > 0
-        && mostHaveStopped(manifest.pingVoters(deadline))) {
+    } else if (!manifest.tokenTrust().isFresh()) {
+      if (!votersHaveStopped(deadline)) {
+        // A round of heartbeats can outlast the trust. The read goes on if it takes longer.
+        var _ = manifest.catalogAnswers(manifest.scheduler().after(GLANCE));
+        return Timing.UPKEEP_PERIOD.minus(GLANCE);
+      }
       manifest.tokenTrust().sawVotersStopped();
     }
     return Timing.UPKEEP_PERIOD;
+  }
+
+  /// A deputy finds out for its nodes, or every slow round and every election would have all nodes
+  /// connect to the voters. Deputies that are only slow are no reason to do that either.
+  private boolean votersHaveStopped(Deadline deadline) {
+    try {
+      return Versioned.read(manifest.askDeputy(VOTERS_STOPPED, deadline), Boolean.class);
+    } catch (Refusal _) {
+      return !deadline.passed() && mostHaveStopped(manifest.pingVoters(deadline));
+    }
   }
 
   /// The token with this secret. A new token works at once, and a revoked one for a second more.

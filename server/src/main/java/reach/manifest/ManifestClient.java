@@ -19,6 +19,7 @@ import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.rpc.Transport;
 import reach.runtime.Coalescer;
+import reach.runtime.Deputies;
 import reach.runtime.DeputyCalls;
 import reach.runtime.Hedger;
 import reach.runtime.Retry;
@@ -52,6 +53,7 @@ public final class ManifestClient implements ManifestReader {
   private final Scheduler scheduler;
   private final Hedger hedger;
   private final DeputyCalls deputies;
+  private final List<Member> ownDeputies;
   private final Coalescer.Read<Head> head;
   private final Coalescer.Read<Long> fenceMark;
   private final Coalescer<Command.Waiter, Queued> waiters;
@@ -82,6 +84,7 @@ public final class ManifestClient implements ManifestReader {
     scheduler = hedger.scheduler();
     voters = config.voters();
     deputies = new DeputyCalls(config, hedger);
+    ownDeputies = new Deputies(config).of(self);
     layout = Layout.first(config);
     bulletinExpiry = scheduler.after(Duration.ZERO);
     heartbeatDue = scheduler.after(Timing.BRIEF_TIMEOUT);
@@ -89,7 +92,7 @@ public final class ManifestClient implements ManifestReader {
     contactExpiry = scheduler.after(Timing.BRIEF_TIMEOUT);
     leaderHeardNanos = scheduler.clock().nanos();
     answerMarks = new AnswerMarks(scheduler, this::writeMark, marker::writeOwn);
-    tokenTrust = new TokenTrust(scheduler, this::tokenTerm);
+    tokenTrust = new TokenTrust(scheduler);
     head = Coalescer.sharing(scheduler, "the catalog", this::readHead);
     fenceMark = Coalescer.sharing(scheduler, "the catalog", () -> read().number());
     waiters = new Coalescer<>(scheduler, "the catalog", QUEUE_SPACING, this::queue);
@@ -328,6 +331,12 @@ public final class ManifestClient implements ManifestReader {
         leaderFirst(), new Hedger.Call(method, request, Timing.LEADER_HEDGE_DELAY, deadline));
   }
 
+  /// Asks this node's deputies once. It refuses at once if the node has none.
+  byte[] askDeputy(String method, Deadline deadline) {
+    return hedger.callOne(
+        ownDeputies, new Hedger.Call(method, new byte[0], Timing.RELAY_HEDGE_DELAY, deadline));
+  }
+
   /// Has the leader run a round of heartbeats.
   public ClusterStatus askStatus(Deadline deadline) {
     String method = reachesLeader(deadline) ? ClusterStatus.METHOD : LeaderRelay.STATUS;
@@ -409,14 +418,9 @@ public final class ManifestClient implements ManifestReader {
     return leaderSilence().compareTo(longestSilence()) < 0;
   }
 
-  Duration longestSilence() {
+  private Duration longestSilence() {
     return Timing.MAX_HEARTBEAT_GAP.plusMillis(
         (long) SILENCE_MILLIS_PER_NODE * layout.members().size());
-  }
-
-  /// How long a [TokenTrust] lasts.
-  Duration tokenTerm() {
-    return longestSilence().dividedBy(2);
   }
 
   /// Why a batch must not be acknowledged now, as the leader last said.

@@ -23,11 +23,7 @@ final class RevocationNotice {
   /// Make it once the revocation is committed.
   RevocationNotice(ManifestClient manifest) {
     this.manifest = manifest;
-    trustLapses = manifest.scheduler().after(longestWait(manifest));
-  }
-
-  static Duration longestWait(ManifestClient manifest) {
-    return manifest.tokenTerm().plus(MARGIN);
+    trustLapses = manifest.scheduler().after(TokenTrust.TERM.plus(MARGIN));
   }
 
   void give(Deadline deadline) {

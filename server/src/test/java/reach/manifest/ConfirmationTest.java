@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -138,20 +137,6 @@ class ConfirmationTest {
     assertThatThrownBy(() -> manifest.requireRoom(counted, soon()))
         .hasMessageContaining("does not fit");
     assertThat(manifest.requireRoom(next, soon())).isZero();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a node's trust in its tokens lasts longer in a larger cluster",
-      withExceptions = AssertionError.class)
-  void aRevocationWaitsAtMostThreeSecondsForOneSilentNodeOfAHundred() {
-    var large =
-        new ManifestClient(
-            Configs.of(100, 4, 1),
-            new MemoryCatalog(machine::apply),
-            Hedgers.over(new LocalNetwork().join(new Address("node", 1))),
-            (_, _, _) -> {});
-    assertThat(RevocationNotice.longestWait(large)).isLessThanOrEqualTo(Duration.ofSeconds(3));
   }
 
   private static ChangeRequest adds(long name, long digest) {

@@ -15,10 +15,14 @@ import reach.manifest.Administration;
 import reach.manifest.Authenticator;
 import reach.manifest.Command;
 import reach.manifest.Token;
+import reach.runtime.Deputies;
 import reach.runtime.Loop;
 
 /// Which tokens read the metrics of n3, once the voters n0 and n1 have stopped and only n2 runs.
 class StoppedVotersTokenTest {
+  /// The deputies are n7, n8 and n9.
+  private static final Cluster.Shape HUNDRED = new Cluster.Shape(100, 3, 10, 97, 2, 1, 3);
+
   private String secret = "";
 
   @Test
@@ -136,10 +140,60 @@ class StoppedVotersTokenTest {
         });
   }
 
+  @Test
+  void aRevocationWaitsAtMostThreeSecondsForOneSilentNodeOfAHundred() {
+    play(
+        HUNDRED,
+        cluster -> {
+          cluster.node("n3").process.freeze(Duration.ofMinutes(1));
+          long start = cluster.world.nanos();
+          revoke(cluster);
+          assertThat(Duration.ofNanos(cluster.world.nanos() - start))
+              .isLessThanOrEqualTo(Duration.ofSeconds(3));
+        });
+  }
+
+  /// Of a hundred nodes, only voters and deputies ask the voters whether they run.
+  @Test
+  void inALargeClusterTheTrustOutlastsSlowRoundsAndFewNodesPingTheVoters() {
+    play(
+        HUNDRED,
+        cluster -> {
+          var _ = cluster.network.takePingersOf("n2");
+          cluster
+              .nodes
+              .subList(50, 100)
+              .forEach(node -> node.process.freeze(Duration.ofMinutes(1)));
+          cluster.passSeconds(10);
+          stopMostVoters(cluster);
+          cluster.passSeconds(6);
+          assertThat(cluster.network.takePingersOf("n2")).hasSizeLessThan(20);
+          assertThat(accepts(cluster)).isTrue();
+        });
+  }
+
+  @Test
+  void soItDoesIfTheDeputiesStopWithTheVoters() {
+    play(
+        HUNDRED,
+        cluster -> {
+          new Deputies(cluster.node("n3").host.config())
+              .all()
+              .forEach(deputy -> cluster.node(deputy.name()).kill());
+          stopMostVoters(cluster);
+          cluster.passSeconds(6);
+          assertThat(accepts(cluster)).isTrue();
+        });
+  }
+
   private void play(Consumer<Cluster> script) {
+    play(new Cluster.Shape(4, 3, 4, 3, 2, 1, 4), script);
+  }
+
+  private void play(Cluster.Shape shape, Consumer<Cluster> script) {
     Cluster.simulate(
         1,
-        new Cluster.Shape(4, 3, 4, 3, 2, 1, 4),
+        shape,
         PlantedBug.NONE,
         cluster -> {
           cluster.clients.busy = false;
