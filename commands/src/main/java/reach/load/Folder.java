@@ -40,6 +40,10 @@ final class Folder {
       Pattern.compile(
           "_delta_log|\\.hoodie|.*\\.metadata\\.json|_spark_metadata|delete_delta_\\d.*");
 
+  /// The folder of one transaction of a Hive ACID table. Impala does not pad its numbers.
+  private static final Pattern TRANSACTION =
+      Pattern.compile("(?:base|delta)_\\d{7}(?:_v?\\d+)*|base_\\d{1,3}|delta_(\\d{1,6})_\\1");
+
   /// As Beam and Hugging Face name their parts: `pairs-00001-of-00004.csv`.
   private static final Pattern COUNTED_PART = Pattern.compile("(.*?)(\\d+)-of-(\\d{1,9})(\\D.*)?");
 
@@ -115,7 +119,8 @@ final class Folder {
       }
     }
     for (Path entry : suspects) {
-      if (TABLE_LOG.matcher(name(entry)).matches()) {
+      if (TABLE_LOG.matcher(name(entry)).matches()
+          || (TRANSACTION.matcher(name(entry)).matches() && Files.isDirectory(entry))) {
         throw Inputs.refusal(
             entry
                 + " shows a table whose files also hold deleted or replaced rows; export its"

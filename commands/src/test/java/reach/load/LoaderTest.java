@@ -253,6 +253,32 @@ class LoaderTest {
     assertThat(Loaded.files(part).saved()).containsExactly("a>1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "base_0000002",
+        "base_0000002_v0000031",
+        "delta_0000001_0000001_0000",
+        "delta_3_3",
+        "base_4"
+      })
+  void transactionsOfAHiveTableAreRefused(String transaction) throws IOException {
+    Path inside = Files.createDirectories(folder.resolve("day=1").resolve(transaction));
+    Path part = Files.writeString(inside.resolve("000000_0"), HEADER + "a,1\n");
+    assertThatThrownBy(() -> Loaded.files(folder))
+        .hasMessageContainingAll(transaction, "replaced rows");
+    assertThat(Loaded.files(part).saved()).containsExactly("a>1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"base_2027/part-0", "delta_20270101_20270102/part-0", "base_0000002"})
+  void namesThatAreOnlyLikeThemAreRead(String name) throws IOException {
+    Path part = folder.resolve(name);
+    Files.createDirectories(part.getParent());
+    Files.writeString(part, HEADER + "a,1\n");
+    assertThat(Loaded.files(folder).saved()).containsExactly("a>1");
+  }
+
   @Test
   void folderMustMatchItsManifest() throws IOException {
     Files.writeString(
