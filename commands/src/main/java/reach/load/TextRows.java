@@ -94,10 +94,11 @@ final class TextRows {
         CsvRecord row = each.next();
         if (row.getStartingLineNumber() > header.line()) {
           sink.atLine(row.getStartingLineNumber());
-          boolean isShort = endsInShortId(row);
-          if (!isBlank(row)) {
-            end.noteId(row.getField(row.getFieldCount() - 1));
+          if (isNoRow(row)) {
+            continue;
           }
+          boolean isShort = endsInShortId(row);
+          end.noteId(row.getField(row.getFieldCount() - 1));
           if (end.isMissing()
               && !options.unendedLine
               && (isShort || mayTakeOutABystander(row, end))
@@ -158,18 +159,16 @@ final class TextRows {
     }
   }
 
-  private static boolean isBlank(CsvRecord row) {
-    return row.getField(0).isBlank() && TextHeader.isBlank(row.getFields());
+  /// Whether a line is blank, or repeats the header.
+  private boolean isNoRow(CsvRecord row) {
+    if (row.getField(0).isBlank() && TextHeader.isBlank(row.getFields())) {
+      return true;
+    }
+    settleDoubt(row);
+    return isHeader(row);
   }
 
   private void readRow(CsvRecord row) {
-    if (isBlank(row)) {
-      return;
-    }
-    settleDoubt(row);
-    if (isHeader(row)) {
-      return;
-    }
     shape.check(row);
     checkOtherCells(row);
     String household = unpad(cell(row, columns.household()));

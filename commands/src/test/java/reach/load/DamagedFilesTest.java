@@ -120,11 +120,20 @@ class DamagedFilesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {",", "segment,household"})
+  void lineThatIsNoRowSaysNothingOfTheHouseholdsLengths(String line) {
+    String rows = "segment,household\n" + "a,100400\n".repeat(200) + line;
+    assertThat(Loaded.text(rows).report().succeeded()).isTrue();
+    assertThat(Loaded.text(rows + "\na,100401\na,1004").refusal()).contains("--unended-line");
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "a,7\na,1500\na,1501\na,15",
         "a,1500\na,151\na,1501\na,15",
-        "a,1500\n \n,\na,1501\na,15"
+        "a,1500\n \n,\na,1501\na,15",
+        "a,7\nsegment,household\na,1500\na,1501\na,15"
       })
   void removalRefusesAnUnendedIdThatBreaksTheListsLengths(String rows) {
     assertThat(Loaded.text("segment,household\n" + rows, "--remove").refusal())
