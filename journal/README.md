@@ -135,6 +135,9 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A verbatim feed of digests stopped while a group was down](bugs/verbatim-feed-stops-with-a-group-down.md)
 - [A few strays made a wrong case of digests final](bugs/strays-make-a-wrong-case-final.md)
 - [A removal in a wrongly guessed case removed nothing](bugs/removal-in-a-guessed-case-misses.md)
+- [A feed that was stored in the other case was told to change it](bugs/stored-feed-is-told-to-change-its-case.md)
+- [A repeated header turned off the check for a cut ID](bugs/repeated-header-hides-a-cut-id.md)
+- [A Hive ACID table's folder loaded its overwritten rows](bugs/hive-table-loads-overwritten-rows.md)
 
 ### Backups
 

@@ -1,10 +1,12 @@
-"""Copies a Kafka topic of changes into Reach: kafka_consumer.py CLUSTER_FOLDER BROKERS TOPIC [--one-key]
+"""Copies a Kafka topic of changes into Reach: kafka_consumer.py CLUSTER_FOLDER BROKERS TOPIC [OPTION]
 
 A message is JSON, such as {"segment": "acme/auto/7", "household": "h-1", "op": "add"}. Its key must
 be the household, so that each pair's changes stay in order in one partition. --one-key says
 that no digest or UUID is a key in two cases, so that its case can be changed to the cluster's.
+--verbatim-ids saves every ID as it is written.
 """
 
+import collections
 import json
 import re
 import sys
@@ -15,6 +17,8 @@ import confluent_kafka as kafka
 from reach_client import Reach, Refused
 
 DIGEST = re.compile("[0-9A-Fa-f-]{32,}")
+OPS = ("add", "remove")
+OPTIONS = ("--one-key", "--verbatim-ids")
 
 
 def skip(what, cause):
@@ -42,8 +46,9 @@ def rows_of(messages):
 class Copier:
     """One member of the consumer group."""
 
-    def __init__(self, reach, consumer, one_key=False):
-        self.reach, self.consumer, self.one_key = reach, consumer, one_key
+    def __init__(self, reach, consumer, one_key=False, verbatim_ids=False):
+        self.reach, self.consumer = reach, consumer
+        self.one_key, self.verbatim_ids = one_key, verbatim_ids
         # A mark that was read while this consumer still had its partitions.
         self.mark = reach.mark()
 
@@ -74,27 +79,34 @@ class Copier:
         cases = cases_of(rows)
         while rows:
             try:
-                return self.reach.ingest(rows, self.marks(messages))
+                return self.reach.ingest(rows, self.marks(messages), self.verbatim_ids)
             except Refused as refusal:
                 details = [bad["detail"] for bad in refusal.bad_rows] or [str(refusal)]
                 # The words are looked for after any quoted ID, which may hold them too.
                 if any("in another case" in detail.rsplit('"')[-1] for detail in details):
-                    lengths = {digest_length(row) for row in rows}
-                    if len(lengths) > 1:
-                        # Reach keeps one case for each length, and takes one in each batch.
-                        for length in lengths:
-                            self.save_rows([row for row in rows if digest_length(row) == length], messages)
-                        return
+                    if len({kind_of(row) for row in rows}) > 1:
+                        return self.save_kinds(rows, messages, refusal)
                     if not cases:
                         raise
                     self.require_one_order(messages[0].topic(), refusal)
                     case = cases.pop(0)
+                    print(f"trying {len(rows)} rows in {case.__name__} case", file=sys.stderr)
                     rows = [(segment, case(household), op) for segment, household, op in rows]
                 elif refusal.bad_rows:
                     for bad in reversed(refusal.bad_rows):
                         skip(rows.pop(bad["line"] - 2), bad["detail"])  # Line 1 is the header.
                 else:
                     raise
+
+    def save_kinds(self, rows, messages, refusal):
+        """Reach keeps one case for each length, and tells of each batch whether its case may change."""
+        last_ops = {pair_of(row): row[2] for row in rows if row[2] in OPS}
+        # The batches have no order, so a change that a later one undoes is left out.
+        kept = [row for row in rows if row[2] not in OPS or row[2] == last_ops[pair_of(row)]]
+        if {row[:2] for row in kept} != {row[:2] for row in rows}:
+            self.require_one_order(messages[0].topic(), refusal)
+        for kind, _ in collections.Counter(map(kind_of, kept)).most_common():
+            self.save_rows([row for row in kept if kind_of(row) == kind], messages)
 
     def require_one_order(self, topic, refusal):
         """Two spellings of a key go to two partitions, so a removal could overtake its add."""
@@ -116,9 +128,14 @@ class Copier:
                 self.mark = mark
 
 
-def digest_length(row):
-    """The length of a household that is a digest or UUID, and 0 for any other."""
-    return len(row[1]) if DIGEST.fullmatch(row[1]) else 0
+def kind_of(row):
+    """The length and case of a household that is a digest or UUID, and None for any other."""
+    household = row[1]
+    return (len(household), household.islower(), household.isupper()) if DIGEST.fullmatch(household) else None
+
+
+def pair_of(row):
+    return row[0], row[1].lower() if kind_of(row) else row[1]
 
 
 def cases_of(rows):
@@ -129,7 +146,7 @@ def cases_of(rows):
 
 
 if __name__ == "__main__":
-    folder, brokers, topic = (word for word in sys.argv[1:] if word != "--one-key")
+    folder, brokers, topic = (word for word in sys.argv[1:] if word not in OPTIONS)
     settings = {
         "bootstrap.servers": brokers,
         "group.id": "reach",
@@ -140,7 +157,7 @@ if __name__ == "__main__":
     while True:
         consumer = kafka.Consumer(settings)
         try:
-            Copier(reach, consumer, "--one-key" in sys.argv).run(topic)
+            Copier(reach, consumer, *(option in sys.argv for option in OPTIONS)).run(topic)
         except kafka.KafkaException as error:
             print(f"starting again from the committed offsets: {error}", file=sys.stderr)
             consumer.close()

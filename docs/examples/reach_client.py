@@ -40,7 +40,7 @@ class Reach:
         """The cluster's count of changes, by which a fence says when a change was sent."""
         return self.call("/v1/fence", None, {}, timeout=10)["mark"]
 
-    def ingest(self, rows, marks=None):
+    def ingest(self, rows, marks=None, verbatim_ids=False):
         """Saves (segment, household, op) rows, whole or not at all, and returns their snapshot.
 
         `marks` gives the mark for each attempt. By default each is read just before it.
@@ -49,12 +49,13 @@ class Reach:
         csv.writer(body).writerows([("segment", "household", "op"), *rows])
         # Every attempt has the same key, so the batch takes effect once.
         headers = {"Content-Type": "text/csv", "Idempotency-Key": str(uuid.uuid4())}
+        path = "/v1/batches?verbatim_ids=true" if verbatim_ids else "/v1/batches"
         began = self.mark()
         for overtaken, seen in enumerate(marks or itertools.chain([began], iter(self.mark, None))):
             # The fence keeps a copy that is held up on its way from undoing a later change.
             headers["Reach-Fence"] = f"seen={seen}, began={min(began, seen)}, overtaken={overtaken}"
             try:
-                return self.post("/v1/batches", body.getvalue(), headers)["snapshot"]
+                return self.post(path, body.getvalue(), headers)["snapshot"]
             except Refused as refusal:
                 if refusal.status != 412:
                     raise

@@ -50,8 +50,7 @@ An independent test on a cluster that was upgraded from 0.5.0 found three ways i
 
 **Open.** The households of the batches before a correction stay in the wrong case, since nothing told them from new ones. Batches of under 200 stored households correct nothing, and a restore makes a guess final.
 Households that are stored in both cases count twice until one is removed. A removal beside adds misses them in the same way.
-New households with `verbatim_ids` after a guess make it final: once the snapshot before the guess has gone, a feed that is kept apart and the usual feed are both "200 stored households in the other case", and no lookup tells them apart.
-`aFirstBatchOfOtherHouseholdsDoesNotSettleAnotherCaseThanIsStored` and `newHouseholdsThatAreMeantAsWrittenDoNotBarTheUsualFeed` are expected to fail. [Strays](strays-make-a-wrong-case-final.md) and [removals](removal-in-a-guessed-case-misses.md) have their own entries.
+`aFirstBatchOfOtherHouseholdsDoesNotSettleAnotherCaseThanIsStored` is expected to fail. [Strays](strays-make-a-wrong-case-final.md), [removals](removal-in-a-guessed-case-misses.md) and [second feeds](stored-feed-is-told-to-change-its-case.md) have their own entries.
 
 **Cost.** One more command in the catalog for a gateway's first batch of each length. After a guess, each batch takes two more commands and two lookups for the pin period. A batch with `verbatim_ids` in another case than the cluster's takes two more commands, and two lookups while that is a guess. An erased digest takes two fingerprints. Two feeds of one length in different cases
 need `verbatim_ids`, and so does a feed in mixed case that earlier releases took. The manifest's checkpoint and a backup's list each have one more field.

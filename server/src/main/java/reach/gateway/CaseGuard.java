@@ -103,8 +103,39 @@ final class CaseGuard {
         settling = settling.without(length);
       }
     }
-    var _ = cases.with(checked);
+    DigestCases judging = checked;
+    for (List<String> ids : lists) {
+      DigestCases own = checked.only(lengthOf(ids));
+      if (!own.agreeingWith(cases).equals(own)
+          && areStoredAsWritten(ids, added.hasLengthsOf(own), deadline)) {
+        judging = judging.without(own);
+        binding = binding.without(own);
+        settling = settling.without(own);
+      }
+    }
+    var _ = cases.with(judging);
     return new ChangeRequest.Digests(binding, settling);
+  }
+
+  /// Whether a batch in another case than the cluster's is of a feed that is stored in its own.
+  /// False only if it can change its case, so that no sender is told to part a household from its
+  /// pairs.
+  private boolean areStoredAsWritten(List<String> ids, boolean adds, Deadline deadline) {
+    Held held = held(ids, null, deadline);
+    boolean isLower = held.example.equals(IdRules.foldDigest(held.example));
+    int asWritten = isLower ? held.lower : held.upper;
+    int otherwise = isLower ? held.upper : held.lower;
+    if (asWritten == 0) {
+      return false;
+    }
+    if (otherwise == 0 && (!adds || 2 * asWritten > ids.size())) {
+      return true;
+    }
+    throw new Refusal(
+        Reason.MALFORMED,
+        ("the cluster holds digests or UUIDs in both cases: of %d in this batch, %d are stored as written, and %d in the other case;"
+                + " if no other source sends these households, send them with verbatim_ids=true or --verbatim-ids; otherwise load their segments again with `reach load --replace %s`")
+            .formatted(ids.size(), asWritten, otherwise, isLower ? "--upper-case" : "--fold-case"));
   }
 
   /// The case to hold a batch to, for a length that has none. A few stored households may be
@@ -189,6 +220,11 @@ final class CaseGuard {
     return held.areMoreThanStrays() || 2 * Math.max(held.lower, held.upper) > ids.size()
         ? own
         : guessed;
+  }
+
+  /// For when the catalog has refused a batch that passed here, so that the next is looked up.
+  synchronized void forgetGuesses() {
+    known = new Known(known.cluster, known.certain, known.certain);
   }
 
   private synchronized void remember(String name, DigestCases cases, DigestCases certain) {

@@ -55,7 +55,7 @@ final class DigestSample {
   /// adds none of their length, so that a feed does not ask for ever.
   List<List<String>> unknown() {
     var lists = new TreeMap<>(removed);
-    lists.keySet().removeIf(place -> (added >>> 2 * place & 3) != 0);
+    lists.keySet().removeIf(place -> ((added >>> (2 * place)) & 3) != 0);
     lists.putAll(unknown);
     return lists.values().stream().map(List::copyOf).toList();
   }

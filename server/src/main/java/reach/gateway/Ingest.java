@@ -138,6 +138,9 @@ final class Ingest {
               : idempotency.append(batch.parts(), request, deadline),
           batch.rows());
     } catch (Refusal refusal) {
+      if (refusal.reason() == Reason.MALFORMED) {
+        cases.forgetGuesses();
+      }
       return refusal.reason() == Reason.OVERTAKEN
           ? Problem.of(refusal).toReply().with(Headers.KEPT, kept.keep(batch, cluster.get()))
           : receipt(idempotency.settle(refusal), batch.rows());

@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -257,12 +258,69 @@ class DigestCaseTest extends WithGateway {
       expirePins();
     }
     json(add(server, "", DIGEST), 200);
-    problem(addAll("", stored.subList(0, 50)), 400);
+    json(addAll("", stored.subList(0, 50)), 200);
+    assertCaseIsLower();
 
     json(addAll("", stored), 200);
-    assertThat(problem(add(server, "", DIGEST), 400)).contains("--upper-case");
+    assertCaseIsUpper();
     many("b").stream().map(Household::of).forEach(server.storedEarlier::add);
-    problem(addAll("", many("b")), 400);
+    json(addAll("", many("b")), 200);
+    assertCaseIsUpper();
+  }
+
+  private void assertCaseIsLower() {
+    assertThat(problem(add(server, "", "E".repeat(64)), 400))
+        .contains("in another case", "--fold-case");
+  }
+
+  private void assertCaseIsUpper() {
+    assertThat(problem(add(server, "", "e".repeat(64)), 400))
+        .contains("in another case", "--upper-case");
+  }
+
+  /// An earlier release has stored a feed in each case, and the one in lower case goes first.
+  private List<String> twoFeeds() {
+    json(add(server, "", "h"), 200);
+    Stream.concat(many("A").stream(), many("c").stream())
+        .map(Household::of)
+        .forEach(server.storedEarlier::add);
+    json(addAll("", many("c")), 200);
+    return many("A");
+  }
+
+  @Test
+  void aFeedThatIsStoredInTheOtherCaseGoesOnAsItIsWritten() {
+    List<String> stored = twoFeeds();
+    json(addAll("", List.of(stored.get(0), stored.get(1), upper(DIGEST))), 200);
+    json(removeAll(List.of(stored.get(0), upper(DIGEST), "F".repeat(64))), 200);
+    assertCaseIsLower();
+  }
+
+  @Test
+  void aBatchThatIsPartlyStoredAsWrittenIsNotToldToChangeItsCase() {
+    String stored = twoFeeds().getFirst();
+    for (List<String> batch :
+        List.of(
+            List.of(stored, upper(DIGEST)),
+            List.of(stored, many("A").get(1), many("C").getFirst()))) {
+      assertThat(problem(addAll("", batch), 400))
+          .contains("stored as written", "verbatim_ids")
+          .doesNotContain("in another case");
+      json(addAll("?verbatim_ids=true", batch), 200);
+    }
+  }
+
+  @Test
+  void aBatchInTheOtherCaseGetsNoAdviceWhileAGroupIsMissing() {
+    List<String> stored = twoFeeds();
+    server.beforeHeld =
+        () -> {
+          throw new Refusal(Reason.UNAVAILABLE, "a group is missing");
+        };
+    problem(addAll("", stored), 503);
+    json(addAll("", many("c")), 200);
+    server.beforeHeld = () -> {};
+    json(addAll("", stored), 200);
   }
 
   @Test
@@ -277,7 +335,8 @@ class DigestCaseTest extends WithGateway {
     List<String> stored = guessWrong();
     many("c").stream().map(Household::of).forEach(server.storedEarlier::add);
     json(addAll("", many("c")), 200);
-    problem(addAll("", stored), 400);
+    json(addAll("", stored), 200);
+    assertCaseIsLower();
   }
 
   @Test
@@ -285,7 +344,8 @@ class DigestCaseTest extends WithGateway {
     guessWrong();
     json(addAll("?verbatim_ids=true", many("B")), 200);
     many("B").stream().map(Household::of).forEach(server.storedLater::add);
-    problem(addAll("", many("B")), 400);
+    json(addAll("", many("B")), 200);
+    assertCaseIsLower();
   }
 
   @Test
@@ -293,7 +353,7 @@ class DigestCaseTest extends WithGateway {
     List<String> rows =
         guessWrong().stream().flatMap(id -> Collections.nCopies(20, id).stream()).toList();
     json(addAll("", rows), 200);
-    assertThat(problem(add(server, "", DIGEST), 400)).contains("--upper-case");
+    assertCaseIsUpper();
   }
 
   /// @param late whether the snapshot before the guess has gone, and the gateway has noticed
@@ -313,7 +373,7 @@ class DigestCaseTest extends WithGateway {
     json(addAll("?verbatim_ids=true", stored), 200);
     json(add(server, "", DIGEST), 200);
     json(addAll("", stored), 200);
-    assertThat(problem(add(server, "", DIGEST), 400)).contains("--upper-case");
+    assertCaseIsUpper();
   }
 
   @ParameterizedTest
@@ -378,6 +438,16 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a batch that adds in the cluster's case is not looked up",
+      withExceptions = AssertionError.class)
+  void aSecondFeedThatIsGivenTheClustersCaseIsNotCountedTwice() {
+    twoFeeds();
+    json(addAll("", many("c")), 200);
+    problem(addAll("", many("a")), 400);
+  }
+
+  @Test
   void straysInAFirstBatchDoNotBarTheUsualFeed() {
     json(add(server, "", "h"), 200);
     many("A").stream().map(Household::of).forEach(server.storedEarlier::add);
@@ -388,9 +458,6 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "new households that are meant as written may be kept apart on purpose",
-      withExceptions = AssertionError.class)
   void newHouseholdsThatAreMeantAsWrittenDoNotBarTheUsualFeed() {
     List<String> stored = guessWrong();
     json(addAll("?verbatim_ids=true", many("B")), 200);

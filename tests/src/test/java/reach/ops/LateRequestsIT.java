@@ -198,6 +198,37 @@ class LateRequestsIT extends WithCluster {
   }
 
   @Test
+  void theConsumerLeavesAStoredDigestInItsCase() throws Exception {
+    String apple = "123E4567-E89B-12D3-A456-42661417400";
+    String android = "923e4567-e89b-12d3-a456-42661417400";
+    Path earlier =
+        Files.writeString(
+            temp.resolve("earlier.csv"),
+            "segment,household\napple,%s1\napple,%s2\nandroid,%s1\n"
+                .formatted(apple, apple, android));
+    run("load", "--verbatim-ids", earlier).succeeded();
+    publish(Stream.of(message("android", android + 1, "add")));
+    Process first = consumer(gateway);
+    awaitOffset(1);
+    publish(
+        Stream.of(
+            message("android", android + 2, "add"),
+            message("apple", apple + 1, "remove"),
+            message("apple", apple + 2, "add")));
+    awaitOffset(4);
+    assertThat(count("apple")).isEqualTo(1);
+
+    publish(Stream.of(message("apple", apple + 2, "add"), message("apple", apple + 3, "add")));
+    await().atMost(WAIT).until(() -> !first.isAlive());
+    assertThat(temp.resolve("sender-0.log")).content().contains("--verbatim-ids");
+    assertThat(temp.resolve("offset")).hasContent("4");
+    consumer(gateway, "--verbatim-ids");
+    awaitOffset(6);
+    assertThat(count("apple")).isEqualTo(2);
+    assertThat(count("android")).isEqualTo(2);
+  }
+
+  @Test
   void theConsumerJoinsNoSpellingsWhoseChangesHaveNoOrder() throws Exception {
     String device = "123E4567-E89B-12D3-A456-42661417400";
     Files.createFile(temp.resolve("partitions"));
