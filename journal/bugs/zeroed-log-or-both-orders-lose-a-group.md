@@ -21,11 +21,10 @@
 | the index | It alone says which runs count, and in what order. |
 | the tables, unless another copy saved the same | They alone give the numbers their households. |
 | an open load's runs | They have no twin. |
-| the log of a snapshot that was applied in parts, until the tables are saved | [Each copy cuts it elsewhere](parts-of-a-snapshot-differ-between-copies.md). |
-| one pair in both orders, if it is older than the kept changes | It would have to come from another copy, by fingerprint. That needs a reader on a damaged store, at a snapshot that its runs may be behind or ahead of. |
 
+Two more kinds were mended later: [the log of a snapshot in parts](parts-of-a-snapshot-differ-between-copies.md), and [an old pair in both orders](old-pair-lost-in-both-orders.md).
 The last is likely in small stores and runs, or when whole files are lost. With 480,000 pairs in three large runs, and one bit flipped in the oldest run of each order, 41 of 60 copies were mended and the rest refused.
-The chance of a shared pair is about the pairs, divided by the product of the two runs' counts of blocks. One copy that can be mended is enough. `MendingTest.anOldPairThatIsLostInBothOrdersComesFromAnotherDamagedCopy` is expected to fail.
+The chance of a shared pair is about the pairs, divided by the product of the two runs' counts of blocks. One copy that can be mended is enough.
 
 **Options that lost.** Replaying the store's own logs from the start would have passed the first test, but helps only within one pin period of the first batch. Deducing lost pairs from sizes and degrees is ambiguous from two pairs on.
 

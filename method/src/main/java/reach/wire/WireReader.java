@@ -117,6 +117,11 @@ public final class WireReader {
     }
   }
 
+  /// How many bytes have been read.
+  public int position() {
+    return buffer.position();
+  }
+
   public boolean hasMore() {
     return buffer.hasRemaining();
   }

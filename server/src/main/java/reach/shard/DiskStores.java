@@ -59,6 +59,16 @@ public final class DiskStores implements StoreOpener {
     return Mender.logged(folder, stretch);
   }
 
+  @Override
+  public Optional<byte[]> outline(Path folder, String identity, long snapshot) throws IOException {
+    return Optional.of(Mender.outline(folder, identity, snapshot));
+  }
+
+  @Override
+  public Optional<Donors.Pairs> pairs(Path folder, String identity, Donors.Lost lost) {
+    return Mender.pairs(folder, identity, lost);
+  }
+
   /// Checks every byte of a store that no node has open, and changes nothing.
   public static void verify(Path folder, String identity) throws IOException {
     Optional<Conversion> conversion = Conversion.of(folder, identity);

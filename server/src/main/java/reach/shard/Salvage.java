@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,11 @@ final class Salvage {
   private static final String LACKS = "shard.lacks";
   private static final String FRAME = "shard.frame";
   private static final String LOGGED = "shard.logged";
+  private static final String OUTLINE = "shard.outline";
+  private static final String PAIRS = "shard.pairs";
+
+  /// For a call that may read a copy's tables, or all the parts of a snapshot.
+  private static final Duration READING_TIMEOUT = Duration.ofMinutes(2);
 
   /// A reply has this many bytes of a log, and the rest of a frame.
   private static final int REPLY_BYTES = 4 << 20;
@@ -43,6 +49,10 @@ final class Salvage {
   record Frame(int group, Donors.Wanted wanted) {}
 
   record Logged(int group, Donors.Stretch stretch) {}
+
+  record Outline(int group, long snapshot) {}
+
+  record Borrow(int group, Donors.Lost lost) {}
 
   private record Try(List<Member> peers, Deadline restsUntil) {}
 
@@ -77,6 +87,34 @@ final class Salvage {
             LOGGED,
             (request, deadline) ->
                 worker.call(() -> give(Versioned.read(request, Logged.class)), deadline));
+    host.transport()
+        .serve(
+            OUTLINE,
+            (request, deadline) ->
+                worker.call(() -> give(Versioned.read(request, Outline.class)), deadline));
+    host.transport()
+        .serve(
+            PAIRS,
+            (request, deadline) ->
+                worker.call(() -> give(Versioned.read(request, Borrow.class)), deadline));
+  }
+
+  private byte[] give(Outline request) throws IOException {
+    Path folder = folders.current().get(request.group);
+    return folder == null
+        ? new byte[0]
+        : opener.outline(folder, identity(request.group), request.snapshot).orElse(new byte[0]);
+  }
+
+  private byte[] give(Borrow request) throws IOException {
+    return Optional.ofNullable(folders.current().get(request.group))
+        .flatMap(folder -> opener.pairs(folder, identity(request.group), request.lost))
+        .map(Donors.Pairs::toBytes)
+        .orElse(new byte[0]);
+  }
+
+  private String identity(int group) {
+    return ReplicaFolders.identity(host.config().clusterId(), group);
   }
 
   /// Each frame's snapshot and content.
@@ -126,7 +164,7 @@ final class Salvage {
     var donors = new Peers(group, List.copyOf(lacking), lacking.size() == peers.size());
     String shards = host.config().sharding().describe(group);
     try {
-      if (opener.mend(folder, ReplicaFolders.identity(host.config().clusterId(), group), donors)) {
+      if (opener.mend(folder, identity(group), donors)) {
         LOG.warn("Mended the replica of {}, as no whole one was to be had", shards);
         failed.remove(group);
         return true;
@@ -173,10 +211,31 @@ final class Salvage {
 
     @Override
     public List<NavigableMap<Long, byte[]>> logged(Stretch stretch) {
-      List<NavigableMap<Long, byte[]>> offers = new ArrayList<>();
+      return fromEach(peer -> loggedAt(peer, stretch));
+    }
+
+    @Override
+    public List<byte[]> outlines(long snapshot) {
+      return replies(OUTLINE, new Outline(group, snapshot));
+    }
+
+    @Override
+    public List<Donors.Pairs> pairs(Lost lost) {
+      return replies(PAIRS, new Borrow(group, lost)).stream().map(Donors.Pairs::fromBytes).toList();
+    }
+
+    /// Of those that have something to give.
+    private List<byte[]> replies(String method, Object request) {
+      return fromEach(peer -> ask(peer, method, request, READING_TIMEOUT)).stream()
+          .filter(reply -> reply.length > 0)
+          .toList();
+    }
+
+    private <T> List<T> fromEach(Function<Member, T> call) {
+      List<T> offers = new ArrayList<>();
       for (Member peer : List.copyOf(answering)) {
         try {
-          offers.add(loggedAt(peer, stretch));
+          offers.add(call.apply(peer));
         } catch (Refusal _) {
           answering.remove(peer);
           allAnswered = false;

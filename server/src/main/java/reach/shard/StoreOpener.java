@@ -46,6 +46,16 @@ public interface StoreOpener {
     return new TreeMap<>();
   }
 
+  /// The same for [Donors#outlines].
+  default Optional<byte[]> outline(Path folder, String identity, long snapshot) throws IOException {
+    return Optional.empty();
+  }
+
+  /// The same for [Donors#pairs].
+  default Optional<Donors.Pairs> pairs(Path folder, String identity, Donors.Lost lost) {
+    return Optional.empty();
+  }
+
   /// What must be done first, if an earlier release wrote the folder. Asking changes nothing.
   default Optional<Conversion> conversion(Path folder, String identity) throws IOException {
     return Optional.empty();

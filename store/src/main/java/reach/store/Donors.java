@@ -3,6 +3,9 @@ package reach.store;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import reach.sketch.Households;
+import reach.wire.WireReader;
+import reach.wire.WireWriter;
 
 /// The other copies of a group, when all are damaged. Replicas that took the same changes have
 /// frames with the same content in their change logs and tables, though in other files.
@@ -28,12 +31,65 @@ public interface Donors {
   /// @param bytes no further frame is wanted once the contents have this many
   record Stretch(long after, long before, long bytes) {}
 
+  /// The pairs of some segments with the households of some [buckets][HouseholdNumbers].
+  record Region(int firstSegment, int lastSegment, int firstBucket, int lastBucket) {
+    /// None, if it has one segment and one bucket.
+    public List<Region> halves() {
+      if (firstBucket < lastBucket) {
+        int middle = (firstBucket + lastBucket) >>> 1;
+        return List.of(
+            new Region(firstSegment, lastSegment, firstBucket, middle),
+            new Region(firstSegment, lastSegment, middle + 1, lastBucket));
+      }
+      int middle = (firstSegment + lastSegment) >>> 1;
+      return firstSegment == lastSegment
+          ? List.of()
+          : List.of(
+              new Region(firstSegment, middle, firstBucket, lastBucket),
+              new Region(middle + 1, lastSegment, firstBucket, lastBucket));
+    }
+  }
+
+  /// A region that is wanted at any snapshot from `oldest` to `newest`.
+  ///
+  /// @param era see [Store#era]. In another, those numbers may name other data.
+  /// @param mostPairs holds only for a region that has halves
+  record Lost(long era, long oldest, long newest, Region region, int mostPairs) {}
+
+  /// What a copy is certain that a region had at a snapshot: a household and a segment for each
+  /// pair.
+  ///
+  /// @param tooMany whether none is given, and each half must be asked for
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  record Pairs(long snapshot, boolean tooMany, Households households, int[] segments) {
+    public byte[] toBytes() {
+      var out = new WireWriter();
+      out.writeVarint(snapshot);
+      out.writeBoolean(tooMany);
+      households.write(out);
+      out.writeInts(segments);
+      return out.toBytes();
+    }
+
+    public static Pairs fromBytes(byte[] bytes) {
+      var in = new WireReader(bytes);
+      return new Pairs(in.readVarint(), in.readBoolean(), Households.read(in), in.readInts());
+    }
+  }
+
   /// The content of a sound frame that [is the one][Wanted#isMetBy].
   Optional<byte[]> find(Wanted wanted);
 
   /// For each copy, the contents of its change log's sound frames, by snapshot. Nothing shows that
   /// they are this copy's too.
   List<NavigableMap<Long, byte[]>> logged(Stretch stretch);
+
+  /// For each copy, the [outline][reach.store.log.Outline] of its sound frames of a snapshot, as
+  /// the content of one frame. Nothing shows that it is this copy's too.
+  List<byte[]> outlines(long snapshot);
+
+  /// From each copy that can read such a snapshot.
+  List<Pairs> pairs(Lost lost);
 
   /// Whether every other copy is known to be damaged or gone, so that none will serve old pins.
   boolean allAreLost();

@@ -128,7 +128,8 @@ final class Applier {
       if (before.isUnfinished()) {
         publish(withPart(before, snapshot, entries), true);
       } else {
-        Memory next = logged(isHuge(entries) ? before.freeze(false) : before, snapshot, entries);
+        Memory start = isHuge(entries) ? before.freeze(false) : before;
+        Memory next = logged(start, snapshot, JoinedChanges.inPlace(entries));
         if (imported) {
           next =
               next.with(next.totals().importedAt(snapshot), Recent.since(snapshot), next.update());
@@ -166,7 +167,7 @@ final class Applier {
 
   /// Each part has a generation of its own, and is never among the recent deltas.
   private Memory withPart(Memory before, long snapshot, List<LogEntry> entries) {
-    Memory next = logged(before.freeze(false), snapshot, entries);
+    Memory next = logged(before.freeze(false), snapshot, JoinedChanges.first(entries));
     return next.with(next.totals(), Recent.since(snapshot), next.update());
   }
 

@@ -83,7 +83,7 @@ final class LogGaps {
     }
   }
 
-  private static boolean isIn(Donors.Stretch stretch, byte[] head) {
+  static boolean isIn(Donors.Stretch stretch, byte[] head) {
     try {
       long snapshot = LogFormat.snapshotOf(head);
       return snapshot > stretch.after() && snapshot < stretch.before();

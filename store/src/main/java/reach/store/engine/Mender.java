@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -13,12 +14,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOFunction;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.store.Donors;
 import reach.store.file.FramePatcher;
 import reach.store.file.Reservation;
 import reach.store.file.StoreFile;
+import reach.store.log.LogFormat;
 import reach.store.record.Longs;
 import reach.store.record.Merge;
 import reach.store.record.RadixSort;
@@ -37,10 +40,11 @@ import reach.store.tree.TreeName;
 /// | what is damaged | comes from |
 /// |---|---|
 /// | a run of lists or rows | the same pairs in the other order |
-/// | the same pair in both orders | the kept changes, if they add it |
+/// | the same pair in both orders | the kept changes if they add it, or else [other copies][LostPairs] |
 /// | a generation's runs in both orders | its log |
 /// | a frame of a log or of the tables | another copy's frame with the same checksum |
 /// | a stretch of a log | other copies' frames, if they give the log its digest |
+/// | the log of a part of a snapshot | [its runs, and outlines][PartLogs], if they give its digest |
 /// | a log that only pins need, otherwise | nowhere: the pins up to its end are given up |
 ///
 /// The tables cannot be made from the logs, even if all are kept. A household that saved tables
@@ -48,6 +52,9 @@ import reach.store.tree.TreeName;
 public final class Mender {
   /// A partition is sorted in about this many pieces at most.
   private static final int MOST_PIECES = 256;
+
+  /// The pairs of one reply from another copy, at 16 bytes each.
+  private static final int MOST_BORROWED = 1 << 18;
 
   /// The sorted pieces, and then their merge, beside the damaged runs.
   private static final int ROOM_FACTOR = 3;
@@ -71,12 +78,17 @@ public final class Mender {
   }
 
   static boolean mend(Folder folder, Donors donors) throws IOException {
-    List<Run> runs = new ArrayList<>();
     try (var created = new NewFiles(folder, Thread.currentThread()::isInterrupted)) {
+      return withIndex(folder, new Mender(folder, donors, created)::mend);
+    }
+  }
+
+  private static <T> T withIndex(Folder folder, IOFunction<Index, T> work) throws IOException {
+    List<Run> runs = new ArrayList<>();
+    try {
       byte[] bytes = Recovery.readIndex(folder);
-      Index index =
-          IndexFormat.read(bytes, folder.path(), folder.identity(), runs, Run::openEvenIfDamaged);
-      return new Mender(folder, donors, created).mend(index);
+      return work.apply(
+          IndexFormat.read(bytes, folder.path(), folder.identity(), runs, Run::openEvenIfDamaged));
     } catch (InternalError e) {
       throw new Refusal(Reason.DAMAGED, "a file cannot be read: " + e.getMessage());
     } finally {
@@ -117,6 +129,33 @@ public final class Mender {
     return frames;
   }
 
+  /// One copy's part of [Donors#outlines]. Without an index, the files' times give the parts'
+  /// order.
+  public static byte[] outline(Path dir, String identity, long snapshot) throws IOException {
+    List<StoreFile> logs;
+    try {
+      var folder = new Folder(dir, identity, Environment.ofNode());
+      logs = withIndex(folder, index -> PartLogs.logsOf(index, snapshot));
+    } catch (IOException | Refusal _) {
+      logs =
+          filesIn(dir).stream()
+              .filter(file -> file.kind() == StoreFile.Kind.LOG)
+              .sorted(Comparator.comparingLong(file -> file.path().toFile().lastModified()))
+              .toList();
+    }
+    return LogFormat.write(snapshot, PartLogs.outline(logs, snapshot));
+  }
+
+  /// One copy's part of [Donors#pairs]. It needs a sound index and sound tables.
+  public static Optional<Donors.Pairs> pairs(Path dir, String identity, Donors.Lost lost) {
+    try {
+      var folder = new Folder(dir, identity, Environment.ofNode());
+      return withIndex(folder, index -> LostPairs.lend(index, lost));
+    } catch (IOException | Refusal _) {
+      return Optional.empty();
+    }
+  }
+
   private static List<StoreFile> filesIn(Path dir) throws IOException {
     try (Stream<Path> paths = Files.list(dir)) {
       return paths.sorted().flatMap(path -> StoreFile.at(path).stream()).toList();
@@ -140,10 +179,26 @@ public final class Mender {
         damaged.add(check.file());
       }
     }
+    // Of several lost parts, the first or the last is found, and then the next.
+    rewriteParts(index.history(), index, failed);
+    rewriteParts(index.history().reversed(), index, failed);
     if (!damaged.isEmpty()) {
       commit(withRunsRebuilt(withoutNeedlessFiles(index)));
     }
     return !failed.isEmpty();
+  }
+
+  private void rewriteParts(List<Flushed> parts, Index index, List<FileCheck> failed)
+      throws IOException {
+    for (Flushed part : parts) {
+      StoreFile log = part.generation().log().file();
+      if (damaged.contains(log)) {
+        PartLogs.rewrite(part, index, this::isDamaged, folder, donors);
+        if (failed.stream().noneMatch(check -> check.file().equals(log) && fails(check))) {
+          damaged.remove(log);
+        }
+      }
+    }
   }
 
   /// A bad sector is an error of the read.
@@ -210,11 +265,41 @@ public final class Mender {
         partitions.set(
             p, new Partition(old.first(), write(created, order, all, old.pairs(), mask)));
       }
+      // The lists come first, and the rows then have a whole twin.
+      if (partitions.get(p).pairs() < old.pairs() && order.equals(TreeName.LISTS)) {
+        requireRoom(old.runs());
+        var others =
+            new LostPairs(index, own, twin, donors, Math.min(MOST_BORROWED, pieceRecords()));
+        try (var temporary = new NewFiles(folder, Thread.currentThread()::isInterrupted)) {
+          RecordSource all =
+              Merge.UNION.of(
+                  partitions.get(p).merged(Merge.SUM),
+                  borrowed(others, old.first(), end, lost, temporary));
+          partitions.set(
+              p, new Partition(old.first(), write(created, order, all, old.pairs(), mask)));
+        }
+      }
       if (partitions.get(p).pairs() != old.pairs()) {
         old.runs().forEach(run -> requireSound(run.file()));
       }
     }
     return new Tree(partitions);
+  }
+
+  /// What other copies have of some records of lists in `[from, end)`, in temporary files.
+  private RecordSource borrowed(
+      LostPairs others, long from, long end, LongPredicate wanted, NewFiles temporary)
+      throws IOException {
+    List<Run> pieces = new ArrayList<>();
+    others.borrow(
+        Records.major(from),
+        Records.major(end - 1),
+        batch -> {
+          RecordSource source = RecordSource.of(batch).filtered(wanted);
+          pieces.addAll(
+              write(temporary, TreeName.LISTS, source, batch.length, Records.maskOf(batch)));
+        });
+    return new Partition(0, pieces).merged(Merge.UNION);
   }
 
   /// The pairs that the trees have gained from the generations that are kept.
@@ -255,7 +340,7 @@ public final class Mender {
     return runs.stream().mapToLong(run -> run.summary().mask()).reduce(0, (a, b) -> a | b);
   }
 
-  private static RecordSource scan(List<Run> disjoint) throws IOException {
+  static RecordSource scan(List<Run> disjoint) throws IOException {
     for (Run run : disjoint) {
       run.map();
     }
@@ -273,8 +358,7 @@ public final class Mender {
   private RecordSource swapped(
       RecordSource source, TreeName order, LongPredicate wanted, NewFiles temporary)
       throws IOException {
-    Limits limits = folder.limits();
-    long pieceRecords = Math.max(limits.memtableRecords(), limits.partitionRecords() / MOST_PIECES);
+    int pieceRecords = pieceRecords();
     List<Run> pieces = new ArrayList<>();
     var sorter = new RadixSort();
     while (source.has(1)) {
@@ -291,6 +375,11 @@ public final class Mender {
               temporary, order, RecordSource.of(records), records.length, Records.maskOf(records)));
     }
     return new Partition(0, pieces).merged(Merge.SUM);
+  }
+
+  private int pieceRecords() {
+    Limits limits = folder.limits();
+    return (int) Math.max(limits.memtableRecords(), limits.partitionRecords() / MOST_PIECES);
   }
 
   /// Only the history's runs have removals, and a purge does not ask those how clean they are.

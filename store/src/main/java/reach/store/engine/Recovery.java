@@ -63,11 +63,29 @@ final class Recovery {
     }
   }
 
-  private static Memory replay(Folder folder, Index index, Tables tables) throws IOException {
+  /// The numbers of the households in some buckets. It needs no run.
+  static HouseholdTable numbersIn(Index index, int firstBucket, int endBucket) throws IOException {
+    var tables = new Tables(firstBucket, endBucket);
+    readSaved(index, tables);
+    for (Generation generation : index.afterTables()) {
+      try (var frames = new Frames(generation.log().file(), 0, generation.logBytes())) {
+        while (frames.hasNext()) {
+          tables.households().addAll(LogFormat.outlineOf(frames.next()).numbered());
+        }
+      }
+    }
+    return tables.households();
+  }
+
+  private static void readSaved(Index index, Tables tables) throws IOException {
     Index.SavedTables saved = index.tables();
     if (saved != null) {
       TablesFormat.read(saved.file(), saved.bytes(), tables);
     }
+  }
+
+  private static Memory replay(Folder folder, Index index, Tables tables) throws IOException {
+    readSaved(index, tables);
     for (Generation generation : index.generations()) {
       if (generation.log().file().length() < generation.logBytes()) {
         throw generation.log().file().damaged("ends early");

@@ -22,6 +22,8 @@ import reach.wire.WireWriter;
 ///     4  Closed    load
 ///     5  Erased    households
 ///
+/// A frame has at most one of the first kind, and that comes first.
+///
 /// Changes are written in whichever order is likely to be smaller. Records are their count, their
 /// mask, and bytes that hold, for each block, its first record (8 bytes), its length (2 bytes) and
 /// the block in [BlockFormat].
@@ -41,36 +43,97 @@ public final class LogFormat {
   public byte[] write(long snapshot, List<LogEntry> entries) {
     var out = new WireWriter();
     out.writeVarint(snapshot);
-    for (LogEntry entry : entries) {
-      switch (entry) {
-        case LogEntry.Numbered(Households households) -> {
-          out.writeVarint(NUMBERED);
-          households.write(out);
-        }
-        case LogEntry.Changed(long[] lists, long[] rows, int gained) -> {
-          boolean byRow =
-              4L * Records.majorsIn(rows, rows.length) < Records.majorsIn(lists, lists.length);
-          out.writeVarint(CHANGED);
-          out.writeInt(gained);
-          out.writeBoolean(byRow);
-          writeRecords(byRow ? rows : lists, out);
-        }
-        case LogEntry.Staged(long load, long[] records) -> {
-          out.writeVarint(STAGED);
-          out.writeVarint(load);
-          writeRecords(records, out);
-        }
-        case LogEntry.Closed(long load) -> {
-          out.writeVarint(CLOSED);
-          out.writeVarint(load);
-        }
-        case LogEntry.Erased(int[] households) -> {
-          out.writeVarint(ERASED);
-          out.writeInts(households);
-        }
+    entries.forEach(entry -> write(entry, out));
+    return out.toBytes();
+  }
+
+  /// One entry, for an [Outline].
+  public byte[] write(LogEntry entry) {
+    var out = new WireWriter();
+    write(entry, out);
+    return out.toBytes();
+  }
+
+  public static byte[] write(long snapshot, Outline outline) {
+    var out = new WireWriter();
+    out.writeVarint(snapshot);
+    if (outline.numbered().size() > 0) {
+      out.writeVarint(NUMBERED);
+      outline.numbered().write(out);
+    }
+    outline.entries().forEach(out::writeRaw);
+    return out.toBytes();
+  }
+
+  private void write(LogEntry entry, WireWriter out) {
+    switch (entry) {
+      case LogEntry.Numbered(Households households) -> {
+        out.writeVarint(NUMBERED);
+        households.write(out);
+      }
+      case LogEntry.Changed(long[] lists, long[] rows, int gained) -> {
+        boolean byRow =
+            4L * Records.majorsIn(rows, rows.length) < Records.majorsIn(lists, lists.length);
+        out.writeVarint(CHANGED);
+        out.writeInt(gained);
+        out.writeBoolean(byRow);
+        writeRecords(byRow ? rows : lists, out);
+      }
+      case LogEntry.Staged(long load, long[] records) -> {
+        out.writeVarint(STAGED);
+        out.writeVarint(load);
+        writeRecords(records, out);
+      }
+      case LogEntry.Closed(long load) -> {
+        out.writeVarint(CLOSED);
+        out.writeVarint(load);
+      }
+      case LogEntry.Erased(int[] households) -> {
+        out.writeVarint(ERASED);
+        out.writeInts(households);
       }
     }
-    return out.toBytes();
+  }
+
+  /// It decodes no record, so it can be tried on a damaged frame.
+  public static Outline outlineOf(byte[] content) {
+    var in = new WireReader(content);
+    long _ = in.readVarint();
+    Households numbered = Households.NONE;
+    List<byte[]> entries = new ArrayList<>();
+    while (in.hasMore()) {
+      int start = in.position();
+      int kind = (int) in.readVarint();
+      switch (kind) {
+        case NUMBERED -> numbered = Households.read(in);
+        case CHANGED -> {
+          int _ = in.readInt();
+          boolean _ = in.readBoolean();
+          skipRecords(in);
+        }
+        case STAGED -> {
+          long _ = in.readVarint();
+          skipRecords(in);
+        }
+        case CLOSED -> in.readVarint();
+        case ERASED -> in.readInts();
+        default -> throw unknownEntry();
+      }
+      if (kind > CHANGED) {
+        entries.add(Arrays.copyOfRange(content, start, in.position()));
+      }
+    }
+    return new Outline(numbered, entries);
+  }
+
+  private static void skipRecords(WireReader in) {
+    long _ = in.readVarint();
+    long _ = in.readLong();
+    byte[] _ = in.readBytes();
+  }
+
+  private static Refusal unknownEntry() {
+    return new Refusal(Reason.DAMAGED, "a change log has an unknown entry");
   }
 
   public static long snapshotOf(byte[] content) {
@@ -89,7 +152,7 @@ public final class LogFormat {
             case STAGED -> new LogEntry.Staged(in.readVarint(), readRecords(in));
             case CLOSED -> new LogEntry.Closed(in.readVarint());
             case ERASED -> new LogEntry.Erased(in.readInts());
-            default -> throw new Refusal(Reason.DAMAGED, "a change log has an unknown entry");
+            default -> throw unknownEntry();
           });
     }
     return entries;

@@ -15,20 +15,24 @@ public final class DamagedScan extends RecordSource {
   private final Run run;
   private final Losses losses;
   private final RunFormat.PageReader page = new RunFormat.PageReader();
+  private final int endPage;
   private int nextPage;
   private int block;
   private int blocks;
 
-  public DamagedScan(Run run, Losses losses) {
+  /// Reads just the pages that may have records from `first` to `last`.
+  public DamagedScan(Run run, long first, long last, Losses losses) {
     this.run = run;
     this.losses = losses;
+    nextPage = Math.max(0, Records.search(run.firsts, 0, run.firsts.length, first) - 1);
+    int after = Records.search(run.firsts, 0, run.firsts.length, last);
+    endPage = Math.min(run.firsts.length, after + 1);
   }
 
   @Override
   protected boolean produce() {
     int before = end;
-    while (end + BlockFormat.RECORDS <= BUFFER
-        && (block < blocks || nextPage < run.firsts.length)) {
+    while (end + BlockFormat.RECORDS <= BUFFER && (block < blocks || nextPage < endPage)) {
       if (block < blocks) {
         readBlock(block++);
       } else {

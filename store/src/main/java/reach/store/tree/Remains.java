@@ -3,6 +3,7 @@ package reach.store.tree;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import reach.store.record.Merge;
@@ -14,18 +15,38 @@ import reach.store.run.Run;
 /// What is certain of a tree with damaged runs. A lost block may have had removals, so no other
 /// run's record in its range counts either.
 public final class Remains {
+  /// The pairs from one to another, both as additions.
+  public record Span(long first, long last) {
+    private static final Span ALL = new Span(0, pairOf(Records.END));
+
+    private boolean has(long record) {
+      return record >= first && pairOf(record) <= last;
+    }
+  }
+
   private final Tree tree;
+  private final Span span;
 
   /// The first and last pair of each range that is lost, as additions. None overlap.
   private final TreeMap<Long, Long> holes = new TreeMap<>();
 
-  private Remains(Tree tree) {
+  private Remains(Tree tree, Span span) {
     this.tree = tree;
+    this.span = span;
   }
 
   /// Maps the tree's runs, and reads those that are damaged.
   public static Remains of(Tree tree, Predicate<Run> isDamaged) throws IOException {
-    var remains = new Remains(tree);
+    return of(tree, Span.ALL, isDamaged);
+  }
+
+  /// The same for just some pairs of a tree, of which any run may be damaged.
+  public static Remains within(Tree tree, Span span) throws IOException {
+    return of(tree, span, _ -> true);
+  }
+
+  private static Remains of(Tree tree, Span span, Predicate<Run> isDamaged) throws IOException {
+    var remains = new Remains(tree, span);
     for (Partition partition : tree.partitions()) {
       for (Run run : partition.runs()) {
         if (!run.isOpened()) {
@@ -34,7 +55,7 @@ public final class Remains {
         }
         run.map();
         if (isDamaged.test(run)) {
-          for (var scan = new DamagedScan(run, remains::addHole); scan.has(1); ) {
+          for (var scan = remains.scan(run, remains::addHole); scan.has(1); ) {
             scan.at = scan.end;
           }
         }
@@ -47,6 +68,16 @@ public final class Remains {
   public boolean lacks(long record) {
     Map.Entry<Long, Long> hole = holes.floorEntry(record);
     return hole != null && pairOf(record) <= hole.getValue();
+  }
+
+  /// From the first to the last of some pairs that are in a range that is lost.
+  public Optional<Span> lostIn(Span some) {
+    Map.Entry<Long, Long> last = holes.floorEntry(some.last);
+    if (last == null || last.getValue() < some.first) {
+      return Optional.empty();
+    }
+    long first = lacks(some.first) ? some.first : holes.tailMap(some.first).firstKey();
+    return Optional.of(new Span(first, Math.min(some.last, last.getValue())));
   }
 
   /// The pairs of the whole tree that are certain, ascending.
@@ -69,7 +100,11 @@ public final class Remains {
             throw run.file().damaged("has new damage");
           }
         };
-    return new DamagedScan(run, known).filtered(record -> !lacks(record));
+    return scan(run, known).filtered(record -> span.has(record) && !lacks(record));
+  }
+
+  private DamagedScan scan(Run run, DamagedScan.Losses losses) {
+    return new DamagedScan(run, span.first, span.last | Records.REMOVAL, losses);
   }
 
   private void addHole(long from, long to) {

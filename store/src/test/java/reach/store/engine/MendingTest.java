@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.store.StoreContract.checkReader;
 import static reach.store.StoreContract.checkSteps;
 import static reach.store.StoreContract.rowsAt;
+import static reach.store.engine.ClosedCopy.flip;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,19 +17,16 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
-import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 import reach.sketch.Household;
-import reach.store.Donors;
 import reach.store.PairModel;
 import reach.store.Scenario;
 import reach.store.SnapshotReader;
@@ -51,20 +49,6 @@ class MendingTest {
 
   @TempDir Path dir;
   @TempDir Path other;
-
-  private record Folders(List<Path> folders, boolean allAreLost) implements Donors {
-    @Override
-    public Optional<byte[]> find(Wanted wanted) {
-      return folders.stream()
-          .flatMap(folder -> Uncheck.get(() -> Mender.findFrame(folder, wanted)).stream())
-          .findFirst();
-    }
-
-    @Override
-    public List<NavigableMap<Long, byte[]>> logged(Stretch stretch) {
-      return folders.stream().map(at -> Uncheck.get(() -> Mender.logged(at, stretch))).toList();
-    }
-  }
 
   @BeforeEach
   void write() throws IOException {
@@ -122,7 +106,7 @@ class MendingTest {
     Files.write(file.path(), misplaced);
     Files.write(donor.path(), Frames.frame(donor, 0, new byte[] {1, 2, 3}));
     try (var frames = FramePatcher.open(file, misplaced.length)) {
-      frames.patch(Disk.REAL, new Folders(List.of(donor.folder()), true));
+      frames.patch(Disk.REAL, new DonorFolders(List.of(donor.folder()), true));
     }
     assertThat(file.path()).hasBinaryContent(misplaced);
   }
@@ -265,7 +249,7 @@ class MendingTest {
 
   @Test
   @ExpectedToFail(
-      value = "runs are not taken from another copy, since no two have the same",
+      value = "a copy with no index cannot tell which of its runs count, nor at which snapshot",
       withExceptions = Refusal.class)
   void anOldPairThatIsLostInBothOrdersComesFromAnotherDamagedCopy() throws IOException {
     expireThrough(model.snapshots());
@@ -283,9 +267,6 @@ class MendingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each copy cuts a large snapshot into frames of its own",
-      withExceptions = Refusal.class)
   void aSnapshotInPartsComesFromACopyThatCutItOtherwise() throws IOException {
     mendAPartFromACopyWithMemtablesOf(1_200);
   }
@@ -417,7 +398,7 @@ class MendingTest {
     var environment =
         new Environment(new SimulatedDisk(dir), salts::nextLong, () -> 0, () -> limits);
     return Mender.mend(
-        new Folder(dir, Stores.IDENTITY, environment), new Folders(donors, allAreLost));
+        new Folder(dir, Stores.IDENTITY, environment), new DonorFolders(donors, allAreLost));
   }
 
   private void checkFrom(long oldest) throws IOException {
@@ -435,11 +416,5 @@ class MendingTest {
   private <T> T inIndex(Function<Index, T> part) throws IOException {
     byte[] bytes = Files.readAllBytes(dir.resolve(IndexFormat.FILE));
     return part.apply(IndexFormat.read(bytes, dir, Stores.IDENTITY, new ArrayList<>()));
-  }
-
-  private static void flip(Path file, int at) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    bytes[at] ^= (byte) (1 << at % 8);
-    Files.write(file, bytes);
   }
 }

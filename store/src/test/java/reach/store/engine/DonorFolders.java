@@ -1,0 +1,40 @@
+package reach.store.engine;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import org.apache.commons.io.function.Uncheck;
+import reach.store.Donors;
+
+/// Other copies on the same disk.
+record DonorFolders(List<Path> folders, boolean allAreLost) implements Donors {
+  @Override
+  public Optional<byte[]> find(Wanted wanted) {
+    return folders.stream()
+        .flatMap(folder -> Uncheck.get(() -> Mender.findFrame(folder, wanted)).stream())
+        .findFirst();
+  }
+
+  @Override
+  public List<NavigableMap<Long, byte[]>> logged(Stretch stretch) {
+    return folders.stream().map(at -> Uncheck.get(() -> Mender.logged(at, stretch))).toList();
+  }
+
+  @Override
+  public List<byte[]> outlines(long snapshot) {
+    return folders.stream()
+        .map(at -> Uncheck.get(() -> Mender.outline(at, Stores.IDENTITY, snapshot)))
+        .toList();
+  }
+
+  /// It asks for few at a time, so that small stores have their regions halved too.
+  @Override
+  public List<Pairs> pairs(Lost lost) {
+    var few = new Lost(lost.era(), lost.oldest(), lost.newest(), lost.region(), 8);
+    return folders.stream()
+        .flatMap(at -> Mender.pairs(at, Stores.IDENTITY, few).stream())
+        .map(pairs -> Pairs.fromBytes(pairs.toBytes()))
+        .toList();
+  }
+}

@@ -1,0 +1,166 @@
+package reach.store.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static reach.store.StoreContract.rowsAt;
+import static reach.store.engine.ClosedCopy.flip;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reach.base.Refusal;
+import reach.store.PairModel;
+import reach.store.Scenario;
+import reach.store.Store;
+import reach.store.run.Run;
+import reach.store.tree.TreeName;
+
+/// Copies that have lost pairs in both orders, from before the changes that they keep.
+class LostPairsTest {
+  private static final Limits LIMITS = new Limits(32, 30, 1000, 100, 1000);
+  private static final Limits OTHER_LIMITS = new Limits(50, 60, 1000, 100, 1000);
+
+  private final PairModel changing = new Scenario(11, 40, 12).changingModel(50, 10);
+
+  @TempDir Path dir;
+
+  @Test
+  void everyRunCanBeLostIfACopyThatIsAheadOrBehindHasOneOrder() throws IOException {
+    ClosedCopy own = fed(changing, LIMITS, 45, 5);
+    deleteAll(own.index().liveRuns());
+    for (int theirs : List.of(41, 45, 50)) {
+      ClosedCopy sound = fed(changing, OTHER_LIMITS, theirs, 5);
+      for (TreeName lost : List.of(TreeName.LISTS, TreeName.ROWS)) {
+        ClosedCopy damaged = own.twin();
+        ClosedCopy donor = sound.twin();
+        deleteAll(donor.index().tree(lost).runs().toList());
+        assertThatThrownBy(damaged::mend).hasMessageContaining("nothing else has");
+        assertThat(damaged.mend(donor)).isTrue();
+        check(damaged, changing, 40, 45);
+      }
+    }
+  }
+
+  /// In every other round the copies forget households, and so come to number them differently.
+  @Test
+  void anyDamageToTheRunsOfThreeCopiesIsMendedExactlyOrRefused() throws IOException {
+    PairModel churning = new Scenario(5, 40, 12).churningModel(50, 10);
+    var random = new Random(9);
+    int mendedByOthers = 0;
+    int refused = 0;
+    for (int round = 0; round < Integer.getInteger("mending.rounds", 8); round++) {
+      PairModel model = round % 2 == 0 ? changing : churning;
+      int newest = 30 + random.nextInt(15);
+      int kept = random.nextInt(6);
+      ClosedCopy damaged = damage(fed(model, LIMITS, newest, kept), 0.9, random);
+      var donors = new ClosedCopy[2];
+      for (int i = 0; i < donors.length; i++) {
+        int theirs = newest - 3 + random.nextInt(7);
+        donors[i] = damage(fed(model, OTHER_LIMITS, theirs, random.nextInt(9)), 0.5, random);
+      }
+      boolean alone = mends(damaged.twin());
+      if (mends(damaged, donors)) {
+        check(damaged, model, newest - kept, newest);
+        mendedByOthers += alone ? 0 : 1;
+      } else {
+        refused++;
+      }
+    }
+    assertThat(mendedByOthers).isPositive();
+    assertThat(refused).isPositive();
+  }
+
+  @Test
+  void largeCopiesThatEachLostOtherPairsMendEachOther() throws IOException {
+    ClosedCopy damaged = loaded(0);
+    ClosedCopy sound = damaged.twin();
+    ClosedCopy donor = loaded(0);
+    // The first pages of the two orders share pairs, and so do the last.
+    for (Run run : damaged.index().liveRuns()) {
+      flip(run.file().path(), 0);
+    }
+    for (Run run : donor.index().liveRuns()) {
+      flip(run.file().path(), (run.summary().pages() - 1) * 4096);
+    }
+    for (ClosedCopy copy : List.of(damaged, donor)) {
+      assertThatThrownBy(copy::mend).hasMessageContaining("nothing else has");
+    }
+    assertThat(damaged.mend(donor)).isTrue();
+    try (Store store = damaged.open(2);
+        Store truth = sound.open(2)) {
+      store.verify();
+      assertThat(rowsAt(store, 1).equals(rowsAt(truth, 1))).isTrue();
+    }
+  }
+
+  @Test
+  void aCopyOfAnotherEraGivesNothing() throws IOException {
+    ClosedCopy damaged = loaded(7);
+    deleteAll(damaged.index().liveRuns());
+    ClosedCopy other = loaded(8);
+    assertThatThrownBy(() -> damaged.mend(other)).hasMessageContaining("nothing else has");
+  }
+
+  private static boolean mends(ClosedCopy copy, ClosedCopy... donors) throws IOException {
+    try {
+      boolean _ = copy.mend(donors);
+      return true;
+    } catch (Refusal refusal) {
+      assertThat(refusal).hasMessageContaining("nothing else has");
+      return false;
+    }
+  }
+
+  private static void check(ClosedCopy copy, PairModel model, int oldest, int newest)
+      throws IOException {
+    try (Store store = copy.open(2)) {
+      store.verify();
+      for (int snapshot = oldest; snapshot <= newest; snapshot++) {
+        assertThat(rowsAt(store, snapshot)).isEqualTo(model.rowsAt(snapshot));
+      }
+    }
+  }
+
+  private static ClosedCopy damage(ClosedCopy copy, double share, Random random)
+      throws IOException {
+    for (Run run : copy.index().liveRuns()) {
+      if (random.nextDouble() < share) {
+        flip(run.file().path(), random.nextBoolean() ? 22 : (int) run.summary().bytes() - 1);
+      }
+    }
+    return copy;
+  }
+
+  private static void deleteAll(List<Run> runs) throws IOException {
+    for (Run run : runs) {
+      Files.delete(run.file().path());
+    }
+  }
+
+  /// @param kept how many snapshots before the newest can be read
+  private ClosedCopy fed(PairModel model, Limits limits, int snapshots, int kept)
+      throws IOException {
+    ClosedCopy copy = ClosedCopy.in(dir, limits);
+    try (Store store = copy.open(1)) {
+      while (store.applied() < snapshots) {
+        model.feed(store, 1);
+        Stores.settle(store, Math.max(0, store.applied() - kept));
+      }
+    }
+    return copy;
+  }
+
+  private ClosedCopy loaded(long era) throws IOException {
+    ClosedCopy copy = ClosedCopy.in(dir, new Limits(50_000, 1 << 20, 0, 1, 64));
+    try (Store store = copy.open(1)) {
+      store.apply(1, era, List.of(Stores.randomPairs(1, 8_000, 2_000, 200, false)));
+      Stores.settle(store, 1);
+    }
+    assertThat(copy.index().generations()).isEmpty();
+    return copy;
+  }
+}
