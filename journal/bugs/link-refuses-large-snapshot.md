@@ -8,4 +8,6 @@
 
 **Fix.** It takes any number that JavaScript holds exactly.
 
+**Cost.** None, because only the page's check of a link changed, and every link that it took before is still taken.
+
 **Test.** `PageIT.linkMayNameTheLargestSnapshot`.

@@ -8,4 +8,6 @@
 
 **Fix.** A block's batches are staged, as they are judged, in a copy of their loads. Commands of earlier releases replay as they were first judged.
 
+**Cost.** A batch that passes a limit together with others of its block is now refused. The catalog does more work for a block with staged batches, since it stages them in a copy too. That was not measured.
+
 **Test.** `RequestsTest.batchesThatShareABlockCountTogetherTowardsTheirLoadsLimit`.

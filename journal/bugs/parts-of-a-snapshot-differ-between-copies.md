@@ -1,16 +1,31 @@
-# After a large commit, one flipped bit in each copy's log loses the group
+# After a large commit, one flipped bit in each copy's log lost the group
 
-**Open.** Found by an independent test of [mending](zeroed-log-or-both-orders-lose-a-group.md).
+**Found by** an independent test of [mending](zeroed-log-or-both-orders-lose-a-group.md).
 
-**How it shows.** Three nodes with 300 MiB heaps commit a load of 900,000 pairs. Each copy then gets one flipped bit in a change log of that commit, each in another place. None can be mended, and counts get 503.
-The same pairs in batches of 30,000 are mended. It is a refusal and never a wrong answer, and the files are kept.
+**How it showed.** Three nodes with 300 MiB heaps commit a load of 900,000 pairs. Each copy then gets one flipped bit in a change log of that commit, each in another place. None could be mended, and counts got 503.
+The same pairs in batches of 30,000 were mended. It was a refusal and never a wrong answer.
 
 **Cause.** A snapshot with more changes than a memtable is logged in parts, one frame each. A store's memtables follow its heap, and are scaled at random so that replicas do not flush together.
-So no other copy has the damaged frame. The log is needed until the tables are next saved, at least 64 MiB of log later.
+So no other copy has the damaged frame. The same held for a large batch with few net changes: it has one frame, but an entry for each memtable's worth of look-ups.
 
-**Not fixed.** Neither of these was built, for lack of time:
+**Fix.**
 
-- Write a part again from its own generation's runs, and check it by the digest. The runs hold only the sum of its changes, and not the households that it numbered, so that covers only some parts.
-- Save the tables after every snapshot in parts. The log would then be needed only for pins. But each large batch would rewrite all of a group's households.
+- A part's changes are logged as one entry, which is then just what its generation's runs hold. In a whole snapshot, neighbouring changes are joined, so every copy has the same frame (`JoinedChanges`).
+- `PartLogs` writes a part again from its runs and an *outline*, which is the rest of its entries: new households, staged pairs, erasures and closed loads. It tries an empty outline, that of the damaged frame itself,
+  and each other copy's outline of the whole snapshot, less what the sound parts have. The frame's length says how much of that to take.
+- Nothing is written unless the frame has the length and the digest that the index has. That is the check that other mended frames get.
 
-**Test.** `MendingTest.aSnapshotInPartsComesFromACopyThatCutItOtherwise` is expected to fail. Its twin, with equal memtables, passes.
+**Options that lost.** Saving the tables after every snapshot in parts would rewrite all of a group's households for each large batch, and the tables cannot be mended either.
+Correcting a bit by the CRC32C alone would be a guess: in a frame of 4 MB, about one heavier fault in a hundred looks like one bit. Joining the changes of every frame, and not only neighbours, changed the golden files for no gain.
+
+**Still open.**
+
+- A copy gives nothing of a damaged frame. So a group is lost if every copy has damage among the new households or other outline of frames that overlap, as it is if all three lose one ordinary frame.
+  `PartLogsTest.newHouseholdsComeFromAFrameThatIsDamagedElsewhere` is expected to fail.
+- A copy that applied the snapshot whole cannot take its frame from another's parts. That matters only if the others cannot be mended either.
+
+**Cost.** No format changes, and applying does no more work: the memtable took the same sum before. A mend holds one part in the heap, and each other copy's outline, which is about as large as the snapshot's slice at most.
+Nodes have one more call, `shard.outline`, for which a mend waits up to two minutes.
+
+**Tests.** `MendingTest.aSnapshotInPartsComesFromACopyThatCutItOtherwise` failed with `is damaged, and nothing else has what it held`. `PartLogsTest` and `DamagedCopiesIT` have more cases.
+On real nodes, the case above now answers exactly 16 s after the restart.

@@ -8,4 +8,6 @@ households in one segment of every block, and takes 264 MB of the 268. It passes
 **Past that,** by reading, the copy is refused as too large, which `PeerSizes` takes as a peer with no table. The gateway then counts the sizes itself.
 Nothing was changed.
 
+**Cost.** None, because nothing was changed.
+
 **Test.** `SizesFitAMessageTest` packs that worst table. It shows no fault.
