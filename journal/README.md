@@ -138,6 +138,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A feed that was stored in the other case was told to change it](bugs/stored-feed-is-told-to-change-its-case.md)
 - [A repeated header turned off the check for a cut ID](bugs/repeated-header-hides-a-cut-id.md)
 - [A Hive ACID table's folder loaded its overwritten rows](bugs/hive-table-loads-overwritten-rows.md)
+- [A Hudi partition and a Databricks export loaded their stale parts](bugs/export-folders-keep-stale-parts.md)
 
 ### Backups
 
@@ -177,6 +178,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A new leader forgot the limit of a shard node that was down](bugs/new-leader-forgets-an-absent-nodes-limit.md)
 - [A backup that fitted was refused just after one that did not](bugs/restore-refused-by-the-last-ones-count.md)
 - [A node with a small heap died in a restore that should have been refused](bugs/small-heap-dies-in-a-restore.md)
+- [Voters that restarted forgot the limit of a shard node that was down](bugs/restarted-voters-forget-household-limits.md)
 
 ### Outages and waits
 
@@ -196,6 +198,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A purge could wait for two pin periods](bugs/purge-waits-two-pin-periods.md)
 - [Small batches fill the log long before its disks](bugs/log-full-of-small-blocks.md)
 - [A gateway that was cut off from the leader alone refused every batch](bugs/gateway-cut-from-the-leader-refuses-batches.md)
+- [A gateway that was cut off from the leader could not learn the history or the era](bugs/new-gateway-cut-from-the-leader.md)
 
 ### Access
 
@@ -203,6 +206,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A secret in the access log, an open folder, and credentials that outlived their end](bugs/secrets-and-expired-credentials.md)
 - [A node's key could not be revoked](bugs/leaked-node-key-cannot-be-revoked.md)
 - [A revoked token read the metrics of a node that was briefly away](bugs/revoked-token-outlives-a-short-absence.md)
+- [A silent node held up a revocation for over 3 s in a large cluster](bugs/revocation-waits-longer-in-a-large-cluster.md)
 
 ### The page
 

@@ -38,7 +38,7 @@ final class Folder {
   /// What a table keeps beside its files when only some of them, or of their rows, are current.
   private static final Pattern TABLE_LOG =
       Pattern.compile(
-          "_delta_log|\\.hoodie|.*\\.metadata\\.json|_spark_metadata|delete_delta_\\d.*");
+          "_delta_log|\\.hoodie(_partition_metadata.*)?|.*\\.metadata\\.json|_spark_metadata|delete_delta_\\d.*");
 
   /// The folder of one transaction of a Hive ACID table. Impala does not pad its numbers.
   private static final Pattern TRANSACTION =
@@ -57,6 +57,7 @@ final class Folder {
     }
     refuseTable(folder, entries);
     List<Path> files = entries.stream().filter(entry -> !Files.isDirectory(entry)).toList();
+    DatabricksCommits.check(files);
     List<Path> visible = files.stream().filter(file -> !isHidden(folder.relativize(file))).toList();
     var manifests = new PartManifests(visible);
     List<Path> parts = new ArrayList<>();

@@ -280,6 +280,38 @@ class LoaderTest {
   }
 
   @Test
+  void partitionOfAHudiTableIsRefusedWhateverItsName() throws IOException {
+    Files.writeString(folder.resolve("part-0.csv"), HEADER + "a,1\n");
+    Files.createFile(folder.resolve(".hoodie_partition_metadata"));
+    assertThatThrownBy(() -> Loaded.files(folder)).hasMessageContaining("replaced rows");
+  }
+
+  @Test
+  void folderMustMatchItsDatabricksCommits() throws IOException {
+    Path old = Files.writeString(folder.resolve("part-0-tid-1-x.csv"), HEADER + "a,1\n");
+    Files.createFile(folder.resolve("_started_1"));
+    Files.writeString(
+        folder.resolve("_committed_1"), "{\"added\":[\"part-0-tid-1-x.csv\"],\"removed\":[]}");
+    assertThat(Loaded.files(folder).saved()).containsExactly("a>1");
+
+    Files.createFile(folder.resolve("_started_2"));
+    assertThat(Loaded.files(folder).saved()).containsExactly("a>1");
+    Path fresh = Files.writeString(folder.resolve("part-0-tid-2-x.csv"), HEADER + "a,2\n");
+    assertThatThrownBy(() -> Loaded.files(folder))
+        .hasMessageContainingAll("tid-2", "not committed");
+
+    Files.writeString(
+        folder.resolve("_committed_2"),
+        "{\"added\":[\"part-0-tid-2-x.csv\"],\"removed\":[\"part-0-tid-1-x.csv\"]}");
+    assertThatThrownBy(() -> Loaded.files(folder)).hasMessageContainingAll("tid-1", "overwritten");
+    Files.delete(old);
+    assertThat(Loaded.files(folder).saved()).containsExactly("a>2");
+
+    Files.move(fresh, folder.resolve("other.csv"));
+    assertThatThrownBy(() -> Loaded.files(folder)).hasMessageContainingAll("tid-2", "lacks");
+  }
+
+  @Test
   void folderMustMatchItsManifest() throws IOException {
     Files.writeString(
         folder.resolve("manifest"),
