@@ -1,32 +1,15 @@
 package reach.plan;
 
-import it.unimi.dsi.fastutil.ints.IntComparator;
+import static reach.plan.Prices.ONE;
+
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/// Shows that no choice of segments covers much more of the sample than the plan does, so that no
-/// way through its ties can.
-///
-/// Give each household a price from 0 to 1. A choice covers at most the sum of its columns' prices,
-/// plus what the prices of all households lack of 1. So the dearest columns bound every choice.
-/// Each pass lowers that bound, by making households dearer if none of those columns holds them,
-/// and cheaper if several do. This is the Lagrangian bound with Polyak's steps.
+/// Shows by [Prices] that no choice of segments covers much more of the sample than the plan does,
+/// so that no way through its ties can.
 final class Ceiling {
-  /// Prices are whole numbers, so that the order of a column's households cannot matter.
-  private static final int ONE = 1 << 12;
-
-  /// The first prices of a household that one pick holds, and that several do.
-  private static final int HELD_ONCE = ONE * 3 / 5;
-
-  private static final int HELD_OFTEN = ONE / 5;
-
-  private static final int MAX_PASSES = 20;
-
-  /// The passes may walk this many times the pairs that a shortlist can hold.
-  private static final int LISTS = 8;
-
   /// The bound is near if it is within this share of the plan. The plan's overfit comes on top.
   private static final double NEAR = 0.025;
 
@@ -53,11 +36,6 @@ final class Ceiling {
 
   /// The most that the largest unlisted segments can cost, by their sizes.
   private final long[] unlisted;
-
-  private int[] prices = new int[0];
-
-  /// How many of the chosen columns hold each household.
-  private int[] holders = new int[0];
 
   private Ceiling(Context context, Plan plan) {
     this.context = context;
@@ -87,22 +65,17 @@ final class Ceiling {
     // With every price at 1, lengths suffice.
     Arrays.setAll(
         sums, place -> weighted(place, (long) ONE * list.column(place).households().length));
-    if (withUnlisted(dearest()) <= near) {
+    if (withUnlisted(Prices.dearest(context, plan, sums)) <= near) {
       return Shown.SAFE;
     }
-    context.memory.hold(Memory.Use.SCREEN, 2L * Integer.BYTES * plan.sample().index.size());
-    holders = new int[plan.sample().index.size()];
-    choose(plan.steps().stream().mapToInt(step -> step.column()).toArray());
-    prices =
-        Arrays.stream(holders).map(n -> n == 0 ? ONE : n == 1 ? HELD_ONCE : HELD_OFTEN).toArray();
-    long passes = (long) LISTS * context.budgets.heldPairs() / (list.pairs() + 1);
-    int last = (int) Math.min(passes, MAX_PASSES);
+    Prices prices = new Prices(context, plan);
+    int last = prices.passes();
     int[] chosen = new int[list.size()];
     for (int pass = 0; pass < last; pass++) {
-      context.memory.checkpoint();
-      Arrays.setAll(sums, this::priceOf);
-      int[] places = dearest();
-      long lacking = lacking();
+      long[] unweighted = prices.ofColumns();
+      Arrays.setAll(sums, place -> weighted(place, unweighted[place]));
+      int[] places = Prices.dearest(context, plan, sums);
+      long lacking = prices.lacking();
       long bound = lacking + Arrays.stream(places).mapToLong(place -> sums[place]).sum();
       if (bound <= near) {
         return lacking + withUnlisted(places) <= near ? Shown.SAFE : Shown.NEITHER;
@@ -110,8 +83,7 @@ final class Ceiling {
       for (int place : places) {
         chosen[place] += pass;
       }
-      choose(places);
-      reprice(bound - own);
+      prices.lower(places, bound - own);
     }
     return guess(chosen, last * (last - 1) / 2) > BETTER * plan.value()
         ? Shown.BEATEN
@@ -133,35 +105,8 @@ final class Ceiling {
             .sum();
   }
 
-  /// What the prices of all households lack of 1.
-  private long lacking() {
-    long sum = 0;
-    for (int price : prices) {
-      sum += ONE - price;
-    }
-    return sum;
-  }
-
-  private long priceOf(int place) {
-    long sum = 0;
-    for (int household : list.column(place).households()) {
-      sum += prices[household];
-    }
-    return weighted(place, sum);
-  }
-
   private long weighted(int place, long price) {
     return Math.round((double) price * list.column(place).weight());
-  }
-
-  private int[] dearest() {
-    IntComparator byName = list.tieOrder(context.problem.byName());
-    Best best =
-        new Best(
-            plan.slots(),
-            (a, b) -> sums[a] == sums[b] ? byName.compare(a, b) : Long.compare(sums[b], sums[a]));
-    IntStream.range(0, sums.length).forEach(best::offer);
-    return best.take();
   }
 
   /// The price of the dearest choice from some listed columns and the unlisted ones.
@@ -171,28 +116,5 @@ final class Ceiling {
         .sorted()
         .skip(places.length)
         .sum();
-  }
-
-  private void choose(int[] places) {
-    Arrays.fill(holders, 0);
-    for (int place : places) {
-      for (int household : list.column(place).households()) {
-        holders[household]++;
-      }
-    }
-  }
-
-  /// @param over by how much the bound is over the plan
-  private void reprice(long over) {
-    long squares = 0;
-    for (int household = 0; household < prices.length; household++) {
-      long surplus = holders[household] - 1L;
-      boolean stuck = prices[household] == (surplus < 0 ? ONE : 0);
-      squares += stuck ? 0 : surplus * surplus;
-    }
-    long step = Math.ceilDiv(over, Math.max(1, squares));
-    for (int household = 0; household < prices.length; household++) {
-      prices[household] = Math.clamp(prices[household] - step * (holders[household] - 1), 0, ONE);
-    }
   }
 }

@@ -13,7 +13,7 @@ import reach.sketch.Lists;
 /// Reads segments' columns on the picking sample, and compares each with every step of a plan.
 final class Comparison implements Sample.Reader {
   /// What a column costs besides its pairs, in pairs.
-  private static final double COLUMN_COST = 300;
+  static final double COLUMN_COST = 300;
 
   /// A segment this close to a bar may win once other rivals have changed the picks. Where columns
   /// are dear, it is left to the next screen.
@@ -57,26 +57,15 @@ final class Comparison implements Sample.Reader {
 
   /// A guess at what comparing these segments costs, in pairs.
   static double cost(Sample sample, int[] segments) {
-    return cost(sample, segments, 1);
-  }
-
-  /// The same on a sample that is some times as large.
-  static double cost(Sample sample, int[] segments, double times) {
     // A sum of whole numbers does not depend on their order.
     return COLUMN_COST * segments.length
-        + times
-            * (double)
-                Arrays.stream(segments).mapToLong(s -> Math.round(sample.guessLength(s))).sum();
+        + (double) Arrays.stream(segments).mapToLong(s -> Math.round(sample.guessLength(s))).sum();
   }
 
   static Result of(Context context, Plan plan, Steps steps, int[] segments) {
     boolean dear = cost(plan.sample(), segments) > 2.0 * context.budgets.pageWeight();
-    return of(context, plan, steps, segments, dear ? 0 : NEAR_DEVIATIONS);
-  }
-
-  /// @param nearDeviations how far short of a bar a segment may be and still be near
-  static Result of(Context context, Plan plan, Steps steps, int[] segments, double nearDeviations) {
-    Comparison comparison = new Comparison(context, plan.sample(), steps, nearDeviations);
+    Comparison comparison =
+        new Comparison(context, plan.sample(), steps, dear ? 0 : NEAR_DEVIATIONS);
     int[] ascending = segments.clone();
     Arrays.sort(ascending);
     plan.sample().read(comparison.worthReading(plan, ascending), comparison);

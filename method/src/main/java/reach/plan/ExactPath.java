@@ -1,197 +1,195 @@
 package reach.plan;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
-import reach.sketch.Greedy;
+import org.roaringbitmap.RoaringBitmap;
+import reach.question.Segments;
 
-/// Finds exact greedy's own picks on the whole target, where that is not far larger than a plan's
-/// sample. For one plan.
+/// Shows that a plan reaches 95% of what exact greedy does, or else finds greedy's own picks. It
+/// does neither only if those are past its bounds. For one plan.
 ///
 /// Screens estimate what a plan lost at its steps, but not where a better step would have led.
 /// Among many like segments, a lead of one household can start greedy on a family of disjoint ones,
-/// and it then ends a fifth ahead. So here no lead is too small, and no segment is left to chance.
+/// and it then ends a fifth ahead. A sample need show no sign of that. So this looks for none, and
+/// trusts only bounds on what any picks can reach.
+///
+/// Greedy's picks do not depend on the sample. So a bound on the sample bounds their reach too,
+/// once the noise of one count is allowed for.
 final class ExactPath {
-  /// It is looked for if some plan may reach this share more, when the sample is the whole target
-  /// and when it is a part.
-  private static final double ROOM_ON_WHOLE = 0.05;
+  private static final double PROMISED = 0.95;
 
-  private static final double ROOM_ON_PART = 0.1;
-
-  /// It may read this many times the pairs that a shortlist can hold, times the sample's rate.
+  /// The shards may go through this many times the pairs that a shortlist can hold.
   private static final int LISTS = 8;
 
-  /// A small pick adds at most this many times the last gain, and a large one more than that many.
-  private static final double SMALL = 2;
+  /// Among more segments than the shards could go through one by one, most are tiny and their pairs
+  /// cost three times as much. Those rows may hold this many times the pairs of a shortlist.
+  private static final double TINY_LISTS = 0.5;
 
-  private static final double LARGE = 4;
+  /// On a larger share of the target, prices would spare little of the read.
+  private static final double MAX_PRICED_RATE = 0.25;
 
-  /// Small picks with less than this share of the reach cannot lose much.
-  private static final double LEAST_SMALL = 0.07;
+  /// Each read takes in smaller segments, if greedy's gains fell below the last one's sizes.
+  private static final int MAX_READS = 3;
 
-  /// Large and fixed picks with this share of the reach have thinned the sample.
-  private static final double LEAST_LARGE = 0.1;
-
-  /// Small picks need this many peers each, whose sizes are within this factor.
-  private static final int PEERS = 8;
-
-  private static final double LIKE_SIZE = 1.2;
-
-  private static final int MAX_PASSES = 12;
-
-  /// A list with no room for all takes the segments within this many deviations of a pick.
-  private static final double DEVIATIONS = 3;
+  /// The segments that greedy may need, and a guess at their pairs in the target.
+  ///
+  /// @param large those segments, unless their sizes were not all noted. They are then the pool.
+  /// @param filter lets them through
+  /// @param sizes the sum of the sizes of all that it lets through
+  private record Field(
+      Optional<int[]> large, Segments filter, double segments, double sizes, double pairs) {
+    Field withPairs(double better) {
+      return new Field(large, filter, segments, sizes, better);
+    }
+  }
 
   private final Context context;
+  private final Problem problem;
   private final Picker picker;
-  private Optional<Outcome> best = Optional.empty();
-  private boolean found;
+  private final Plan draft;
+  private final double targetGuess;
+  private Outcome best;
+  private boolean settled;
 
-  ExactPath(Context context, Picker picker) {
+  /// @param draft greedy's picks on a sample
+  /// @param outcome the plan that came of them
+  ExactPath(Context context, Picker picker, Plan draft, Outcome outcome) {
     this.context = context;
     this.picker = picker;
+    this.draft = draft;
+    problem = context.problem;
+    targetGuess = draft.sample().households() / draft.sample().rate();
+    best = outcome;
   }
 
-  /// The pairs that may be read to find it. That is none unless it may reach far more than a plan,
-  /// beside which no segment adds more than the last pick did.
-  ///
-  /// @param reach the plan's
-  /// @param most the reach that no plan can exceed
-  /// @param contested whether screens showed that other segments or ties matter. Unrelated segments
-  ///   leave as much room, and reading them whole would gain nothing.
-  double allowance(Plan plan, long reach, double most, boolean contested) {
-    Sample sample = plan.sample();
-    // The sample may overstate the plan's reach, or understate both it and the target.
-    double least = Math.min((double) reach, plan.value() / sample.rate());
-    if (plan.slots() <= 1 || most <= (1 + ROOM_ON_WHOLE) * least) {
-      return 0;
-    }
-    double room = plan.slots() * plan.lastGain() / Math.max(1, plan.value());
-    double list = context.budgets.heldPairs();
-    double usual = LISTS * list * sample.rate();
-    if (sample.threshold.isWhole()) {
-      return room > ROOM_ON_WHOLE ? usual : 0;
-    }
-    double signed = contested && room > ROOM_ON_PART ? usual : 0;
-    // Larger picks thin the sample for the small ones, and its noise then hides their rivals. So
-    // those need no sign, and may have the allowance of the sample that they would get alone.
-    List<Greedy.Pick> small = plan.stepsWithin(SMALL);
-    double share = plan.shareOf(small);
-    boolean thinned = 1 - plan.shareOf(plan.stepsWithin(LARGE)) > LEAST_LARGE;
-    return thinned && share > LEAST_SMALL && haveManyPeers(plan, small)
-        ? Math.max(signed, Math.min(list, usual / share))
-        : signed;
-  }
-
-  /// Whether the pool has enough segments of these picks' middle size for several other families.
-  private boolean haveManyPeers(Plan plan, List<Greedy.Pick> picks) {
-    double[] sizes =
-        picks.stream()
-            .mapToDouble(pick -> context.sizeAtMost(plan.list().wanted[pick.column()]))
-            .sorted()
-            .toArray();
-    double size = sizes[sizes.length / 2];
-    return context
-        .problem
-        .pool()
-        .largerThan(size / LIKE_SIZE)
-        .map(
-            all -> Arrays.stream(all).filter(s -> context.sizeAtMost(s) < size * LIKE_SIZE).count())
-        .map(peers -> peers >= (long) PEERS * picks.size())
-        .orElse(true);
-  }
-
-  /// The path that reaches most among those that [#follow] has tried.
-  Optional<Outcome> best() {
+  /// The plan, or a path that [#follow] found and that may reach more.
+  Outcome best() {
     return best;
   }
 
-  /// Whether exact greedy's was one of them.
-  boolean isFound() {
-    return found;
+  /// Whether [#follow] showed that the [#best] keeps the promise.
+  boolean isSettled() {
+    return settled;
   }
 
-  /// Reads the target's rows, or the columns that sizes cannot rule out, whichever cost less.
+  /// Whether the largest sizes, the target's size or the draft's steps leave greedy too little to
+  /// gain. The last holds only once the draft has passed its screens.
   ///
-  /// @param allowed the plan's [#allowance]
-  void follow(Plan plan, double allowed) {
-    Problem problem = context.problem;
-    Sample sample = plan.sample();
-    double households = sample.households() / sample.rate();
-    double rows = households * (RowSample.ROW_COST + problem.meanDegree());
-    double columns =
-        unlisted(plan)
-            .map(rest -> SegmentLists.join(plan.list().segments(), rest))
-            .map(all -> Comparison.cost(sample, all, 1 / sample.rate()))
-            .orElse(Double.POSITIVE_INFINITY);
-    if (rows < Math.min(columns, allowed) && WholeTarget.mayFit(context, households)) {
-      best = WholeTarget.plan(context, households);
+  /// @param largestSizes the sum of the `k` largest
+  boolean isNeedless(double largestSizes) {
+    Sample sample = draft.sample();
+    return (double) best.counts().low() >= PROMISED * Math.min(largestSizes, problem.targetBound())
+        || Math.min(draft.mostValue(problem.slots()), sample.householdsAtMost())
+            <= mostAllowedOn(sample);
+  }
+
+  /// Looks at every segment that is as large as the plan's least gain: on the sample, which may
+  /// bound what greedy reaches, and otherwise on the whole target.
+  void follow() {
+    long least = leastGain(best);
+    Field field = fieldOf(least);
+    Optional<Shortlist> list =
+        fits(field) && draft.sample().rate() <= MAX_PRICED_RATE
+            ? field.large.flatMap(large -> picker.listOfAll(draft, large))
+            : Optional.empty();
+    if (list.isPresent()) {
+      settled = pricesKeepPromise(list.get(), least);
+      field = field.withPairs((double) list.get().pairs() / list.get().sample.rate());
+    }
+    for (int read = 0; read < MAX_READS && !settled && fits(field); read++) {
+      Optional<Outcome> path = greedyAmong(field);
+      if (path.isEmpty()) {
+        return;
+      }
+      best = path.get().counts().reach() >= best.counts().low() ? path.get() : best;
+      long lower = leastGain(path.get());
+      Field wider = fieldOf(lower);
+      settled = wider.segments <= field.segments || isNearlyExact(path.get(), least);
+      least = lower;
+      field = wider;
+    }
+  }
+
+  private Optional<Outcome> greedyAmong(Field field) {
+    picker.freeSample();
+    double households = householdsIn(field);
+    try {
+      return WholeTarget.uncapped(context, field.filter, households, field.pairs / households);
+    } finally {
       context.memory.hold(Memory.Use.SCREEN, 0);
-      found = best.isPresent();
-    }
-    if (!found && columns < allowed) {
-      try {
-        followColumns(picker.onWholeTarget(plan), allowed);
-      } catch (ColumnTooLong _) {
-        // Only a smaller sample could hold it.
-      }
     }
   }
 
-  /// Each pass picks again among all the segments that may matter, or the closest that fit.
-  private void followColumns(Plan first, double allowed) {
-    Plan plan = first;
-    double spent = 0;
-    for (int pass = 0; pass < MAX_PASSES && !picker.isStage(plan); pass++) {
-      if (best.isEmpty() || plan.covered() > best.get().counts().reach()) {
-        best = Optional.of(plan.exactOutcome());
-      }
-      Optional<int[]> unlisted = unlisted(plan);
-      if (unlisted.isEmpty()) {
-        return;
-      }
-      int[] rest = unlisted.get();
-      double cost = Comparison.cost(plan.sample(), rest);
-      spent += cost;
-      found = rest.length == 0;
-      if (found || spent > allowed) {
-        return;
-      }
-      boolean fits =
-          !plan.list().isCutShort()
-              && cost + (double) plan.list().pairs() < context.budgets.heldPairs();
-      int[] wanted = fits ? allOf(plan, rest) : closest(plan, rest);
-      Plan next = picker.pick(plan.sample(), plan.slots(), plan.picks(), wanted);
-      found = !fits && Arrays.equals(next.picks(), plan.picks());
-      if (found) {
-        return;
-      }
-      plan = next;
+  /// The most that greedy's picks may cover of a sample, for the plan to keep the promise.
+  private double mostAllowedOn(Sample sample) {
+    double rate = sample.rate();
+    double most = (double) best.counts().reach() / PROMISED;
+    double deviation =
+        Math.hypot(Math.sqrt(most * (1 - rate) / rate), best.counts().deviation() / PROMISED);
+    return (most - Stakes.DEVIATIONS * deviation) * rate;
+  }
+
+  /// @param list has every segment of at least `least` households
+  private boolean pricesKeepPromise(Shortlist list, long least) {
+    Plan plan = new Plan(list, problem.slots(), list.greedy(problem.slots(), problem.byName()));
+    double unlisted = (double) (least - 1) * list.sample.rate();
+    return Prices.ruleOut(context, plan, unlisted, mostAllowedOn(list.sample));
+  }
+
+  /// The gain in each slot after the included picks, with 0 for a spare one.
+  private long[] gainsOf(Outcome outcome) {
+    long[] gains = Arrays.copyOf(outcome.counts().gains(), problem.k());
+    return Arrays.copyOfRange(gains, problem.include().length, problem.k());
+  }
+
+  private long leastGain(Outcome outcome) {
+    return Math.max(1, Arrays.stream(gainsOf(outcome)).min().orElseThrow());
+  }
+
+  /// Whether exact greedy reaches next to nothing more than its path among the segments of at least
+  /// `least` households. The two agree on every step that adds as many, and no later step does.
+  private boolean isNearlyExact(Outcome path, long least) {
+    long lacking = Arrays.stream(gainsOf(path)).map(gain -> Math.max(0, least - 1 - gain)).sum();
+    return (double) lacking <= Plan.UNFILLED * (double) path.counts().reach();
+  }
+
+  private Field fieldOf(long least) {
+    Candidates pool = problem.pool();
+    Optional<int[]> large = pool.largerThan((double) least - 0.5);
+    if (large.isPresent()) {
+      int[] all = large.get();
+      double sizes = (double) Arrays.stream(all).mapToLong(pool::sizeAtMost).sum();
+      Segments filter = new Segments.Pool(RoaringBitmap.bitmapOf(all));
+      return new Field(large, filter, all.length, sizes, fairShareOf(sizes));
     }
+    Optional<Segments> bulky = pool.bulkyFilter(context.budgets);
+    double sizes = bulky.isPresent() ? pool.pairsAtMost() : (double) pool.filterPairs();
+    return new Field(
+        large, bulky.orElseGet(pool::filter), (double) pool.count(), sizes, fairShareOf(sizes));
   }
 
-  /// The unlisted segments that are large enough to tie with a pick, if their sizes were noted.
-  private Optional<int[]> unlisted(Plan plan) {
-    double least = Math.max(0, plan.lastGain() / plan.sample().rate() - 0.5);
-    return plan.unlistedOver(context.problem.pool(), least);
+  private double fairShareOf(double sizes) {
+    return sizes * Math.min(1, targetGuess / (double) problem.population());
   }
 
-  /// The list may yet be cut short, and the segments' numbers must not decide where.
-  private int[] allOf(Plan plan, int[] rest) {
-    IntArrays.quickSort(rest, context.problem.byName());
-    return SegmentLists.join(plan.list().segments(), rest);
+  private double householdsIn(Field field) {
+    return Math.max(1, Math.min(targetGuess, field.pairs));
   }
 
-  /// The listed segments and those of the rest that come near a pick, the closest first.
-  private int[] closest(Plan plan, int[] rest) {
-    Steps steps = new Steps(plan);
-    double slack = (steps.lowestBar() - plan.lastGain()) / Math.sqrt(steps.lowestBar());
-    Ranking near = Comparison.of(context, plan, steps, rest, DEVIATIONS + slack).near();
-    Shortlist list = plan.list();
-    for (int i = 0; i < list.size(); i++) {
-      near.add(list.wanted[i], steps.lead(list.column(i)).deviations(), 0);
-    }
-    return near.best(near.size());
+  private boolean fits(Field field) {
+    double list = context.budgets.heldPairs();
+    double segments = Math.min(field.pairs, field.segments);
+    double households = householdsIn(field);
+    // Rows are read twice, or from segments of any size, only if the sample was a fair part of
+    // them.
+    boolean nearSample = field.pairs <= LISTS * list * draft.sample().rate();
+    double bytes =
+        nearSample
+            ? HeldRows.bytesOfColumns(field.pairs, households, segments)
+            : HeldRows.bytesWithRows(field.pairs, households, segments);
+    boolean tiny = Comparison.COLUMN_COST * field.segments > LISTS * list;
+    return bytes <= (double) WholeTarget.maxBytes(context)
+        && (nearSample || field.sizes <= LISTS * list)
+        && (!tiny || field.pairs <= TINY_LISTS * list);
   }
 }

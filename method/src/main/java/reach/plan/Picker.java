@@ -117,14 +117,27 @@ final class Picker {
   /// Frees the last sample, or this one if it has many households that no held column needs.
   @SuppressWarnings("ReferenceEquality") // Samples are told apart, not compared.
   private void makeRoomFor(Sample sample) {
-    Sample last = current;
     long households = (long) Shortlist.HOUSEHOLD_WEIGHT * sample.index.size();
-    if (last != null && (last != sample || households > context.budgets.heldPairs())) {
+    if (current != sample || households > context.budgets.heldPairs()) {
+      freeSample();
+    }
+    current = sample;
+  }
+
+  /// Frees the last sample, but for the columns on its plan's list.
+  void freeSample() {
+    Sample last = current;
+    if (last != null) {
       context.memory.hold(Memory.Use.SAMPLE, 0);
       context.memory.hold(Memory.Use.LAST_SAMPLE, Integer.BYTES * last.heldPairs());
       last.clear();
     }
-    current = sample;
+    current = null;
+  }
+
+  /// The plan as it was, with its sample read again if that was freed.
+  Plan withSampleHeld(Plan plan) {
+    return current != null ? plan : pick(plan.sample(), plan.slots(), plan.list().wanted);
   }
 
   /// The plan once a close race for its first pick is settled.
@@ -215,17 +228,6 @@ final class Picker {
       }
     }
     return Optional.empty();
-  }
-
-  /// Picks again among a plan's listed segments, on all of the target and with only the included
-  /// ones fixed.
-  Plan onWholeTarget(Plan plan) {
-    Sample last = plan.sample();
-    Sample whole =
-        last.threshold.isWhole() && last.fixed.length == problem.include().length
-            ? last
-            : sampleAfter(plan, Threshold.WHOLE, problem.include());
-    return pick(whole, plan.picks(), plan.list().segments());
   }
 
   /// Picks again on a larger sample, among the listed segments that chance may have held back.

@@ -73,14 +73,17 @@ record Plan(Shortlist list, int slots, List<Greedy.Pick> steps) {
     return gain(slots - 1);
   }
 
-  /// The steps that add at most some times the [#lastGain].
-  List<Greedy.Pick> stepsWithin(double times) {
-    return steps.stream().filter(step -> step.gain() <= times * lastGain()).toList();
-  }
-
-  /// The share of [#value] that some of the steps add.
-  double shareOf(List<Greedy.Pick> some) {
-    return some.stream().mapToDouble(Greedy.Pick::gain).sum() / Math.max(1, value());
+  /// The most that any `count` segments cover of the sample, once this plan has passed its screens.
+  /// After any of its steps, none of them adds more than the next pick did, but for what the
+  /// screens forgive.
+  double mostValue(int count) {
+    double before = sample().fixedCovered();
+    double most = hasSpareSlots() ? value() : Double.POSITIVE_INFINITY;
+    for (int step = 0; step < steps.size() && !hasSpareSlots(); step++) {
+      most = Math.min(most, before + (double) count * gain(step));
+      before += gain(step);
+    }
+    return most + (NEGLIGIBLE + tolerance()) * value() * count / Math.max(1, slots);
   }
 
   /// The fixed segments and those on the list.

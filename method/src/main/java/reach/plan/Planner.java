@@ -65,9 +65,6 @@ final class Planner {
   /// Whether a check has called for a sample that is larger than the aim.
   private boolean grown;
 
-  /// Whether a screen has bettered a plan by more than its tolerance, or seen large leads.
-  private boolean rivalled;
-
   /// Unlisted segments that screens saw nearly tie at a large step, the latest first.
   private int[] racers = new int[0];
 
@@ -178,6 +175,14 @@ final class Planner {
   /// Improves a plan until it passes both the screen and the test for overfit.
   private Outcome check(Plan first) {
     Plan plan = fitted(first);
+    // Screens of a whole sample seldom spare greedy's path, and that path spares them.
+    if (plan.sample().threshold.isWhole() && !picker.isStage(plan)) {
+      ExactPath exact = exactPath(plan, plan.exactOutcome());
+      if (exact.isSettled()) {
+        return baseline.better(exact.best(), context.circle);
+      }
+      plan = picker.withSampleHeld(plan);
+    }
     Screen screen = new Screen(context, plan);
     @Nullable Counted counted = null;
     // A plan that has passed, while another path is tried.
@@ -273,7 +278,6 @@ final class Planner {
     Optional<Ranking> scouted = rough ? screen.scout(before) : Optional.empty();
     if (scouted.isPresent()) {
       Plan next = picker.admit(before, scouted.get());
-      rivalled |= next.improvementOn(before) > next.tolerance();
       if (next.improvementOn(before) > FAR_FROM_SETTLED) {
         return new Screened(next, 1);
       }
@@ -323,7 +327,6 @@ final class Planner {
         }
       }
     }
-    rivalled |= gained > plan.tolerance() || result.excess() > Stakes.TOLERATED * found.chance();
     rough = gained > FAR_FROM_SETTLED;
     if (rough) {
       return new Screened(plan, 1);
@@ -401,23 +404,34 @@ final class Planner {
     int households = (int) Math.min(Integer.MAX_VALUE, plan.sample().households());
     Outcome outcome =
         new Outcome(plan.picks(), counted.counts, households, (int) plan.list().pairs());
-    return baseline.better(withTiesSettled(plan, outcome), plan.sample().arc);
+    return baseline.better(withTiesSettled(counted, outcome), plan.sample().arc);
   }
 
   /// Exact greedy's path through a plan's near ties, if they could matter and it reaches more.
-  private Outcome withTiesSettled(Plan plan, Outcome outcome) {
+  private Outcome withTiesSettled(Counted counted, Outcome outcome) {
     if (context.filling) {
       return outcome;
     }
+    Plan plan = counted.plan;
     long reach = outcome.counts().reach();
     double most = Math.min(mostReach(), plan.sample().householdsAtMost() / plan.sample().rate());
-    ExactPath exact = new ExactPath(context, picker);
-    double allowed = exact.allowance(plan, reach, most, rivalled || ties.showSigns());
-    if (allowed > 0) {
-      Ties.withinBounds(() -> exact.follow(plan, allowed));
+    ExactPath exact = exactPath(counted.draft, outcome);
+    if (exact.isSettled()) {
+      return exact.best();
     }
-    Outcome best = better(outcome, exact.best());
-    return exact.isFound() ? best : better(best, ties.settle(plan, reach, most, this::filled));
+    Outcome best =
+        exact.best().equals(outcome)
+            ? outcome
+            : better(outcome, Ties.ifWithinBounds(() -> filled(exact.best())));
+    return better(best, ties.settle(plan, reach, most, this::filled));
+  }
+
+  private ExactPath exactPath(Plan draft, Outcome outcome) {
+    ExactPath exact = new ExactPath(context, picker, draft, outcome);
+    if (!exact.isNeedless(mostReach())) {
+      Ties.withinBounds(exact::follow);
+    }
+    return exact;
   }
 
   private static Outcome better(Outcome outcome, Optional<Outcome> other) {

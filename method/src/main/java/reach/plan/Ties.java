@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
@@ -87,7 +88,7 @@ final class Ties {
     inDoubt |= lastInDoubt;
   }
 
-  boolean showSigns() {
+  private boolean showSigns() {
     return inDoubt || beaten;
   }
 
@@ -105,11 +106,15 @@ final class Ties {
     }
     List<Outcome> paths = new ArrayList<>();
     withinBounds(() -> replay(plan, reach, paths));
-    List<Outcome> filled = new ArrayList<>();
-    paths.reversed().stream()
+    return paths.reversed().stream()
         .max(Comparator.comparingLong(path -> path.counts().reach()))
-        .ifPresent(best -> withinBounds(() -> filled.add(fill.apply(best))));
-    return filled.stream().findFirst();
+        .flatMap(best -> ifWithinBounds(() -> fill.apply(best)));
+  }
+
+  static Optional<Outcome> ifWithinBounds(Supplier<Outcome> work) {
+    List<Outcome> done = new ArrayList<>();
+    withinBounds(() -> done.add(work.get()));
+    return done.stream().findFirst();
   }
 
   /// A plan that has passed its checks is not refused because further work outgrew a bound.

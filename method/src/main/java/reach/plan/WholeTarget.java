@@ -1,11 +1,10 @@
 package reach.plan;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import reach.question.Audience;
 import reach.question.Segments;
 import reach.sketch.Arc;
@@ -13,13 +12,12 @@ import reach.sketch.Greedy;
 import reach.sketch.Households;
 import reach.sketch.Lists;
 import reach.sketch.Rows;
-import reach.wire.Radix;
 
 /// Exact greedy on the whole pool, from all the rows of a small target or a small pool. There a
 /// single household is a large share of the reach, so even the order of ties matters.
 final class WholeTarget {
-  /// A pair is sorted as a long, and may be a column of its own.
-  private static final int BYTES_PER_PAIR = 44;
+  /// The rows may take this many bytes for each pair that a shortlist can hold.
+  private static final int BYTES_PER_LISTED = 16;
 
   /// In a target with more pairs than are promised exact greedy, capped households may be this
   /// share of the reach. They are counted, but choose nothing.
@@ -40,16 +38,23 @@ final class WholeTarget {
   private final Context context;
   private final Problem problem;
 
-  /// Each pair as `segment << 32 | household`.
-  private final LongArrayList pairs = new LongArrayList();
-
-  private int households;
+  private final Source.RowRead read;
+  private final int maxPairs;
+  private final HeldRows held;
   private int capped;
   private long cappedPairs;
 
-  private WholeTarget(Context context) {
+  /// @param households a guess at how many rows there are
+  /// @param degree a guess at their length
+  private WholeTarget(
+      Context context, Segments among, int cap, double households, double degree, int maxPairs) {
     this.context = context;
+    this.maxPairs = maxPairs;
     problem = context.problem;
+    Audience open = problem.audience().without(problem.include());
+    read =
+        new Source.RowRead(open, context.circle, Households.NONE, among, cap, households, degree);
+    held = new HeldRows(maxBytes(context));
   }
 
   /// Whether reading every row should cost no more than a few screens.
@@ -100,11 +105,6 @@ final class WholeTarget {
     return households <= FEW_HOUSEHOLDS ? Math.max(usual, maxPairs(context) * 0.7) : usual;
   }
 
-  /// Whether this many rows should be few enough to hold.
-  static boolean mayFit(Context context, double households) {
-    return households * context.problem.meanDegree() <= maxPairs(context) * 0.7;
-  }
-
   static int maxPairs(Context context) {
     return context.budgets.heldPairs() / 8 * 3;
   }
@@ -115,15 +115,22 @@ final class WholeTarget {
   static Optional<Outcome> plan(Context context, double households) {
     Problem problem = context.problem;
     for (int cap = context.firstCap(); ; ) {
-      WholeTarget target = new WholeTarget(context);
-      if (!target.read(problem.pool().filter(), cap, households, problem.meanDegree())) {
+      WholeTarget target =
+          new WholeTarget(
+              context,
+              problem.pool().filter(),
+              cap,
+              households,
+              problem.meanDegree(),
+              maxPairs(context));
+      if (!target.read()) {
         return Optional.empty();
       }
       boolean uncap =
           target.capped > 0
               && cap < Budgets.MAX_ROW
-              && (double) (target.pairs.size() + target.cappedPairs)
-                  <= promisedPairs(context, target.households);
+              && (double) (target.held.pairs() + target.cappedPairs)
+                  <= promisedPairs(context, target.held.households());
       Optional<Outcome> outcome = uncap ? Optional.empty() : target.pick();
       if (outcome.isPresent() || cap == Budgets.MAX_ROW) {
         return outcome;
@@ -137,53 +144,73 @@ final class WholeTarget {
     Candidates pool = context.problem.pool();
     double households = Math.min((double) pool.pairsIfFew(), context.problem.targetBound());
     double degree = (double) pool.pairsIfFew() / Math.max(1, households);
-    WholeTarget target = new WholeTarget(context);
-    return target.read(pool.asFilter(), Budgets.MAX_ROW, households, degree)
-        ? target.pick()
-        : Optional.empty();
+    return uncapped(context, pool.asFilter(), households, degree);
   }
 
-  private boolean read(Segments filter, int cap, double guess, double meanDegree) {
-    Audience open = problem.audience().without(problem.include());
-    context.source.rows(
-        new Source.RowRead(open, context.circle, Households.NONE, filter, cap, guess, meanDegree),
-        this::add);
-    return pairs.size() <= maxPairs(context);
+  /// Exact greedy among some of the pool. Empty if their rows are too many to hold.
+  ///
+  /// @param households a guess at how many of the target's are in those segments
+  /// @param degree a guess at the length of their rows
+  static Optional<Outcome> uncapped(
+      Context context, Segments among, double households, double degree) {
+    WholeTarget target =
+        new WholeTarget(context, among, Budgets.MAX_ROW, households, degree, Integer.MAX_VALUE);
+    return target.read() ? target.pick() : Optional.empty();
+  }
+
+  static long maxBytes(Context context) {
+    return (long) BYTES_PER_LISTED * context.budgets.heldPairs();
+  }
+
+  private boolean read() {
+    context.source.rows(read, this::add);
+    return fits();
   }
 
   private boolean add(Rows page) {
-    Lists rows = page.rows();
-    long most = Math.min(maxPairs(context), (long) pairs.size() + rows.entries().length);
-    context.memory.hold(Memory.Use.SCREEN, BYTES_PER_PAIR * most);
-    for (int row = 0; row < rows.size() && pairs.size() <= maxPairs(context); row++) {
-      for (int i = rows.start(row); i < rows.end(row); i++) {
-        pairs.add((long) rows.entries()[i] << 32 | households);
-      }
-      households++;
+    for (int row = 0; row < page.rows().size(); row++) {
       if (page.isCapped(row)) {
         capped++;
         cappedPairs += page.degrees()[row];
       }
     }
-    return pairs.size() <= maxPairs(context);
+    held.add(page.rows());
+    context.memory.checkpoint();
+    // Where pages end must not decide whether a plan is refused, so this waits for the true size.
+    context.memory.hold(Memory.Use.SCREEN, held.bytes());
+    return fits();
+  }
+
+  private boolean fits() {
+    return held.pairs() <= maxPairs && held.fits();
+  }
+
+  private void readAgain(Consumer<Lists> reader) {
+    context.source.rows(
+        read,
+        page -> {
+          context.memory.checkpoint();
+          reader.accept(page.rows());
+          return true;
+        });
   }
 
   /// Empty if the cap hid too much.
   private Optional<Outcome> pick() {
-    IntArrayList segments = new IntArrayList();
-    Lists columns = invert(segments);
-    float[] weights = new float[segments.size()];
-    Arrays.fill(weights, 1);
+    float[] weights = new float[held.segments()];
+    for (int column = 0; column < weights.length; column++) {
+      weights[column] = problem.pool().contains(held.segmentOf(column)) ? 1 : 0;
+    }
     List<Greedy.Pick> steps =
         Greedy.pick(
-            columns,
+            held.toColumns(this::readAgain),
             weights,
-            households,
+            held.households(),
             problem.slots(),
-            (a, b) -> problem.byName().compare(segments.getInt(a), segments.getInt(b)));
+            (a, b) -> problem.byName().compare(held.segmentOf(a), held.segmentOf(b)));
     int[] picks =
         SegmentLists.join(
-            problem.include(), steps.stream().mapToInt(s -> segments.getInt(s.column())).toArray());
+            problem.include(), steps.stream().mapToInt(s -> held.segmentOf(s.column())).toArray());
     long[] gains = steps.stream().mapToLong(step -> step.households().length).toArray();
     long seen = Arrays.stream(gains).sum();
     if (capped > 0 || problem.include().length > 0) {
@@ -197,29 +224,6 @@ final class WholeTarget {
             : capped > CAPPED_SHARE * reach;
     return hidden
         ? Optional.empty()
-        : Optional.of(new Outcome(picks, Counts.exact(gains), households, pairs.size()));
-  }
-
-  /// The columns of the pool's segments, which it also lists.
-  private Lists invert(IntArrayList segments) {
-    long[] sorted = Radix.sortByHighHalf(pairs.elements(), pairs.size());
-    IntArrayList starts = new IntArrayList();
-    int[] entries = new int[pairs.size()];
-    int count = 0;
-    for (int from = 0, to = 0; from < pairs.size(); from = to) {
-      int segment = (int) (sorted[from] >>> 32);
-      int start = count;
-      for (; to < pairs.size() && sorted[to] >>> 32 == segment; to++) {
-        entries[count++] = (int) sorted[to];
-      }
-      if (problem.pool().contains(segment)) {
-        segments.add(segment);
-        starts.add(start);
-      } else {
-        count = start;
-      }
-    }
-    starts.add(count);
-    return new Lists(starts.toIntArray(), entries);
+        : Optional.of(new Outcome(picks, Counts.exact(gains), held.households(), held.pairs()));
   }
 }

@@ -84,33 +84,48 @@ class NearTieTest {
     checkPlanOf(51, Budgets.of(Ask.seeded(0)));
   }
 
-  /// No bound holds among unrelated segments of one size, and every step is a race. Counting them
-  /// all made 80 such plans at once too slow to answer.
+  /// No bound holds among unrelated segments of one size, and every step is a race. Counting each
+  /// race made 80 such plans at once too slow to answer.
   @Test
-  void unrelatedSegmentsAreNotCountedExactly() throws IOException {
+  void unrelatedSegmentsAreReadWholeOnlyOnce() throws IOException {
     int[] all = data.fresh(500_000);
     Random random = new Random(1);
     IntStream.range(0, 600).forEach(i -> data.add("s/" + i, SetSystem.some(all, 5_000, random)));
     try (Lab lab = new Lab(data.source(), dir)) {
       Lab.Score score = lab.score(Ask.plan(100).request(), Ask.seeded(0));
-      assertThat(score.quality()).isGreaterThan(0.98);
-      assertThat(score.answer().sketch().scannedPairs()).isLessThan(600 * 5_000);
+      assertThat(score.quality()).isEqualTo(1);
+      assertThat(score.answer().sketch().scannedPairs()).isLessThan(2 * 600 * 5_000);
     }
   }
 
+  /// The pool has 3M pairs, half of them in the target.
   @Test
-  @ExpectedToFail(
-      value = "on a whole sample, nothing tells unrelated segments from families of disjoint ones",
-      withExceptions = AssertionError.class)
-  void norAreTheyAllHeldInSmallTargets() throws IOException {
+  void norAreTheyScreenedFirstInSmallTargets() throws IOException {
     int[] all = data.fresh(60_000);
     Random random = new Random(1);
     IntStream.range(0, 10_000).forEach(i -> data.add("s/" + i, SetSystem.some(all, 300, random)));
     data.add("target", Arrays.copyOf(all, 30_000));
     try (Lab lab = new Lab(data.source(), dir)) {
-      Ask ask = Ask.plan(100).from("s/").allOf("target");
-      assertThat(lab.plan(ask.request(), Ask.seeded(0)).sketch().pairs())
-          .isLessThan(10_000 * 150 / 2);
+      Lab.Score score =
+          lab.score(Ask.plan(100).from("s/").allOf("target").request(), Ask.seeded(0));
+      assertThat(score.quality()).isEqualTo(1);
+      assertThat(score.answer().sketch().scannedPairs()).isLessThan(10_000 * 300);
+    }
+  }
+
+  /// The target's households are in a hundred times as many segments as the mean, and the pages are
+  /// scaled down with its 1.2M pairs.
+  @Test
+  void longRowsAreNotReadAgainForEachPage() throws IOException {
+    SetSystem bands = new ScoreCatalog(3, 4_000, 300, 100, 0.3, false).data;
+    bands.add("scored", IntStream.range(0, 4_000).toArray()).add("others", bands.fresh(400_000));
+    Budgets budgets =
+        new Budgets(20_000, 133, 1_024, 37_500, 1_000_000, 1_800_000, 190_000, 30_000, 200_000);
+    try (Lab lab = new Lab(bands.source(), dir)) {
+      PlanRequest request = Ask.plan(70).from("m/").allOf("scored").request();
+      Lab.Score score = lab.score(request, lab.plan(request, Ask.seeded(0), budgets));
+      assertThat(score.quality()).isEqualTo(1);
+      assertThat(score.answer().sketch().scannedPairs()).isLessThan(3 * 1_200_000);
     }
   }
 

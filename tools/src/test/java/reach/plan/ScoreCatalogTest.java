@@ -67,9 +67,6 @@ class ScoreCatalogTest {
 
   /// The large segment has most of the reach, and the plan goes past one model's bands.
   @Test
-  @ExpectedToFail(
-      value = "small picks with under 7% of the reach are taken to lose little",
-      withExceptions = AssertionError.class)
   void soDoTheyWhereTheSmallPicksAddLittle() throws IOException {
     ScoreCatalog catalog = new ScoreCatalog(1018, 36_444, 59, 100, 0.5, true);
     catalog.data.add("m/large", catalog.data.fresh(110_000));
@@ -82,9 +79,6 @@ class ScoreCatalogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "picks of under four times the last gain do not count as thinning the sample",
-      withExceptions = AssertionError.class)
   void soDoTheyBesideManySegmentsOfTwiceTheirSize() throws IOException {
     ScoreCatalog catalog = new ScoreCatalog(1018, 36_444, 59, 100, 0.5, true);
     for (int other = 0; other < 80; other++) {
@@ -99,9 +93,6 @@ class ScoreCatalogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without a sign, no more is read than a shortlist holds",
-      withExceptions = AssertionError.class)
   void soDoTheyBesideOneLargeSegmentIfThePoolIsLargeToo() throws IOException {
     ScoreCatalog catalog = new ScoreCatalog(1018, 36_444, 59, 100, 0.5, true);
     catalog.data.add("m/large", catalog.data.fresh(60_000));
@@ -118,11 +109,21 @@ class ScoreCatalogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "sizes rule out none of a huge pool, and the target's rows are too many to hold",
-      withExceptions = AssertionError.class)
+  void soDoTheyIfOnlyThePoolsColumnsCanBeHeld() throws IOException {
+    checkPlans(250_000, 200_000, 1);
+  }
+
+  @Test
   void soDoTheyIfThePoolIsHugeToo() throws IOException {
     checkPlans(1_200_000, 2_000, 0.95);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the rows of the segments that greedy may need are too many to hold",
+      withExceptions = AssertionError.class)
+  void soDoTheyIfThePoolIsTooLargeToHold() throws IOException {
+    checkPlans(100_000, 200_000, 0.95);
   }
 
   /// The pool has 2,700 segments, and 560,000 pairs in the target.
