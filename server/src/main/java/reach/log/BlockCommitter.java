@@ -88,12 +88,14 @@ final class BlockCommitter {
     byte[] bytes = BlockFormat.encode(id, parts);
     int checksum = BlockFormat.header(bytes, parts.slices().length).checksum();
     long viewVersion = manifest.layout().view().version();
+    long epoch = manifest.progress().epoch();
     List<String> holders = requireNonNull(syncTime.record(() -> store(bytes, deadline)));
     if (!wanted.getAsBoolean()) {
       return Optional.empty();
     }
     var commit =
-        new Command.Commit(new Block(id, checksum, bytes.length, holders), requests, viewVersion);
+        new Command.Commit(
+            new Block(id, checksum, bytes.length, holders), requests, viewVersion, epoch);
     Outcome outcome = requireNonNull(commitTime.record(() -> commitAndMark(commit, deadline)));
     if (outcome.verdicts().isEmpty()) {
       committedBytes.increment(bytes.length);

@@ -127,7 +127,7 @@ public final class BlockWriter {
   }
 
   /// Usually one block takes them all. Those that cannot share it, or whose block was rejected on
-  /// account of another or of a holder that is draining, go into the next.
+  /// account of another or of a holder that is draining or has restarted, go into the next.
   private List<CompletableFuture<Saved>> write(List<Waiting> all) {
     for (List<Waiting> next = nextBlock(all); !next.isEmpty(); next = nextBlock(all)) {
       try {

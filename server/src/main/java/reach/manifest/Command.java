@@ -25,13 +25,17 @@ public sealed interface Command {
   /// @param requests absent in the logs of release 0.3.0
   /// @param viewVersion the view from before the block was written. It is rejected too if a drain
   ///   has ended since. Absent before 0.6.0.
+  /// @param epoch from before the block was written. It is rejected too if a holder has booted
+  ///   since, as that may have another disk, and no repair restores a block that is not committed.
+  ///   Absent before 0.6.0.
   record Commit(
       Block block,
       @Nullable List<ChangeRequest> requests,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long viewVersion)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long viewVersion,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long epoch)
       implements Command {
     public Commit(Block block, @Nullable List<ChangeRequest> requests) {
-      this(block, requests, null);
+      this(block, requests, null, null);
     }
   }
 

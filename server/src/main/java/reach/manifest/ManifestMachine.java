@@ -223,12 +223,13 @@ public final class ManifestMachine implements StateMachine {
         Verdict earlier = requests.refuse(key, reason, log.snapshot(), timeline.timeMillis());
         return new Result(0, List.of(earlier), null);
       }
-      case Command.Commit(Block block, var asked, var writtenOn) -> {
+      case Command.Commit(Block block, var asked, var writtenOn, var writtenIn) -> {
         // A node counts as drained once no committed block names it, and may then have been
         // emptied.
         boolean misplaced =
             (strict && block.holders().stream().anyMatch(layout::isDraining))
-                || (writtenOn != null && layout.view().hasEndedADrainSince(writtenOn));
+                || (writtenOn != null && layout.view().hasEndedADrainSince(writtenOn))
+                || (writtenIn != null && hasBootedSince(block.holders(), writtenIn));
         return commit(block, asked == null ? List.of() : asked, misplaced, strict);
       }
       case Command.Judge(ChangeRequest request) -> {
@@ -336,6 +337,10 @@ public final class ManifestMachine implements StateMachine {
       householdLimits.compute(node, (_, _) -> householdLimit);
     }
     return boots.getOrDefault(node, 0L);
+  }
+
+  private boolean hasBootedSince(List<String> nodes, long earlierEpoch) {
+    return nodes.stream().anyMatch(node -> boots.getOrDefault(node, 0L) > earlierEpoch);
   }
 
   /// A repeat of a rejected commit judges its requests afresh, so their verdicts need not be kept.

@@ -74,6 +74,20 @@ class ManifestMachineTest {
   }
 
   @Test
+  void aBlockIsRejectedIfAHolderHasBootedSinceItWasWritten() {
+    long epoch = apply(new Command.Boot(Configs.member(2, 4), null)).number();
+    var saved = new Command.Commit(commit(1, 11).block(), List.of(), 0L, epoch);
+    apply(new Command.Boot(Configs.member(3, 4), null));
+    assertThat(apply(saved).number()).as("n3 is no holder").isEqualTo(1);
+
+    apply(new Command.Boot(Configs.member(2, 4), null));
+    var late = new Command.Commit(commit(2, 11).block(), List.of(), 0L, epoch);
+    assertThat(apply(late).number()).isEqualTo(BlockLog.REJECTED);
+    assertThat(apply(saved).number()).as("a retry").isEqualTo(1);
+    assertThat(machine.progress().snapshot()).isEqualTo(1);
+  }
+
+  @Test
   void aBlockThatAnOlderReleaseCommittedOnADrainingNodeKeepsItsSnapshot() {
     apply(new Command.SetDraining(0, "n2", true));
     machine.apply(Versioned.write(new Envelope(0, commit(1, 11), null, null)));

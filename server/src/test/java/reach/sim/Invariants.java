@@ -123,7 +123,7 @@ final class Invariants {
 
     @Override
     public void applied(Command command, Progress before, Progress after) {
-      if (command instanceof Command.Commit(Block block, _, _)
+      if (command instanceof Command.Commit(Block block, _, _, _)
           && after.snapshot() > before.snapshot()) {
         check(committed.add(block.id()), "a block is committed twice", block);
         check(Set.copyOf(block.holders()).size() >= Layout.COPIES, "too few holders", block);

@@ -111,6 +111,32 @@ class MembershipTest {
   }
 
   @Test
+  void aCommitThatComesAfterItsHoldersWereEmptiedInTurnIsRejectedAndIngestGoesOn() {
+    play(
+        FOUR_OF_EACH,
+        cluster -> {
+          var late = new ArrayList<Block>();
+          cluster.raft.holding =
+              command -> command instanceof Command.Commit commit && late.add(commit.block());
+          cluster.await("a block", () -> !late.isEmpty());
+          Block block = late.getFirst();
+          for (SimNode holder : cluster.named(block.holders())) {
+            holder.kill();
+            holder.replaceDisk(new Volume());
+            holder.start();
+            cluster.awaitHealthy();
+          }
+          assertThat(block.id().bornMillis())
+              .as("it is not too old to commit")
+              .isGreaterThan(cluster.progress().barredBeforeMillis());
+          cluster.raft.holding = _ -> false;
+          cluster.raft.release();
+          assertThat(cluster.raft.truth.state().log().blocks()).doesNotContain(block);
+          assertThat(cluster.onGateway(cluster.clients::ingest)).isPositive();
+        });
+  }
+
+  @Test
   void aDrainedNodeThatDropsPacketsSlowsNoRoundAndIsSeenWhenItReturns() {
     play(
         FOUR_OF_EACH,

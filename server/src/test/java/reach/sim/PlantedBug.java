@@ -64,9 +64,9 @@ enum PlantedBug {
 
   Envelope rewrite(Envelope sent, Progress now) {
     if (this == KEYS_IGNORED
-        && sent.command() instanceof Command.Commit(var block, var requests, var view)) {
+        && sent.command() instanceof Command.Commit(var block, var requests, var view, var epoch)) {
       var keyless = requests.stream().map(each -> new ChangeRequest(null, each.effect())).toList();
-      return new Envelope(sent.viewVersion(), new Command.Commit(block, keyless, view));
+      return new Envelope(sent.viewVersion(), new Command.Commit(block, keyless, view, epoch));
     }
     return this == TRUNCATION_IGNORES_BOOTS && sent.command() instanceof Command.Truncate truncate
         ? new Envelope(sent.viewVersion(), new Command.Truncate(now.epoch(), truncate.through()))
