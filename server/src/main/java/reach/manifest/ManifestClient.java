@@ -339,14 +339,14 @@ public final class ManifestClient implements ManifestReader {
 
   /// Has the leader run a round of heartbeats.
   public ClusterStatus askStatus(Deadline deadline) {
-    String method = reachesLeader(deadline) ? ClusterStatus.METHOD : LeaderRelay.STATUS;
+    String method = leaderIsOutOfReach(deadline) ? LeaderRelay.STATUS : ClusterStatus.METHOD;
     return Versioned.read(askLeader(method, new byte[0], deadline), ClusterStatus.class);
   }
 
-  /// Heartbeats show who leads, but not that this node can call it. A wrong no costs only a hop.
-  private boolean reachesLeader(Deadline deadline) {
-    return freshBulletin().isPresent()
-        && ping(leaderFirst().subList(0, 1), deadline.atMost(Timing.RELAY_HEDGE_DELAY)).isEmpty();
+  /// A bulletin shows who leads, but not that this node can call it. A wrong yes costs only a hop.
+  private boolean leaderIsOutOfReach(Deadline deadline) {
+    List<Member> leader = layout.named(List.of(bulletin.leader()));
+    return !ping(leader, deadline.atMost(Timing.RELAY_HEDGE_DELAY)).isEmpty();
   }
 
   /// The voters, with the last known leader first.
