@@ -58,7 +58,9 @@ final class Drill {
     for (int question = 0; question < QUESTIONS && !isGivenUp(); question++) {
       apply(SMALL_BATCH);
       // Under ingest, a question's snapshot is often no longer the newest.
-      ask(question % 4 == 3 ? data.count() : data.plan(), store.applied() - (question % 3 == 0 ? 2 : 0));
+      ask(
+          question % 4 == 3 ? data.count() : data.plan(),
+          store.applied() - (question % 3 == 0 ? 2 : 0));
     }
   }
 
