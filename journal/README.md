@@ -90,7 +90,9 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A stray replica was deleted, and its loss was not recorded](bugs/old-stray-is-deleted-unseen.md)
 - [A zeroed stretch of a log, or damage to both orders, lost a group](bugs/zeroed-log-or-both-orders-lose-a-group.md)
 - [A rebuilt cluster answered an old `min_snapshot`](bugs/min-snapshot-of-a-rebuilt-cluster.md)
-- [After a large commit, one flipped bit in each copy's log loses the group](bugs/parts-of-a-snapshot-differ-between-copies.md)
+- [After a large commit, one flipped bit in each copy's log lost the group](bugs/parts-of-a-snapshot-differ-between-copies.md)
+- [A batch was lost if its log nodes were emptied, one at a time, before its commit](bugs/late-commit-names-emptied-holders.md)
+- [A group was lost when each copy lost some old pair in both its lists and its rows](bugs/old-pair-lost-in-both-orders.md)
 
 ### Late and repeated requests
 
@@ -139,6 +141,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A repeated header turned off the check for a cut ID](bugs/repeated-header-hides-a-cut-id.md)
 - [A Hive ACID table's folder loaded its overwritten rows](bugs/hive-table-loads-overwritten-rows.md)
 - [A Hudi partition and a Databricks export loaded their stale parts](bugs/export-folders-keep-stale-parts.md)
+- [A sorted batch's case was judged by its first rows](bugs/sorted-batch-is-judged-by-its-start.md)
+- [The Kafka consumer dropped a removal, and folded a stored feed in mixed case](bugs/kafka-consumer-drops-a-removal-of-another-spelling.md)
 
 ### Backups
 

@@ -1,8 +1,8 @@
 """Copies a Kafka topic of changes into Reach: kafka_consumer.py CLUSTER_FOLDER BROKERS TOPIC [OPTION]
 
 A message is JSON, such as {"segment": "acme/auto/7", "household": "h-1", "op": "add"}. Its key must
-be the household, so that each pair's changes stay in order in one partition. --one-key says
-that no digest or UUID is a key in two cases, so that its case can be changed to the cluster's.
+be the household, so that each pair's changes stay in order in one partition. --change-case gives
+digests and UUIDs the cluster's case. None may then be a key in two cases.
 --verbatim-ids saves every ID as it is written.
 """
 
@@ -18,7 +18,7 @@ from reach_client import Reach, Refused
 
 DIGEST = re.compile("[0-9A-Fa-f-]{32,}")
 OPS = ("add", "remove")
-OPTIONS = ("--one-key", "--verbatim-ids")
+OPTIONS = ("--change-case", "--verbatim-ids")
 
 
 def skip(what, cause):
@@ -46,9 +46,9 @@ def rows_of(messages):
 class Copier:
     """One member of the consumer group."""
 
-    def __init__(self, reach, consumer, one_key=False, verbatim_ids=False):
+    def __init__(self, reach, consumer, change_case=False, verbatim_ids=False):
         self.reach, self.consumer = reach, consumer
-        self.one_key, self.verbatim_ids = one_key, verbatim_ids
+        self.change_case, self.verbatim_ids = change_case, verbatim_ids
         # A mark that was read while this consumer still had its partitions.
         self.mark = reach.mark()
 
@@ -88,7 +88,10 @@ class Copier:
                         return self.save_kinds(rows, messages, refusal)
                     if not cases:
                         raise
-                    self.require_one_order(messages[0].topic(), refusal)
+                    # Reach does not look up an ID that has letters of both cases.
+                    household = rows[0][1]
+                    is_mixed = household not in (household.lower(), household.upper())
+                    self.require_leave(messages[0].topic(), refusal, may_be_stored=is_mixed)
                     case = cases.pop(0)
                     print(f"trying {len(rows)} rows in {case.__name__} case", file=sys.stderr)
                     rows = [(segment, case(household), op) for segment, household, op in rows]
@@ -100,20 +103,28 @@ class Copier:
 
     def save_kinds(self, rows, messages, refusal):
         """Reach keeps one case for each length, and tells of each batch whether its case may change."""
+        latest = {row[:2]: row for row in rows if row[2] in OPS}
         last_ops = {pair_of(row): row[2] for row in rows if row[2] in OPS}
-        # The batches have no order, so a change that a later one undoes is left out.
-        kept = [row for row in rows if row[2] not in OPS or row[2] == last_ops[pair_of(row)]]
-        if {row[:2] for row in kept} != {row[:2] for row in rows}:
-            self.require_one_order(messages[0].topic(), refusal)
-        for kind, _ in collections.Counter(map(kind_of, kept)).most_common():
-            self.save_rows([row for row in kept if kind_of(row) == kind], messages)
+        if any(row[2] != last_ops[pair_of(row)] for row in latest.values()):
+            self.require_leave(messages[0].topic(), refusal)
+        # Removals go first, so an add that a later removal of another spelling undoes is left out.
+        kept = [row for row in latest.values() if row[2] == "remove" or last_ops[pair_of(row)] == "add"]
+        kept += [row for row in rows if row[2] not in OPS]
+        for removes in (True, False):
+            part = [row for row in kept if (row[2] == "remove") == removes]
+            for kind, _ in collections.Counter(map(kind_of, part)).most_common():
+                self.save_rows([row for row in part if kind_of(row) == kind], messages)
 
-    def require_one_order(self, topic, refusal):
+    def require_leave(self, topic, refusal, may_be_stored=False):
         """Two spellings of a key go to two partitions, so a removal could overtake its add."""
-        if not self.one_key and len(self.consumer.list_topics(topic, timeout=60).topics[topic].partitions) != 1:
+        if not self.change_case and (
+            may_be_stored or len(self.consumer.list_topics(topic, timeout=60).topics[topic].partitions) != 1
+        ):
             sys.exit(
-                "stopped: digests or UUIDs need another case, and a household's changes have no order if it is"
-                f" a key in both; if none is, start again with --one-key. Reach said: {refusal}"
+                "stopped: digests or UUIDs differ in case. If each household is always written in one way, as"
+                " Apple's and Android's device IDs are, start again with --verbatim-ids. Only if sources write"
+                " the same households in different cases, and key them in one, use --change-case."
+                f" Reach said: {refusal}"
             )
 
     def run(self, topic):

@@ -8,6 +8,8 @@
 
 **Fix.** Hudi's `.hoodie_partition_metadata` marks a table too. `DatabricksCommits` refuses a part that is not committed, is overwritten or is missing. A clean export loads, so the marks alone are no reason to refuse.
 
+**Failed try.** An independent test of the fix found a clean export refused, since a vacuum lists old marks as removed. Marks are passed over now, and so are hidden folders.
+
 **Left.** A failed Spark job that leaves parts with no mark at all looks like any folder of files.
 
 **Cost.** Each `_committed_` file is read once.

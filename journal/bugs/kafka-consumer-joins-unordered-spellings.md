@@ -6,7 +6,7 @@
 
 **Cause.** Kafka hashes a key's bytes, so the two spellings were in different partitions, and had no order. The consumer joined them as it happened to read them.
 
-**Fix.** Before it changes a case on a topic of several partitions, it stops and commits nothing. `--one-key` says that each household has one key, and it then goes on as before.
+**Fix.** Before it changes a case on a topic of several partitions, it stops and commits nothing. `--change-case` says that each household has one key, and it then goes on as before.
 
 **Dropped.** Ordering by timestamps needs every partition in one consumer, and a memory that outlasts a restart. Publishing a message again under the other key puts an early add after its removal. Keeping the cases apart counts a household twice.
 

@@ -24,3 +24,5 @@ The old advice is still given to a batch with none of its sampled households sto
 
 **Tests.** `DigestCaseTest.aFeedThatIsStoredInTheOtherCaseGoesOnAsItIsWritten`, the two after it, and `LateRequestsIT.theConsumerLeavesAStoredDigestInItsCase`. Without the fix they get the old refusal, and the consumer's count is wrong.
 Three older tests used the refusal of a stored feed to show which case stood. They now show it with a new household.
+
+An independent test of the fix showed that it had weakened six others, which took a stored feed's 200 as proof that a guess was open. They now check the case too. It also found [a sample that was no sample](sorted-batch-is-judged-by-its-start.md) and [two faults of the consumer](kafka-consumer-drops-a-removal-of-another-spelling.md).

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import reach.base.Json;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -22,6 +23,7 @@ final class DatabricksCommits {
 
   private DatabricksCommits() {}
 
+  /// @param files those in folders that are not hidden
   static void check(List<Path> files) throws IOException {
     Set<String> added = new TreeSet<>();
     Set<String> removed = new HashSet<>();
@@ -35,13 +37,15 @@ final class DatabricksCommits {
       }
     }
     for (Path file : files) {
-      if (removed.contains(file.toString())) {
+      // A vacuum lists old marks as removed, and leaves them for the next.
+      if (removed.contains(file.toString()) && !Folder.name(file).startsWith("_")) {
         throw Inputs.refusal(
             file + " was overwritten by a later export; VACUUM the folder" + OR_NAME);
       }
       Matcher part = WRITE_OF_PART.matcher(Folder.name(file));
       if (part.matches()
-          && present.contains(beside(file, "_started_" + part.group(1)))
+          && Stream.of("_started_", "_committed_")
+              .anyMatch(mark -> present.contains(beside(file, mark + part.group(1))))
           && !added.contains(file.toString())) {
         throw Inputs.refusal(
             file + " is not committed; wait for its export, VACUUM the folder" + OR_NAME);

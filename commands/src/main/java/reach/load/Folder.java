@@ -57,7 +57,10 @@ final class Folder {
     }
     refuseTable(folder, entries);
     List<Path> files = entries.stream().filter(entry -> !Files.isDirectory(entry)).toList();
-    DatabricksCommits.check(files);
+    DatabricksCommits.check(
+        files.stream()
+            .filter(file -> !isHidden(folder.relativize(file).resolveSibling("part")))
+            .toList());
     List<Path> visible = files.stream().filter(file -> !isHidden(folder.relativize(file))).toList();
     var manifests = new PartManifests(visible);
     List<Path> parts = new ArrayList<>();

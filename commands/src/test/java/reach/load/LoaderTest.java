@@ -305,6 +305,11 @@ class LoaderTest {
         "{\"added\":[\"part-0-tid-2-x.csv\"],\"removed\":[\"part-0-tid-1-x.csv\"]}");
     assertThatThrownBy(() -> Loaded.files(folder)).hasMessageContainingAll("tid-1", "overwritten");
     Files.delete(old);
+    Files.writeString(
+        folder.resolve("_committed_vacuum3"), "{\"added\":[],\"removed\":[\"_committed_1\"]}");
+    Files.copy(
+        folder.resolve("_committed_2"),
+        Files.createDirectory(folder.resolve("_old")).resolve("_committed_2"));
     assertThat(Loaded.files(folder).saved()).containsExactly("a>2");
 
     Files.move(fresh, folder.resolve("other.csv"));

@@ -2,16 +2,16 @@ package reach.gateway;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import reach.base.DigestCases;
 import reach.base.IdRules;
+import reach.sketch.Household;
 
 /// The digests and UUIDs among one batch's households: the cases of those that it adds, and some of
-/// those whose case is not known to be right. Not thread-safe.
+/// those whose case is not known to be right. They are chosen by hash, since files are often
+/// sorted. Not thread-safe.
 final class DigestSample {
   private static final int MOST_BYTES_OF_A_LENGTH = 128 << 10;
 
@@ -19,10 +19,10 @@ final class DigestSample {
   private final DigestCases certain;
 
   /// By each length's place in [DigestCases#bits].
-  private final Map<Integer, Set<String>> unknown = new TreeMap<>();
+  private final Map<Integer, TreeMap<Long, String>> unknown = new TreeMap<>();
 
   /// Those that are removed in a case that is only a guess, in the same way.
-  private final Map<Integer, Set<String>> removed = new TreeMap<>();
+  private final Map<Integer, TreeMap<Long, String>> removed = new TreeMap<>();
 
   private long added;
 
@@ -38,11 +38,15 @@ final class DigestSample {
     // One in mixed case can neither settle a case nor be held to one.
     var own = new DigestCases(bits);
     if (Long.bitCount(bits) == 1 && !(removes ? certain : known).includes(own)) {
-      Set<String> kept =
+      TreeMap<Long, String> kept =
           (known.includes(own) ? removed : unknown)
-              .computeIfAbsent(Long.numberOfTrailingZeros(bits) / 2, _ -> new LinkedHashSet<>());
-      if (kept.size() * length < MOST_BYTES_OF_A_LENGTH) {
-        kept.add(new String(bytes, from, length, US_ASCII));
+              .computeIfAbsent(Long.numberOfTrailingZeros(bits) / 2, _ -> new TreeMap<>());
+      long position = Household.of(bytes, from, length).position();
+      if (kept.size() * length < MOST_BYTES_OF_A_LENGTH || position < kept.lastKey()) {
+        kept.put(position, new String(bytes, from, length, US_ASCII));
+        if ((kept.size() - 1) * length >= MOST_BYTES_OF_A_LENGTH) {
+          kept.pollLastEntry();
+        }
       }
     }
   }
@@ -57,6 +61,6 @@ final class DigestSample {
     var lists = new TreeMap<>(removed);
     lists.keySet().removeIf(place -> ((added >>> (2 * place)) & 3) != 0);
     lists.putAll(unknown);
-    return lists.values().stream().map(List::copyOf).toList();
+    return lists.values().stream().map(ids -> List.copyOf(ids.values())).toList();
   }
 }

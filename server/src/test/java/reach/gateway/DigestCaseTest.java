@@ -311,6 +311,21 @@ class DigestCaseTest extends WithGateway {
   }
 
   @Test
+  void aSortedBatchIsJudgedByAllOfItsRows() {
+    twoFeeds();
+    List<String> rows = IntStream.range(10_000, 16_000).mapToObj(n -> "D".repeat(59) + n).toList();
+    List<String> first = rows.subList(0, 3_000);
+    first.stream().map(Household::of).forEach(server.storedLater::add);
+    assertThat(problem(addAll("", Stream.concat(first.stream(), many("C").stream()).toList()), 400))
+        .contains("stored as written");
+    assertThat(
+            problem(
+                addAll("", Stream.concat(rows.stream().skip(3_000), many("A").stream()).toList()),
+                400))
+        .contains("stored as written");
+  }
+
+  @Test
   void aBatchInTheOtherCaseGetsNoAdviceWhileAGroupIsMissing() {
     List<String> stored = twoFeeds();
     server.beforeHeld =
@@ -383,6 +398,7 @@ class DigestCaseTest extends WithGateway {
     json(addAll("?verbatim_ids=true", stored.subList(0, 5)), 200);
     json(add(server, "", DIGEST), 200);
     json(addAll("", stored), 200);
+    assertCaseIsUpper();
   }
 
   @Test
@@ -395,6 +411,7 @@ class DigestCaseTest extends WithGateway {
     json(addAll("?verbatim_ids=true", stored), 200);
     server.beforeHeld = () -> {};
     json(addAll("", stored), 200);
+    assertCaseIsUpper();
   }
 
   @ParameterizedTest
@@ -406,6 +423,7 @@ class DigestCaseTest extends WithGateway {
     assertThat(problem(remove(upper(DIGEST)), 400)).contains("--fold-case");
     json(add(server, "", DIGEST), 200);
     json(addAll("", stored), 200);
+    assertCaseIsUpper();
   }
 
   @Test
@@ -425,6 +443,7 @@ class DigestCaseTest extends WithGateway {
     json(add(server, "", DIGEST), 200);
     server.beforeHeld = () -> {};
     json(addAll("", stored), 200);
+    assertCaseIsUpper();
   }
 
   @Test
@@ -455,6 +474,7 @@ class DigestCaseTest extends WithGateway {
     json(add(server, "", DIGEST), 200);
     json(add(server, "", DIGEST), 200);
     json(addAll("", many("A")), 200);
+    assertCaseIsUpper();
   }
 
   @Test
@@ -462,6 +482,17 @@ class DigestCaseTest extends WithGateway {
     List<String> stored = guessWrong();
     json(addAll("?verbatim_ids=true", many("B")), 200);
     json(addAll("", stored), 200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "new households that are meant as written may be kept apart on purpose",
+      withExceptions = AssertionError.class)
+  void newHouseholdsThatAreMeantAsWrittenLeaveAGuessOpen() {
+    List<String> stored = guessWrong();
+    addAll("?verbatim_ids=true", many("B"));
+    addAll("", stored);
+    assertCaseIsUpper();
   }
 
   @Test
@@ -484,6 +515,7 @@ class DigestCaseTest extends WithGateway {
     many("b").stream().map(Household::of).forEach(server.storedLater::add);
     json(removeAll(many("b")), 200);
     json(addAll("", stored), 200);
+    assertCaseIsUpper();
   }
 
   @Test

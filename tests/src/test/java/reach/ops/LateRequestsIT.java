@@ -181,7 +181,7 @@ class LateRequestsIT extends WithCluster {
                 .formatted(device, device, new UUID(-1, 0)));
     run("load", "--verbatim-ids", earlier).succeeded();
     publish(Stream.of(message("odd", "A" + email.substring(1) + 0, "add")));
-    consumer(gateway);
+    consumer(gateway, "--change-case");
     awaitOffset(1);
     Stream<String> devices =
         Stream.of(message("devices", device + 1, "remove"), message("devices", device + 2, "add"));
@@ -229,6 +229,34 @@ class LateRequestsIT extends WithCluster {
   }
 
   @Test
+  void theConsumerRemovesASpellingThatIsReplacedAndFoldsNoMixedCaseUnasked() throws Exception {
+    String old = "123E4567-E89B-12D3-A456-426614174001";
+    String fresh = old.toLowerCase(Locale.ROOT);
+    run(
+            "load",
+            Files.writeString(
+                temp.resolve("a.csv"), "segment,household\nother,%s\n".formatted(new UUID(-1, 0))))
+        .succeeded();
+    run(
+            "load",
+            "--verbatim-ids",
+            Files.writeString(
+                temp.resolve("b.csv"), "segment,household\napple,%s\n".formatted(old)))
+        .succeeded();
+    publish(Stream.of(message("apple", old, "remove"), message("apple", fresh, "add")));
+    Process first = consumer(gateway);
+    awaitOffset(2);
+    assertThat(count("apple")).isEqualTo(1);
+
+    publish(Stream.of(message("apple", "Fa" + fresh.substring(2), "add")));
+    await().atMost(WAIT).until(() -> !first.isAlive());
+    assertThat(temp.resolve("sender-0.log"))
+        .content()
+        .containsSubsequence("--verbatim-ids", "--change-case");
+    assertThat(temp.resolve("offset")).hasContent("2");
+  }
+
+  @Test
   void theConsumerJoinsNoSpellingsWhoseChangesHaveNoOrder() throws Exception {
     String device = "123E4567-E89B-12D3-A456-42661417400";
     Files.createFile(temp.resolve("partitions"));
@@ -240,10 +268,10 @@ class LateRequestsIT extends WithCluster {
             message("devices", device + 2, "add")));
     Process first = consumer(gateway);
     await().atMost(WAIT).until(() -> !first.isAlive());
-    assertThat(temp.resolve("sender-0.log")).content().contains("--one-key");
+    assertThat(temp.resolve("sender-0.log")).content().contains("--change-case");
     assertThat(temp.resolve("offset")).hasContent("0");
 
-    consumer(gateway, "--one-key");
+    consumer(gateway, "--change-case");
     awaitOffset(3);
     assertThat(count("devices")).isEqualTo(2);
   }
