@@ -14,4 +14,4 @@
 
 **Test.** `BackupTest.aSmallHeapGetsSmallBatches`. On a real node with 160 MB, the restore of 9M is now refused at 2.6M.
 
-**Still open.** An independent test of this fix killed a node of 160 MB whose peers had 1 GB, since the sender's heap sizes the batches. It died with small batches everywhere too, so the margin past the limit may be too large as well. This has no test yet.
+This left [a gap beside larger heaps](small-heap-dies-beside-larger-ones.md).

@@ -19,6 +19,7 @@ import reach.change.ErasureSlices;
 import reach.log.BlockParts;
 import reach.log.BlockWriter;
 import reach.manifest.ChangeRequest;
+import reach.manifest.ManifestClient;
 import reach.runtime.Host;
 import reach.runtime.Timing;
 import reach.shard.ReplicaFolders;
@@ -39,18 +40,21 @@ public final class GroupRestore {
       byte @Nullable [] segments) {}
 
   private final Host host;
+  private final ManifestClient manifest;
   private final BlockWriter blocks;
   private final Path folders;
   private final PlaceTurns turns = new PlaceTurns();
 
-  private GroupRestore(Host host, BlockWriter blocks) {
+  private GroupRestore(Host host, ManifestClient manifest, BlockWriter blocks) {
+    this.manifest = manifest;
     this.host = host;
     this.blocks = blocks;
     folders = new ReplicaFolders(host.disk(), host.config().data()).restoring();
   }
 
-  public static void serve(Host host, Jobs jobs, BlockWriter blocks) throws IOException {
-    var restore = new GroupRestore(host, blocks);
+  public static void serve(Host host, Jobs jobs, ManifestClient manifest, BlockWriter blocks)
+      throws IOException {
+    var restore = new GroupRestore(host, manifest, blocks);
     host.disk().delete(restore.folders);
     jobs.serveWatched(METHOD, Request.class, restore::load);
   }
@@ -74,10 +78,15 @@ public final class GroupRestore {
   private boolean load(Request request, Job job, Path folder) throws IOException {
     try (Archive archive = request.location().open()) {
       byte[] segments = request.segments();
+      var pace = new RestorePace(manifest, host.scheduler());
       if (segments == null && !request.group().erased().isEmpty()) {
         for (Chunk page : request.group().erased()) {
           var households = SavedErasures.load(archive, page);
-          append(ErasureSlices.ofFingerprints(households, host.config().sharding()), request, job);
+          append(
+              ErasureSlices.ofFingerprints(households, host.config().sharding()),
+              request,
+              pace,
+              job);
         }
         return true;
       }
@@ -94,7 +103,9 @@ public final class GroupRestore {
       new SnapshotExport(
               segments == null ? IntUnaryOperator.identity() : Renumbering.read(segments),
               host.config().sharding(),
-              slices -> append(slices, request, job))
+              Runtime.getRuntime().maxMemory(),
+              pace.mostInARound(),
+              slices -> append(slices, request, pace, job))
           .run(folder, saved.identity(), request.snapshot(), segments != null);
       return true;
     } finally {
@@ -102,8 +113,10 @@ public final class GroupRestore {
     }
   }
 
-  private void append(byte[][] slices, Request request, Job job) {
+  private void append(byte[][] slices, Request request, RestorePace pace, Job job) {
+    BlockParts parts = BlockParts.of(slices);
+    pace.awaitTurn(parts.bytes());
     var change = new ChangeRequest(null, new ChangeRequest.Restored(request.origin()));
-    var _ = job.insist(deadline -> blocks.append(BlockParts.of(slices), change, deadline));
+    var _ = job.insist(deadline -> blocks.append(parts, change, deadline));
   }
 }

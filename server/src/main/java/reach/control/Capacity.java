@@ -69,7 +69,7 @@ final class Capacity {
 
   /// What the next leader should [take over][#takeOver].
   Bulletin.Room room() {
-    return new Bulletin.Room(largestGroup(), origin);
+    return new Bulletin.Room(largestGroup(), origin, smallestLimit);
   }
 
   /// A restore empties every replica, even one that is silent now.

@@ -73,7 +73,7 @@ public final class LogNode implements AutoCloseable {
             LogReader.METHOD,
             (message, deadline) -> {
               var request = Versioned.read(message, LogReader.Request.class);
-              return slices.follow(request, deadline).toBytes();
+              return slices.follow(request, deadline);
             });
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.manifest.Block;
@@ -23,9 +24,19 @@ final class SliceServer {
   /// What one reply should carry of a band, if blocks divide evenly between groups.
   static final int BAND_BYTES = 8 << 20;
 
+  /// The replies that are being made may have this many bytes. Each is in the heap three times.
+  private static final long ROOM_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
+  /// A heap under 512 MiB makes smaller replies.
+  private static final long REPLY_BYTES = Math.min(BAND_BYTES, ROOM_BYTES / 4);
+
   /// The most that the blocks of one reply may total, which bounds a reply when they divide
   /// unevenly.
-  private static final long MAX_SPAN_BYTES = 64 << 20;
+  private static final long MAX_SPAN_BYTES = 8 * REPLY_BYTES;
+
+  /// A reply up to this size needs no room, so a replica that keeps up waits for none that is
+  /// behind. The threads bound those.
+  private static final int SMALL_BYTES = 256 << 10;
 
   private static final int FETCHERS = 16;
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
@@ -38,6 +49,7 @@ final class SliceServer {
   private final Bands bands;
   private final BandCache cache = new BandCache();
   private final Workers servers;
+  private final ReplyRoom room;
   private final Executor fetchThreads;
 
   SliceServer(Host host, TailCache tail, BlockFiles files, BlockFetcher fetcher) {
@@ -47,23 +59,40 @@ final class SliceServer {
     this.tail = tail;
     bands = Bands.of(host.config());
     servers = new Workers(host.scheduler(), "log-follow", 16, 4_096);
+    room = new ReplyRoom(host.scheduler(), ROOM_BYTES);
     fetchThreads = host.scheduler().pool("log-fetch", FETCHERS);
   }
 
-  /// Answers a long poll, which takes a thread only once there is something to send.
-  SliceReply follow(LogReader.Request request, Deadline deadline) {
+  /// Answers a long poll with a [SliceReply]. It takes a thread only once there is something to
+  /// send, and room for that.
+  byte[] follow(LogReader.Request request, Deadline deadline) {
     require(request.group() >= 0 && request.group() < bands.groups(), "no such group");
     return tail.hold(request.after(), request.wanted(), deadline)
-        ? servers.call(() -> read(request, deadline), deadline)
-        : SliceReply.NONE;
+        ? servers.call(() -> begin(request, deadline), deadline).get()
+        : SliceReply.NONE.toBytes();
   }
 
-  private SliceReply read(LogReader.Request request, Deadline deadline) {
-    int group = request.group();
+  /// Makes a small reply at once, and leaves the wait for a large one to the caller's thread.
+  private Supplier<byte[]> begin(LogReader.Request request, Deadline deadline) {
     BlockPage page = tail.after(request.after());
+    List<Block> blocks = span(page, request.limit());
+    long bytes = blocks.stream().mapToLong(Block::bytes).sum() / bands.count();
+    if (bytes <= SMALL_BYTES) {
+      byte[] reply = read(request, page, blocks, deadline);
+      return () -> reply;
+    }
+    return () ->
+        room.make(
+            bytes,
+            deadline,
+            () -> servers.call(() -> read(request, page, blocks, deadline), deadline));
+  }
+
+  private byte[] read(
+      LogReader.Request request, BlockPage page, List<Block> blocks, Deadline deadline) {
     var slices = new ArrayList<byte[]>();
     try {
-      for (var slice : gather(span(page, request.limit()), group)) {
+      for (var slice : gather(blocks, request.group())) {
         slices.add(host.scheduler().get(slice, deadline, "a block's holders"));
       }
     } catch (Refusal refusal) {
@@ -73,18 +102,19 @@ final class SliceServer {
         throw refusal;
       }
     }
-    return SliceReply.of(page.slots().getFirst(), slices, request.skip(), request.limit());
+    return SliceReply.of(page.slots().getFirst(), slices, request.skip(), request.limit())
+        .toBytes();
   }
 
   private List<Block> span(BlockPage page, long limit) {
     List<Block> blocks = page.blocks();
     List<Slot> slots = page.slots();
-    long room = Math.min(MAX_SPAN_BYTES, Math.min(BAND_BYTES, limit) * bands.count());
+    long left = Math.min(MAX_SPAN_BYTES, Math.min(REPLY_BYTES, limit) * bands.count());
     int count = 0;
     while (count < blocks.size()
-        && room > 0
+        && left > 0
         && (count == 0 || slots.get(count).equals(slots.get(count - 1).next()))) {
-      room -= blocks.get(count++).bytes();
+      left -= blocks.get(count++).bytes();
     }
     return blocks.subList(0, count);
   }

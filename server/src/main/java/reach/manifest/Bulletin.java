@@ -28,7 +28,8 @@ public record Bulletin(
     int logBlocks) {
   /// @param largestGroup in households
   /// @param origin of the last [Restore] to empty the cluster before the count, or 0
-  public record Room(long largestGroup, long origin) {}
+  /// @param smallestLimit of the shard nodes, in households, which paces a restore
+  public record Room(long largestGroup, long origin, long smallestLimit) {}
 
   /// With an empty log, and nothing known of the shard nodes' room.
   public Bulletin(

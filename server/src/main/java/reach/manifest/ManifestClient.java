@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import reach.runtime.DeputyCalls;
 import reach.runtime.Hedger;
 import reach.runtime.Retry;
 import reach.runtime.Scheduler;
+import reach.runtime.Signal;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
 import reach.runtime.Watermark;
@@ -64,6 +66,7 @@ public final class ManifestClient implements ManifestReader {
   private final Watermark newest = new Watermark(0);
   private volatile Layout layout;
   private volatile Progress progress = Progress.START;
+  private final Signal bulletins = new Signal();
   private volatile Bulletin bulletin =
       new Bulletin("", Progress.START, 0, List.of(), false, UNCHECKED, null);
   private volatile Deadline bulletinExpiry;
@@ -385,6 +388,12 @@ public final class ManifestClient implements ManifestReader {
   private void take(Bulletin news) {
     bulletin = news;
     bulletinExpiry = scheduler.after(Timing.MAX_HEARTBEAT_GAP);
+    bulletins.fire();
+  }
+
+  /// Completes when the next bulletin has been taken in.
+  public CompletableFuture<?> nextBulletin() {
+    return bulletins.next();
   }
 
   boolean missesHeartbeats() {

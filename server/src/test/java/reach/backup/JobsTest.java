@@ -171,7 +171,7 @@ class JobsTest {
     Path hung = temp.resolve("hung");
     Path pipe = Files.createDirectories(hung.resolve("chunks/00")).resolve(chunk.sha256());
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
-    GroupRestore.serve(host, jobs, null);
+    GroupRestore.serve(host, jobs, null, null);
     try {
       assertThatThrownBy(() -> restore(hung, chunk)).hasMessageContaining("may hang");
       assertThatThrownBy(() -> restore(temp.resolve("other"), chunk))

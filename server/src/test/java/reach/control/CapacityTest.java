@@ -190,7 +190,7 @@ class CapacityTest {
 
     allAnswer(2 * LIMIT, 500);
     assertThat(verdict().full()).isNull();
-    assertThat(capacity.room()).isEqualTo(new Bulletin.Room(500, 0));
+    assertThat(capacity.room()).isEqualTo(new Bulletin.Room(500, 0, 2 * LIMIT));
   }
 
   @Test
@@ -277,7 +277,7 @@ class CapacityTest {
     allAnswer(LIMIT, 100);
     verdict();
     answers.clear();
-    capacity.takeOver(new Bulletin.Room(700, 0));
+    capacity.takeOver(new Bulletin.Room(700, 0, LIMIT));
     commit(320);
     assertThat(verdict().full()).contains("no replica");
   }

@@ -128,7 +128,7 @@ class ConfirmationTest {
 
   @Test
   void aRestoreIsRefusedOnlyByACountOfItsOwnHouseholds() {
-    var room = new Bulletin.Room(2, 1);
+    var room = new Bulletin.Room(2, 1, 1);
     manifest.hear(
         new Bulletin("n0", Progress.START, 0, List.of(), false, null, "n1 is full", true, room, 0));
     var counted = new ChangeRequest(null, new ChangeRequest.Restored(1));

@@ -27,9 +27,14 @@ import reach.store.file.StoreFile;
 /// @param segments gives a saved segment's number in the other cluster
 /// @param sharding the other cluster's
 /// @param heapBytes the most that this node has
+/// @param mostPairs in one change, for the sake of the other nodes
 /// @param changes takes one change at a time, as a slice for each group
 public record SnapshotExport(
-    IntUnaryOperator segments, Sharding sharding, long heapBytes, Consumer<byte[][]> changes) {
+    IntUnaryOperator segments,
+    Sharding sharding,
+    long heapBytes,
+    int mostPairs,
+    Consumer<byte[][]> changes) {
   private static final int MOST_BATCH_PAIRS = 500_000;
 
   /// A batch is in the heap several times over as it is built, logged and applied, and a node that
@@ -40,7 +45,7 @@ public record SnapshotExport(
   private static final int STORED_BYTES_A_HOUSEHOLD = 12;
 
   public SnapshotExport(IntUnaryOperator segments, Sharding sharding, Consumer<byte[][]> changes) {
-    this(segments, sharding, Runtime.getRuntime().maxMemory(), changes);
+    this(segments, sharding, Runtime.getRuntime().maxMemory(), MOST_BATCH_PAIRS, changes);
   }
 
   /// The node's own replicas may have all the room that it has for households. So the store is
@@ -82,7 +87,8 @@ public record SnapshotExport(
   }
 
   private int batchPairs() {
-    return Math.clamp(heapBytes / HEAP_BYTES_A_BATCH_PAIR, 1, MOST_BATCH_PAIRS);
+    return Math.clamp(
+        heapBytes / HEAP_BYTES_A_BATCH_PAIR, 1, Math.min(mostPairs, MOST_BATCH_PAIRS));
   }
 
   private void erase(List<Household> households) {

@@ -257,6 +257,15 @@ class BackupTest {
 
   @Test
   void aSmallHeapGetsSmallBatches() throws IOException {
+    assertSmallBatches(160 << 20, Integer.MAX_VALUE);
+  }
+
+  @Test
+  void aLargeHeapSendsSmallBatchesToASmallOne() throws IOException {
+    assertSmallBatches(1 << 30, 80_000);
+  }
+
+  private void assertSmallBatches(long heapBytes, int mostPairs) throws IOException {
     var pairs = new PairBatch();
     IntStream.range(0, 200_000).forEach(i -> pairs.add(Stores.household(i / 10), i % 10));
     Path folder = temp.resolve("small");
@@ -265,7 +274,8 @@ class BackupTest {
       store.flush();
     }
     var batches = new ArrayList<byte[]>();
-    new SnapshotExport(segment -> segment, ONE_GROUP, 160 << 20, slices -> batches.add(slices[0]))
+    new SnapshotExport(
+            segment -> segment, ONE_GROUP, heapBytes, mostPairs, slices -> batches.add(slices[0]))
         .run(folder, IDENTITY, 1, true);
     var sizes =
         batches.stream()

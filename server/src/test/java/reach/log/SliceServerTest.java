@@ -1,0 +1,79 @@
+package reach.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reach.base.Deadline;
+import reach.cluster.Member;
+import reach.cluster.NodeConfig;
+import reach.cluster.Role;
+import reach.manifest.Block;
+import reach.manifest.BlockId;
+import reach.manifest.BlockPage;
+import reach.manifest.ManifestClient;
+import reach.names.MemoryCatalog;
+import reach.rpc.LocalNetwork;
+import reach.runtime.Host;
+import reach.sketch.Sharding;
+import reach.store.OwnProcess;
+
+class SliceServerTest {
+  private static final int BLOCKS = 4;
+  private static final int SLICE_BYTES = 2_500_000;
+  private static final int POLLS = 32;
+
+  /// As when a node that was paused finds them all waiting.
+  @Test
+  void manyPollsOfReplicasThatAreBehindFitASmallHeap(@TempDir Path dir) throws Exception {
+    OwnProcess.run("-Xmx128m", SliceServerTest.class, dir.toString());
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    Thread.setDefaultUncaughtExceptionHandler(
+        (_, failure) -> {
+          System.err.println(failure);
+          Runtime.getRuntime().halt(1);
+        });
+    SliceServer server = serverOfLargeBlocks(Path.of(arguments[0]));
+    var request = new LogReader.Request(0, 0, BLOCKS, 0, Integer.MAX_VALUE);
+    Callable<Integer> poll =
+        () -> server.follow(request, Deadline.after(Duration.ofMinutes(5))).length;
+    try (var replicas = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (var bytes : replicas.invokeAll(Collections.nCopies(POLLS, poll))) {
+        assertThat(bytes.get()).isGreaterThan(SLICE_BYTES);
+      }
+    }
+  }
+
+  private static SliceServer serverOfLargeBlocks(Path data) throws Exception {
+    var self = new Member("n0", List.of(Role.values()), "rack", "localhost", 0);
+    var config =
+        new NodeConfig(
+            "test", self, List.of(self), new Sharding(1, 1), "", false, data, data, 3_600, 60);
+    var host = Host.of(config, new LocalNetwork().join(self.rpc()), new CompositeMeterRegistry());
+    var manifest =
+        new ManifestClient(
+            config, new MemoryCatalog(command -> command), host.hedger(), (_, _, _) -> {});
+    var files = new BlockFiles(host.disk(), data, 1);
+    var blocks = new ArrayList<Block>();
+    for (int number = 1; number <= BLOCKS; number++) {
+      var id = new BlockId(1_000, number);
+      byte[] bytes = BlockFormat.encode(id, BlockParts.of(new byte[][] {new byte[SLICE_BYTES]}));
+      files.put(bytes);
+      blocks.add(
+          new Block(id, BlockFormat.header(bytes, 1).checksum(), bytes.length, List.of("n0")));
+    }
+    var tail = new TailCache(host.scheduler(), manifest);
+    tail.extend(new BlockPage(0, BLOCKS, blocks));
+    return new SliceServer(host, tail, files, new BlockFetcher(host, manifest));
+  }
+}
