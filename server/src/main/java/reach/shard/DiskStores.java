@@ -50,6 +50,12 @@ public final class DiskStores implements StoreOpener {
   }
 
   @Override
+  public boolean isSound(Path folder, String identity) throws IOException {
+    verify(folder, identity);
+    return true;
+  }
+
+  @Override
   public Optional<byte[]> findFrame(Path folder, Donors.Wanted wanted) throws IOException {
     return Mender.findFrame(folder, wanted);
   }

@@ -60,7 +60,7 @@ final class Salvage {
   private final StoreOpener opener;
   private final ReplicaFolders folders;
 
-  /// By group, the last try if it failed.
+  /// By group, the last try if it mended nothing.
   private final Map<Integer, Try> failed = new HashMap<>();
 
   Salvage(Host host, StoreOpener opener, ReplicaFolders folders) {
@@ -163,17 +163,24 @@ final class Salvage {
     }
     var donors = new Peers(group, List.copyOf(lacking), lacking.size() == peers.size());
     String shards = host.config().sharding().describe(group);
+    boolean sound = false;
     try {
       if (opener.mend(folder, identity(group), donors)) {
         LOG.warn("Mended the replica of {}, as no whole one was to be had", shards);
         failed.remove(group);
         return true;
       }
+      // A fault of the disk has passed, or an earlier try failed after its last write.
+      sound = opener.isSound(folder, identity(group));
+      if (sound) {
+        LOG.warn("The replica of {} has no damage now, and will be opened again", shards);
+      }
     } catch (Refusal unable) {
       LOG.warn("The replica of {} cannot be mended: {}", shards, unable.detail());
     }
+    // A sound one rests too, since it may be too old to open.
     failed.put(group, new Try(donors.answering, host.scheduler().after(REST)));
-    return false;
+    return sound;
   }
 
   private byte[] ask(Member peer, String method, Object request, Duration timeout) {

@@ -35,6 +35,11 @@ public interface StoreOpener {
     return false;
   }
 
+  /// Whether a store that is not open passes every check. It may refuse instead, and say why.
+  default boolean isSound(Path folder, String identity) throws IOException {
+    return false;
+  }
+
   /// As [Donors#find], in the folder of a store that may be damaged.
   default Optional<byte[]> findFrame(Path folder, Donors.Wanted wanted) throws IOException {
     return Optional.empty();

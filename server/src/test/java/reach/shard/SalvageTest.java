@@ -53,6 +53,14 @@ class SalvageTest {
     }
   }
 
+  @Test
+  void aReplicaWhoseFaultHasPassedIsOpenedAgainButNotOverAndOver() throws IOException {
+    ReplicaFolders own = replicaIn("own");
+    Salvage salvage = salvageOn(config.self(), own);
+    assertThat(salvage.mend(0, own.current().get(0), List.of())).isTrue();
+    assertThat(salvage.mend(0, own.current().get(0), List.of())).isFalse();
+  }
+
   private Salvage salvageOn(Member member, ReplicaFolders folders) {
     var host =
         new Host(
