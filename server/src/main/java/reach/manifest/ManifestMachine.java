@@ -55,7 +55,8 @@ public final class ManifestMachine implements StateMachine {
     }
   }
 
-  private static final int REMEMBERED_BACKUPS = 1_000;
+  /// Eleven years of hourly ones, in a few megabytes. A forgotten one passes for a roll-back.
+  private static final int REMEMBERED_BACKUPS = 100_000;
 
   private final Watermark committed = new Watermark(0);
   private Layout layout;

@@ -51,6 +51,15 @@ class RestoreTest {
   }
 
   @Test
+  void aBackupIsRememberedAfterTenYearsOfHourlyOnesToOtherPlaces() {
+    long first = 1L << 44;
+    for (int hour = 0; hour <= 10 * 365 * 24; hour++) {
+      machine.apply(Versioned.write(new Envelope(0, new Command.NoteBackup(first + hour))));
+    }
+    assertThat(apply(new Command.FindBackup(first)).number()).isOne();
+  }
+
+  @Test
   void onlyAnEmptyClusterIsRestoredInto() {
     apply(new Command.ActivateSpec(2, SPEC));
     byte[] afterRollout = machine.save();

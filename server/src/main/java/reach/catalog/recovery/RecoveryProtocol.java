@@ -14,6 +14,9 @@ import reach.catalog.LogPosition;
 public final class RecoveryProtocol {
   private static final String SEE = " See docs/catalog.md, \"When a voter cannot rejoin\".";
 
+  private static final String ACCEPTED =
+      "it has accepted the loss, and no voter leads yet. Every voter that waits needs the file data/catalog/accept-loss, even if its disk is whole.";
+
   private static final int MOST_NAMED = 10;
 
   /// Asks the voters, with this one last, to describe themselves.
@@ -76,8 +79,11 @@ public final class RecoveryProtocol {
     waiting = Optional.of(trouble).filter(_ -> stuck && waits);
     if (stuck && acceptLoss) {
       verdict = ask(new RecoveryRules(voters, true), poll, false);
-      if (verdict instanceof RecoveryRules.Join && !announceLoss()) {
-        return Optional.empty();
+      if (verdict instanceof RecoveryRules.Join) {
+        if (!announceLoss()) {
+          return Optional.empty();
+        }
+        waiting = Optional.of(ACCEPTED);
       }
     }
     if (verdict instanceof RecoveryRules.Join(RecoveryBounds bounds)) {

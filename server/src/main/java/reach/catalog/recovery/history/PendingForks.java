@@ -3,6 +3,7 @@ package reach.catalog.recovery.history;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import reach.base.Reason;
@@ -10,13 +11,17 @@ import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.runtime.Broadcast;
 import reach.runtime.Host;
+import reach.runtime.Versioned;
 
 /// The new histories that a voter has promised to begin, because some voter is accepting a loss.
 /// While it has any, it serves no client. Safe to share between threads.
 public final class PendingForks {
   private static final String METHOD = "history.fork";
+  private static final String LIST = "history.forks";
 
   private record Fork(String id) {}
+
+  private record Promised(List<String> ids) {}
 
   private final Host host;
   private final Broadcast broadcast;
@@ -36,6 +41,7 @@ public final class PendingForks {
     pending.addAll(files.list());
     proposed = randomHistoryId(host);
     host.serve(METHOD, Fork.class, this::promise);
+    host.transport().serve(LIST, (_, _) -> Versioned.write(new Promised(list())));
   }
 
   static String randomHistoryId(Host host) {
@@ -46,11 +52,22 @@ public final class PendingForks {
   /// next.
   public void endHistory() {
     List<Member> voters = host.config().voters();
+    if (allOweTheSame(voters)) {
+      return;
+    }
     if (broadcast.call(voters, METHOD, _ -> new Fork(proposed), Fork.class).size()
         < voters.size()) {
       throw new Refusal(Reason.UNAVAILABLE, "a loss can be accepted only while every voter runs");
     }
     proposed = randomHistoryId(host);
+  }
+
+  /// No client has been served since they all promised it, so it also covers a loss accepted now.
+  private boolean allOweTheSame(List<Member> voters) {
+    Map<String, Promised> owed = broadcast.call(voters, LIST, _ -> Map.of(), Promised.class);
+    return owed.size() == voters.size()
+        && pending.stream()
+            .anyMatch(id -> owed.values().stream().allMatch(voter -> voter.ids().contains(id)));
   }
 
   List<String> list() {
