@@ -122,7 +122,21 @@ record ControlRoutes(Backend backend) {
   }
 
   Reply revokeToken(Exchange exchange) throws IOException {
-    return changeNamed(exchange, Administration::revokeToken, 200, "revoked");
+    String name = exchange.context().pathParam("name");
+    var idempotency = new Idempotency(exchange, backend);
+    idempotency.skipBody();
+    Administration admin = idempotency.administration();
+    Saved saved = new Saved(0, false);
+    try {
+      admin.revokeToken(name, exchange.deadline());
+    } catch (Refusal refusal) {
+      saved = idempotency.settle(refusal);
+      // A copy that found no token has waited already.
+      if (refusal.reason() != Reason.NOT_FOUND) {
+        admin.confirmRevocation(exchange.deadline());
+      }
+    }
+    return Idempotency.reply(saved, Map.of("revoked", name));
   }
 
   Reply drain(Exchange exchange) throws IOException {

@@ -152,6 +152,11 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
     }
   }
 
+  /// Waits as [#revokeToken] does, for a revocation that another copy of the request has made.
+  public void confirmRevocation(Deadline deadline) {
+    new RevocationNotice(manifest).give(deadline);
+  }
+
   /// Starts moving all data off a node. [#status] tells when it is drained.
   public void drain(String node, Deadline deadline) {
     manifest.retrying(
