@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.manifest.Administration;
@@ -153,6 +154,24 @@ class StoppedVotersTokenTest {
         });
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the wait for the silent node begins only after the election",
+      withExceptions = AssertionError.class)
+  void norDoesItWaitLongerForAPausedLeader() {
+    play(
+        cluster -> {
+          SimNode leader = cluster.raft.leader();
+          SimNode gateway = cluster.node(leader.equals(cluster.node("n0")) ? "n1" : "n0");
+          leader.process.freeze(Duration.ofMinutes(1));
+          cluster.raft.putOffElections(Duration.ofMillis(500));
+          long start = cluster.world.nanos();
+          revoke(cluster, gateway);
+          assertThat(Duration.ofNanos(cluster.world.nanos() - start))
+              .isLessThanOrEqualTo(Duration.ofSeconds(3));
+        });
+  }
+
   /// Of a hundred nodes, only voters and deputies ask the voters whether they run.
   @Test
   void inALargeClusterTheTrustOutlastsSlowRoundsAndFewNodesPingTheVoters() {
@@ -221,8 +240,12 @@ class StoppedVotersTokenTest {
   }
 
   private static void revoke(Cluster cluster) {
+    revoke(cluster, cluster.node("n0"));
+  }
+
+  private static void revoke(Cluster cluster, SimNode gateway) {
     cluster.on(
-        cluster.node("n0"),
+        gateway,
         node -> {
           new Administration(node.manifest).revokeToken("monitor", soon(node));
           return true;
