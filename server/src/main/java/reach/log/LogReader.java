@@ -14,6 +14,7 @@ import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.ManifestClient;
 import reach.manifest.Slot;
+import reach.runtime.Deputies;
 import reach.runtime.Host;
 import reach.runtime.LongPoll;
 import reach.runtime.Timing;
@@ -55,6 +56,7 @@ public final class LogReader {
   private final Host host;
   private final ManifestClient manifest;
   private final Bands bands;
+  private final List<Member> deputies;
   private final Map<Integer, Cursor> cursors = new ConcurrentHashMap<>();
 
   /// By group, how far along the ring its stand-ins for the home have moved.
@@ -64,6 +66,7 @@ public final class LogReader {
     this.host = host;
     this.manifest = manifest;
     bands = Bands.of(host.config());
+    deputies = new Deputies(host.config()).all();
   }
 
   /// A group's slices for the next snapshots after `after`: a few megabytes, as soon as there are
@@ -122,10 +125,20 @@ public final class LogReader {
     }
     List<Member> unreachable = ring.stream().filter(host.hedger()::isUnreachable).toList();
     unreachable.forEach(server -> host.hedger().pingRarely(server.rpc()));
-    return manifest.silentLast(ring).stream()
-        .sorted(Comparator.comparing(unreachable::contains))
-        .limit(CANDIDATES)
-        .toList();
+    return firstFew(
+        manifest.silentLast(ring).stream()
+            .sorted(Comparator.comparing(unreachable::contains))
+            .toList());
+  }
+
+  /// They are not all deputies, which never learn of new blocks while they are cut off from the
+  /// voters.
+  private List<Member> firstFew(List<Member> ranked) {
+    var few = new ArrayList<>(ranked.subList(0, Math.min(CANDIDATES, ranked.size())));
+    if (deputies.containsAll(few)) {
+      ranked.stream().filter(server -> !deputies.contains(server)).findFirst().ifPresent(few::add);
+    }
+    return few;
   }
 
   private static byte[] joined(byte[] start, byte[] rest) {

@@ -173,6 +173,37 @@ class DeputiesGoneTest {
         });
   }
 
+  /// Deputies that are cut off from the voters hold a poll, and the leader is slow to say so.
+  @Test
+  void aReplicaDoesNotDependOnDeputiesAlone() {
+    play(
+        new Shape(48, 3, 6, 6, 1, 2, 3),
+        cluster -> {
+          cluster.clients.busy = false;
+          SimNode replica = cluster.holders(1).getFirst();
+          assertThat(replica.manifest.layout().ringFrom(Role.LOG, 1, 2).subList(0, 3))
+              .containsExactlyInAnyOrderElementsOf(new Deputies(replica.host.config()).all());
+          cluster.passSeconds(5);
+          for (SimNode deputy : deputies(cluster)) {
+            deputy
+                .host
+                .transport()
+                .serve(
+                    "log.follow",
+                    (_, deadline) -> {
+                      deputy.host.scheduler().pause(deadline.remaining());
+                      throw new Refusal(Reason.UNAVAILABLE, "it has nothing newer");
+                    });
+          }
+          cluster.passSeconds(2); // The open poll has ended, and the next has not yet failed.
+          long last = cluster.onGateway(cluster.clients::ingest);
+          cluster.passSeconds(2);
+          var report = cluster.on(replica, node -> node.roles.shards().orElseThrow().report());
+          assertThat(report.claim(1).orElseThrow().applied()).isEqualTo(last);
+          cluster.clients.busy = true;
+        });
+  }
+
   private static List<SimNode> deputies(Cluster cluster) {
     var deputies = new Deputies(cluster.nodes.getFirst().host.config());
     return cluster.named(deputies.all().stream().map(Member::name).toList());
