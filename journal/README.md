@@ -93,6 +93,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [After a large commit, one flipped bit in each copy's log lost the group](bugs/parts-of-a-snapshot-differ-between-copies.md)
 - [A batch was lost if its log nodes were emptied, one at a time, before its commit](bugs/late-commit-names-emptied-holders.md)
 - [A group was lost when each copy lost some old pair in both its lists and its rows](bugs/old-pair-lost-in-both-orders.md)
+- [An accepted loss began a new history every 3 s](bugs/accepted-loss-forks-again-and-again.md)
+- [A sound replica stayed closed until its node was restarted](bugs/sound-replica-stays-closed.md)
 
 ### Late and repeated requests
 
@@ -164,6 +166,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A repeated restore succeeded without the later backups' erasures](bugs/repeated-restore-skips-erasures.md)
 - [Two backups of one cluster passed for one](bugs/two-backups-pass-for-one.md)
 - [A restore that had no room hung](bugs/restore-with-no-room-hangs.md)
+- [A place that was rarely used took the cluster for rolled back](bugs/rarely-used-place-sees-a-roll-back.md)
 
 ### Memory
 
@@ -183,6 +186,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A backup that fitted was refused just after one that did not](bugs/restore-refused-by-the-last-ones-count.md)
 - [A node with a small heap died in a restore that should have been refused](bugs/small-heap-dies-in-a-restore.md)
 - [Voters that restarted forgot the limit of a shard node that was down](bugs/restarted-voters-forget-household-limits.md)
+- [Replicas that were behind could fill a log node's small heap](bugs/replies-of-slices-fill-a-small-heap.md)
+- [A node with a small heap died in a restore, if the others had larger ones](bugs/small-heap-dies-beside-larger-ones.md)
 
 ### Outages and waits
 
@@ -203,6 +208,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Small batches fill the log long before its disks](bugs/log-full-of-small-blocks.md)
 - [A gateway that was cut off from the leader alone refused every batch](bugs/gateway-cut-from-the-leader-refuses-batches.md)
 - [A gateway that was cut off from the leader could not learn the history or the era](bugs/new-gateway-cut-from-the-leader.md)
+- [Counts waited up to 30 s with the deputies cut off](bugs/replica-polls-only-deputies.md)
 
 ### Access
 
@@ -211,6 +217,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A node's key could not be revoked](bugs/leaked-node-key-cannot-be-revoked.md)
 - [A revoked token read the metrics of a node that was briefly away](bugs/revoked-token-outlives-a-short-absence.md)
 - [A silent node held up a revocation for over 3 s in a large cluster](bugs/revocation-waits-longer-in-a-large-cluster.md)
+- [A copy of a revocation was confirmed without the wait for a silent node](bugs/replayed-revocation-does-not-wait.md)
+- [A paused leader holds up a revocation for over 3 s](bugs/revocation-waits-for-election-and-old-leader.md)
 
 ### The page
 
