@@ -28,10 +28,7 @@ They may read what their own sample would have allowed, up to 16M pairs. The tes
 | 12M pairs | 1.61M, 2.16M | 4.61, 4.84 | 186, 175 |
 | 60M pairs | 2.92M, 2.90M | 5.28, 5.28 | 119, 108 |
 
-**Still open.** Small picks whose pool takes over 16M pairs to read still need a sign. `ScoreCatalogTest.soDoTheyBesideOneLargeSegmentIfThePoolIsLargeToo` shows that with the bounds scaled down.
-
 **Test.** `ScoreCatalogTest.soDoTheyBesideOneLargeSegment`. Without the fix, its three cases get as little as 90.9%, 90.9% and 94.5%.
 
-**An independent test of this fix** found two gaps in its thresholds, which are open. Small picks with 6% of the reach still lost 6%, since the worse the plan, the smaller their share. And 80 picks of twice
-a band's size thin the sample, but do not count as large. Letting 5% of room stand in for the share mended 116 picks but not 126, and was undone. Following greedy whenever the small picks have under half
-of the reach mended both in the tester's trial, but that holds for most plans, and its cost is not measured. `ScoreCatalogTest.soDoTheyWhereTheSmallPicksAddLittle` and `soDoTheyBesideManySegmentsOfTwiceTheirSize` are expected to fail.
+**Since replaced.** The thresholds had gaps: [picks that add little](small-picks-lose-beside-a-large-one.md), [picks of twice a band's size](picks-of-twice-the-size-hide-rivals.md) and
+[large pools](large-pool-beside-a-large-pick.md). The first of those entries has the rule that took their place.

@@ -7,4 +7,6 @@ one shortlist, and never set a long pick aside. Only `CutListTest`'s fixed cases
 
 **Result.** A run of 1,080 more catalogs found no fault.
 
+**Cost.** None in the product, as only tests were added. `ScaledBoundsTest` runs 136 catalogs in all, in about 45 s on one core.
+
 **Not hit.** No random catalog cut every rival off a full shortlist. The bounds of 40 turns, 512 MiB and 4M segments in a row are not scaled, and `LimitsTest` has the last two.

@@ -23,8 +23,7 @@ That also mended two open cases of [near ties](small-ties-add-up.md), at the siz
 
 **After.** With the final rule, the worst of 336 plans on crossed bands of 400,000 to 1.5M households got 99.0%. With 20% of room on a part, the worst of the 280 got 97.6%.
 
-**Still open.** Past the bound, a plan rests on its screens as before. So it does in a pool of over 200,000 segments, if 30,000 are as large as the last gain and the target's rows hold over
-4.2M pairs. With the bounds scaled down, such a plan gets 80%. Exact greedy depends on every pair of every racer, so some bound must stay.
+**Since replaced** by [a rule that asks for no sign](small-picks-lose-beside-a-large-one.md). [Huge pools](huge-pool-is-not-followed.md) and [pools past the bounds](pool-too-large-to-hold.md) have entries of their own.
 
 **Cost.** The means of 100 standard plans in one process, before and after, on a busy machine. Wide has 12M pairs and 24M live ones, and the others 20M and 2M.
 
@@ -36,4 +35,4 @@ That also mended two open cases of [near ties](small-ties-add-up.md), at the siz
 | deep | 0.56M, 1.04M | 2.63, 2.71 | 42, 39 |
 | flat | 3.24M, 3.60M | 4.65, 4.73 | 101, 83 |
 
-**Tests.** `ScoreCatalogTest`, in which the open case is expected to fail, and `DeterminismTest.norDoTheyOnExactGreedysPath`.
+**Tests.** `ScoreCatalogTest.plansKeepUpWithGreedy` and `DeterminismTest.norDoTheyOnExactGreedysPath`. With `ExactPath` switched off, the five cases of the first fail with 83.7%, 84.8%, 92.0%, 90.3% and 85.9%.

@@ -20,10 +20,7 @@ unlisted segments, and kept if it reaches more. `Ties` does this only if the tie
 - `Ceiling`: the list holds a choice that covers 2.5% more of the sample. A Lagrangian bound usually rules that out. If not, greedy runs once more,
   and favours the columns that the bound's passes chose. This sees many small ties, and states and bands.
 
-**The first form was far too dear,** and was in the main line for half an hour. It counted whenever the stakes of all steps were high, or the bound was not
-near. Both are true of most dense data. On the benchmark, whose live rows make overlaps dense, plans fell from about 90 a second to 17, and the p99 of
-rounds rose from 12 to 80, for the same quality. An independent test saw half of 80 planners get 429 over 1,000 unrelated segments. The trials before it
-had used the loaded pairs alone. Suspicion is now not enough: the sample must show a better choice, or the step must be large.
+The first form of this fix [was far too dear](counting-ties-was-too-dear.md).
 
 **The same mistake elsewhere.** Screens ruled segments out whose size was below a pick's sampled gain, and `Unrivalled` skipped such steps.
 Chance raises that gain, so both dropped the segment that truly leads. Both now allow for the noise.
@@ -46,6 +43,7 @@ Chance raises that gain, so both dropped the segment that truly leads. Both now 
 Small ties whose better sides go on off the list give no sign. No fix can do without a bound: exact greedy depends on every pair of every racer,
 and 30 s do not suffice to read them all at each step. A screen that goes by rows also shows an unlisted racer at a small step only about half the time.
 [Following exact greedy](score-bands-lead-greedy-on.md) has since mended the first two, where the target is within its bound.
+[Racers that are too large to count](racers-too-large-to-count.md) have an entry of their own.
 
 **Cost.** In one process, on 12M wide pairs with 24M live ones, 4 of 100 plans count ties. The mean plan scans 2% more, makes 4.6 rounds and not 4.4, and takes
 about a fifth more CPU, mostly for the bound. These are the means of 100 standard plans on 20M pairs with 2M live ones, before and after. The machine was

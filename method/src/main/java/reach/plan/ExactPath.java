@@ -62,12 +62,12 @@ final class ExactPath {
     best = outcome;
   }
 
-  /// The plan, or a path that [#follow] found and that may reach more.
+  /// The plan, or a path that was found and that may reach more.
   Outcome best() {
     return best;
   }
 
-  /// Whether [#follow] showed that the [#best] keeps the promise.
+  /// Whether [#settle] or [#follow] showed that the [#best] keeps the promise.
   boolean isSettled() {
     return settled;
   }
@@ -85,7 +85,7 @@ final class ExactPath {
 
   /// Looks at every segment that is as large as the plan's least gain: on the sample, which may
   /// bound what greedy reaches, and otherwise on the whole target.
-  void follow() {
+  void settle() {
     long least = leastGain(best);
     Field field = fieldOf(least);
     Optional<Shortlist> list =
@@ -96,6 +96,18 @@ final class ExactPath {
       settled = pricesKeepPromise(list.get(), least);
       field = field.withPairs((double) list.get().pairs() / list.get().sample.rate());
     }
+    follow(field, least);
+  }
+
+  /// Looks at them on the whole target alone.
+  void follow() {
+    long least = leastGain(best);
+    follow(fieldOf(least), least);
+  }
+
+  private void follow(Field first, long firstLeast) {
+    Field field = first;
+    long least = firstLeast;
     for (int read = 0; read < MAX_READS && !settled && fits(field); read++) {
       Optional<Outcome> path = greedyAmong(field);
       if (path.isEmpty()) {

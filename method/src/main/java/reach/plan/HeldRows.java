@@ -19,6 +19,8 @@ final class HeldRows {
 
   private static final int BYTES_PER_HOUSEHOLD = 1;
 
+  private static final int LONG_COLUMN = 32;
+
   private final long maxBytes;
   private final List<Lists> pages = new ArrayList<>();
   private final IntArrayList segments = new IntArrayList();
@@ -91,7 +93,12 @@ final class HeldRows {
     return segments.getInt(column);
   }
 
-  /// Lets the rows go. The columns come in no order.
+  /// The rows for greedy, if they were kept and their columns are long enough for them to help.
+  List<Lists> helpfulRows() {
+    return pairs > (long) LONG_COLUMN * segments() ? pages : List.of();
+  }
+
+  /// The columns come in no order, and each ascends.
   ///
   /// @param again reads the same rows once more, if they were not kept
   Lists toColumns(Consumer<Consumer<Lists>> again) {
@@ -105,7 +112,6 @@ final class HeldRows {
             filler.add(rows);
           });
     }
-    pages.clear();
     columnOf.clear();
     columnOf.trim();
     return filler.columns;

@@ -46,6 +46,9 @@ final class Planner {
 
   private static final double BETTER_PATH = 1.01;
 
+  /// Picking and screening again on this share of the target costs as much as exact greedy does.
+  private static final double NEARLY_WHOLE = 1 / 8.0;
+
   private static final int MAX_TURNS = 40;
   private static final int MAX_STARTS = 4;
 
@@ -175,11 +178,10 @@ final class Planner {
   /// Improves a plan until it passes both the screen and the test for overfit.
   private Outcome check(Plan first) {
     Plan plan = fitted(first);
-    // Screens of a whole sample seldom spare greedy's path, and that path spares them.
     if (plan.sample().threshold.isWhole() && !picker.isStage(plan)) {
-      ExactPath exact = exactPath(plan, plan.exactOutcome());
-      if (exact.isSettled()) {
-        return baseline.better(exact.best(), context.circle);
+      Optional<Outcome> exact = exactInstead(plan, plan.exactOutcome());
+      if (exact.isPresent()) {
+        return exact.get();
       }
       plan = picker.withSampleHeld(plan);
     }
@@ -230,8 +232,14 @@ final class Planner {
       }
       if (overfit > MAX_OVERFIT && picker.canDeepen(plan)) {
         grown = true;
-        double factor = 1.3 * StrictMath.pow(overfit / MAX_OVERFIT, 1.5);
-        plan = picker.deepen(plan, Math.clamp(factor, 2, 16));
+        double factor = Math.clamp(1.3 * StrictMath.pow(overfit / MAX_OVERFIT, 1.5), 2, 16);
+        if (passed == null && factor * plan.sample().rate() > NEARLY_WHOLE) {
+          Optional<Outcome> exact = exactInstead(plan, counted.outcome());
+          if (exact.isPresent()) {
+            return exact.get();
+          }
+        }
+        plan = picker.deepen(picker.withSampleHeld(plan), factor);
       } else if (overfit > LAST_OVERFIT) {
         if (passed != null) {
           break;
@@ -388,6 +396,11 @@ final class Planner {
       double expected = Math.max(plan.value(), plan.uncalibratedValue()) / plan.sample().rate();
       return expected == 0 ? 0 : 1 - (double) counts.reach() / expected;
     }
+
+    Outcome outcome() {
+      int households = (int) Math.min(Integer.MAX_VALUE, plan.sample().households());
+      return new Outcome(plan.picks(), counts, households, (int) plan.list().pairs());
+    }
   }
 
   private Counted count(Plan draft) {
@@ -400,11 +413,7 @@ final class Planner {
   }
 
   private Outcome finish(Counted counted) {
-    Plan plan = counted.plan;
-    int households = (int) Math.min(Integer.MAX_VALUE, plan.sample().households());
-    Outcome outcome =
-        new Outcome(plan.picks(), counted.counts, households, (int) plan.list().pairs());
-    return baseline.better(withTiesSettled(counted, outcome), plan.sample().arc);
+    return baseline.better(withTiesSettled(counted, counted.outcome()), counted.plan.sample().arc);
   }
 
   /// Exact greedy's path through a plan's near ties, if they could matter and it reaches more.
@@ -415,7 +424,10 @@ final class Planner {
     Plan plan = counted.plan;
     long reach = outcome.counts().reach();
     double most = Math.min(mostReach(), plan.sample().householdsAtMost() / plan.sample().rate());
-    ExactPath exact = exactPath(counted.draft, outcome);
+    ExactPath exact = new ExactPath(context, picker, counted.draft, outcome);
+    if (!exact.isNeedless(mostReach())) {
+      Ties.withinBounds(exact::settle);
+    }
     if (exact.isSettled()) {
       return exact.best();
     }
@@ -426,12 +438,15 @@ final class Planner {
     return better(best, ties.settle(plan, reach, most, this::filled));
   }
 
-  private ExactPath exactPath(Plan draft, Outcome outcome) {
+  /// Exact greedy's path in place of further screens, if it would probably be needed after them.
+  private Optional<Outcome> exactInstead(Plan draft, Outcome outcome) {
     ExactPath exact = new ExactPath(context, picker, draft, outcome);
     if (!exact.isNeedless(mostReach())) {
       Ties.withinBounds(exact::follow);
     }
-    return exact;
+    return exact.isSettled()
+        ? Optional.of(baseline.better(exact.best(), draft.sample().arc))
+        : Optional.empty();
   }
 
   private static Outcome better(Outcome outcome, Optional<Outcome> other) {

@@ -59,8 +59,8 @@ final class Replay {
   private final Allowance allowance;
   private final Walk walk;
 
-  /// Each segment's exact gain when it was last counted, and its open sampled households then. The
-  /// latter is 0 if it never was.
+  /// Each segment's exact gain when it was last counted, or at first its size, and its open sampled
+  /// households then. The latter is 0 if there is neither.
   private final long[] counted;
 
   private final int[] openWhenCounted;
@@ -78,6 +78,22 @@ final class Replay {
     boolean sized = context.problem.audience().isEveryone() && sample.fixed.length == 0;
     counted = sized ? context.sizes(list.segments()) : new long[list.size()];
     openWhenCounted = sized ? walk.open.clone() : new int[list.size()];
+    for (int place = 0; !sized && place < list.size(); place++) {
+      int size = context.problem.pool().sizeOf(list.wanted[place]);
+      if (mayBeAllOpen(size, walk.open[place])) {
+        counted[place] = size;
+        openWhenCounted[place] = walk.open[place];
+      }
+    }
+  }
+
+  /// Whether a segment may add its whole size, by the sample. The size then stands in for a count.
+  /// It is never too low, so a pick that proves to add it all has beaten every smaller racer.
+  private boolean mayBeAllOpen(int size, int open) {
+    double expected = size * sample.rate();
+    return size > 0
+        && size < Integer.MAX_VALUE
+        && open >= expected - Stakes.DEVIATIONS * Math.sqrt(expected * (1 - sample.rate()));
   }
 
   /// The last draft that the allowance paid for, if any.

@@ -204,6 +204,7 @@ final class WholeTarget {
     List<Greedy.Pick> steps =
         Greedy.pick(
             held.toColumns(this::readAgain),
+            held.helpfulRows(),
             weights,
             held.households(),
             problem.slots(),

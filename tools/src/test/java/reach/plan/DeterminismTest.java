@@ -108,8 +108,8 @@ class DeterminismTest {
     compareShardings(pairs, new Random(3));
   }
 
-  /// The target lies in the bands far more than their sizes suggest, so the list that should hold
-  /// them all is cut.
+  /// The target lies in the bands far more than their sizes suggest. Their rows are too many to
+  /// hold, are read twice, or are read once.
   @Test
   void norDoTheyOnExactGreedysPath() throws IOException {
     Random random = new Random(4);
@@ -123,7 +123,7 @@ class DeterminismTest {
       }
     }
     allBudgets =
-        Stream.of(400_000, 1_200_000)
+        Stream.of(90_000, 150_000, 400_000, 1_200_000)
             .map(
                 held -> new Budgets(20_000, 133, 64, 15_000, held, 1_800_000, 60_000, 1_500, 5_000))
             .toList();

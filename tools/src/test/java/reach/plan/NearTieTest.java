@@ -94,7 +94,23 @@ class NearTieTest {
     try (Lab lab = new Lab(data.source(), dir)) {
       Lab.Score score = lab.score(Ask.plan(100).request(), Ask.seeded(0));
       assertThat(score.quality()).isEqualTo(1);
-      assertThat(score.answer().sketch().scannedPairs()).isLessThan(2 * 600 * 5_000);
+      assertThat(score.answer().sketch().scannedPairs()).isLessThan(3 * 600 * 5_000 / 2);
+    }
+  }
+
+  /// Each region is sold four times and gains fall slowly, so only prices bound other picks.
+  @Test
+  void nothingIsReadWholeIfPricesBoundGreedy() throws IOException {
+    for (int region = 0; region < 40; region++) {
+      int[] households = data.fresh(300_000 / (10 + region));
+      for (int seller = 0; seller < 4; seller++) {
+        data.add("s/" + region + "/" + seller, households);
+      }
+    }
+    try (Lab lab = new Lab(data.source(), dir)) {
+      Lab.Score score = lab.score(Ask.plan(30).request(), Ask.seeded(0));
+      assertThat(score.quality()).isGreaterThan(0.99);
+      assertThat(score.answer().sketch().scannedPairs()).isLessThan(2 * score.trueReach());
     }
   }
 
@@ -143,12 +159,22 @@ class NearTieTest {
 
   /// As [#manySmallTiesDoNotAddUp], but with bounds so low that the racers cannot be counted.
   @Test
-  @ExpectedToFail(
-      value = "ties at small steps are settled only as far as the allowance goes",
-      withExceptions = AssertionError.class)
   void norDoTiesWhoseRacersAreTooLargeToCount() throws IOException {
     data.add("bought", data.fresh(100));
     IntStream.range(0, 30).forEach(i -> addHalves("region/" + i + "/", 5_000 + 100 * i, 24, 3));
+    checkPlanOf(60, Ask.SMALL_BUDGETS, 0.95);
+  }
+
+  /// The models are the largest segments, through a few households outside the target.
+  @Test
+  @ExpectedToFail(
+      value = "ties that sizes cannot call are settled only as far as the allowance goes",
+      withExceptions = AssertionError.class)
+  void norDoTheyIfSizesFavourTheWrongSide() throws IOException {
+    int[] bought = data.fresh(100);
+    data.add("bought", bought);
+    IntStream.range(0, 30)
+        .forEach(i -> addHalves("region/" + i + "/", 5_000 + 100 * i, 24, 3, bought));
     checkPlanOf(60, Ask.SMALL_BUDGETS, 0.95);
   }
 
@@ -213,13 +239,16 @@ class NearTieTest {
   }
 
   /// Two halves of some households, and random models of them that are smaller by `gap`.
-  private void addHalves(String prefix, int half, int models, int gap) {
+  ///
+  /// @param others what each model holds besides
+  private void addHalves(String prefix, int half, int models, int gap, int... others) {
     int[] all = data.fresh(2 * half);
     data.add(prefix + "f", Arrays.copyOf(all, half));
     data.add(prefix + "m", Arrays.copyOfRange(all, half, all.length));
     Random random = new Random(half);
     for (int i = 0; i < models; i++) {
-      data.add("model/" + prefix + i, Arrays.copyOf(IntArrays.shuffle(all, random), half - gap));
+      data.add(
+          "model/" + prefix + i, Arrays.copyOf(IntArrays.shuffle(all, random), half - gap), others);
     }
   }
 
