@@ -9,4 +9,4 @@ Half of 80 planners got 429 over 1,000 unrelated segments.
 
 **Cost.** Ties that give no sign went uncounted, until [greedy was bounded or followed](small-picks-lose-beside-a-large-one.md).
 
-**Test.** `NearTieTest.unrelatedSegmentsAreReadWholeOnlyOnce` bounds the pairs that such a plan scans.
+**Test.** `NearTieTest.unrelatedSegmentsAreNotCountedExactly` bounds the pairs that such a plan scans.

@@ -6,7 +6,7 @@ of 35,000 households got 93.7% to 94.9%. With a tail of small segments the worst
 **Cause.** `ExactPath` took small picks with under 7% of the reach to lose little. But the worse the plan, the smaller their share. That was the third set of tuned thresholds
 for guessing when to follow exact greedy, and a test had passed between each.
 
-**Fix.** Nothing is guessed now. A plan stands if it reaches 95% of a bound on any `k` picks, and otherwise exact greedy is followed, if that fits. Greedy's picks do not depend on the sample,
+**Fix.** A plan stands if it reaches 95% of a bound on any `k` picks, and otherwise exact greedy is followed, if that fits. Greedy's picks do not depend on the sample,
 so a bound on the sample needs the noise of only one count. [The accuracy page](../../docs/accuracy.md#the-rule) lists the bounds: sizes, the plan's steps, and prices on households. The one from
 the steps trusts the screens. The constants that are left choose between costs, or set what fits.
 
@@ -23,10 +23,10 @@ Those come by stretches of households, need no index, and take about 60 ns a pai
 | The new path with no prices | 2.0 times, with smaller bounds than it has now. `k` times the last gain is 10% to 90% of the reach in most plans, so the steps alone bound little. |
 | Prices on the plan's own shortlist | They come within 3% of most plans. But the unlisted segments count with their sizes, which makes that 30% or far more. Reading those on the sample takes 2 to 70 ms. |
 | Prices on weighted columns, as `Ceiling` has them | A household counts at most once, so weights over 1 are cut off and those under 1 are not. That can put the bound under greedy's reach. |
-| A test of overlaps, to tell unrelated segments from families | Not built. It would be another guess. |
+| No guess at all | It [refused most of a burst](unrelated-segments-pay-for-the-bound.md) among unrelated segments, which a test of overlaps now spares. |
 
 **After.** Seeded catalogs mixed 3 to 90 models of 10 to 500 bands with large, many, tiny, unrelated and copied segments, second families and huge pools. They were asked with targets,
-included picks and `k` up to 1,500. The worst of 2,560 plans got 95.7%, where sizes had shown that to be enough. The old code was run on 960 of them, and had 5 under 95%.
+included picks and `k` up to 1,500. The worst of 3,360 plans got 95.3%. A plan that a bound covers is left as it is, so it can be just over 95%. The old code was run on 960 of them, and had 5 under 95%.
 
 **Cost.** The means of 100 standard plans in one process, before and after, on a busy machine. Each shape has 24M live pairs too. The CPU rose more than was aimed for. Most of that is in about one plan
 in ten, which no bound covers, and which takes 0.2 to 1.2 s more. A plan that follows greedy can hold 256 MB.
@@ -37,7 +37,5 @@ in ten, which no bound covers, and which takes 0.2 to 1.2 s more. A plan that fo
 | wide, 60M | 2.84M, 3.43M | 5.28, 5.21 | 76, 129 |
 | wide, 200M | 4.32M, 4.75M | 5.51, 5.71 | 114, 191 |
 | deep, 60M | 2.21M, 2.11M | 4.10, 3.92 | 68, 78 |
-
-[Unrelated segments](unrelated-segments-pay-for-the-bound.md) have a cost of their own.
 
 **Tests.** `ScoreCatalogTest.soDoTheyWhereTheSmallPicksAddLittle` failed with 93.5% at 116 picks. `NearTieTest.nothingIsReadWholeIfPricesBoundGreedy` fails on its scanned pairs with prices switched off.

@@ -1,14 +1,26 @@
-# Bounding greedy made plans among unrelated segments four times as dear
+# Bounding greedy gave most of 80 plans among unrelated segments a 429
 
-**Found by** the project's own test of [that fix](small-picks-lose-beside-a-large-one.md). 80 planners at once asked one node with 4 busy cores for 100 to 297 of 1,000 unrelated segments of 5,000, among 1M households.
-38 were answered and the rest got 429. All had been answered before.
+**Found by** an independent test of [that fix](small-picks-lose-beside-a-large-one.md). 80 planners at once asked one node with 3 cores for 100 or 300 of 2,400 interest segments, with 18.6M pairs among 1M households.
+7 or 8 were answered, where all had been before. Each plan read the whole pool, for 0.05% more reach. The project's own test saw 38 of 80 on 5M pairs.
 
-**Cause.** No bound covers such a plan, so it follows greedy. First it had grown its sample for overfit, screened again and tried prices, all in vain. And among columns of one length, lazy greedy tests nearly all at every step.
+**Cause.** No bound covers unrelated segments: fractions of them reach far more than any real choice, so prices stay high. The read also raised its reservation page by page, and a query that finds no room starts again.
 
-**Fix.** If overfit would grow the sample past an eighth of the target, greedy is followed at once. `Greedy` can also take the rows, and then keeps every gain current.
-All 80 were then answered, in 70 s of CPU, where the build from before greedy was followed took 68 to 75.
+**Fix.** `Overlaps` tests the sampled columns of every segment that can still win. If their overlaps are those of chance, and the screens gave no sign of ties, the plan stands. This is the rule's one guess, and it asks
+about the cause of the loss, not about a plan's gains. For equal bands its statistic is about a third of a band's sampled households, in standard deviations, however many models there are.
+The read now reserves its guess first. `Greedy` can take the rows too, which halves a read among columns of one length, as it need not test them all at each step.
 
-**Cost.** In one process such a plan takes about 450 ms. It took 1,100 to 1,700 with the fault, and 280 to 490 before greedy was followed. It scans 6.4M pairs and not 3.6M, and holds all 5M.
+**Tried and left.**
 
-**Tests.** `NearTieTest.unrelatedSegmentsAreReadWholeOnlyOnce` failed with 4.8M scanned pairs against 4.5M. It replaces a test that forbade reading such a pool, which no sound rule can keep.
-`GreedyTest` checks the picks with and without rows.
+| idea | why not |
+|---|---|
+| Follow greedy as soon as overfit would grow the sample past an eighth of the target | It answered all 80 on 5M pairs. But 18.6M pairs take over a second however they are read. |
+| Squared differences from the predicted overlaps, on one sample | Not built. By calculation, fixed sizes and uneven households shift that by as much as families do. The product of two halves has no such shift. |
+
+**After.** All 80 were answered in each of the tester's four bursts. On 32 plans over such data the statistic was between -2.3 and 1.6, where 3 counts as structure. Of 480 plans on 1 to 90 models among unrelated
+segments of the bands' size, the worst got 97.0%.
+
+**Cost.** One more read of the sample, and the test. The bursts took 10.5, 19.7, 11.2 and 4.2 s on a very busy machine. Before greedy was bounded they had taken 6.6, 12.4, 9.3 and 3.1 s on a quieter one.
+Segments that are related, and that no bound covers, are still read whole, at about 60 ns a pair. So are unrelated ones if the sample is over a quarter of the target.
+
+**Tests.** `NearTieTest.unrelatedSegmentsAreNotCountedExactly` failed with 3.8M scanned pairs against 3M, and `norAreTheyIfHouseholdsAndSizesAreUneven` with 3.1M held ones against 1.5M.
+`GreedyTest` checks the picks with and without rows. Reserving first has no test.

@@ -6,12 +6,13 @@ import org.roaringbitmap.RoaringBitmap;
 import reach.question.Segments;
 
 /// Shows that a plan reaches 95% of what exact greedy does, or else finds greedy's own picks. It
-/// does neither only if those are past its bounds. For one plan.
+/// does neither only if those are past its bounds, or if [Overlaps] finds the segments unrelated.
+/// No bound covers such a plan, and following greedy would multiply its cost for next to no reach.
+/// For one plan.
 ///
 /// Screens estimate what a plan lost at its steps, but not where a better step would have led.
 /// Among many like segments, a lead of one household can start greedy on a family of disjoint ones,
-/// and it then ends a fifth ahead. A sample need show no sign of that. So this looks for none, and
-/// trusts only bounds on what any picks can reach.
+/// and it then ends a fifth ahead. Screens need show no sign of that.
 ///
 /// Greedy's picks do not depend on the sample. So a bound on the sample bounds their reach too,
 /// once the noise of one count is allowed for.
@@ -85,13 +86,23 @@ final class ExactPath {
 
   /// Looks at every segment that is as large as the plan's least gain: on the sample, which may
   /// bound what greedy reaches, and otherwise on the whole target.
-  void settle() {
+  ///
+  /// @param tiesMatter whether the screens showed that, which outweighs the test of overlaps
+  void settle(boolean tiesMatter) {
     long least = leastGain(best);
     Field field = fieldOf(least);
+    // A sample that has grown for overfit is larger than this look needs.
+    double aim =
+        Math.max(
+            2.0 * context.budgets.leastCovered(), context.budgets.coveredPerPick() * problem.k());
+    int shrunk = (int) Math.max(1, (double) draft.covered() / aim);
     Optional<Shortlist> list =
-        fits(field) && draft.sample().rate() <= MAX_PRICED_RATE
-            ? field.large.flatMap(large -> picker.listOfAll(draft, large))
+        fits(field) && draft.sample().rate() / shrunk <= MAX_PRICED_RATE
+            ? field.large.flatMap(large -> picker.listOfAll(draft, large, shrunk))
             : Optional.empty();
+    if (list.isPresent() && !tiesMatter && Overlaps.areChance(context, list.get())) {
+      return;
+    }
     if (list.isPresent()) {
       settled = pricesKeepPromise(list.get(), least);
       field = field.withPairs((double) list.get().pairs() / list.get().sample.rate());

@@ -209,10 +209,15 @@ final class Picker {
 
   /// A list of all these segments with only the included ones fixed, on a plan's sample or on a
   /// smaller one. Empty if they do not fit even on a far smaller one.
-  @SuppressWarnings("ReferenceEquality") // Samples are told apart, not compared.
   Optional<Shortlist> listOfAll(Plan plan, int[] segments) {
+    return listOfAll(plan, segments, 1);
+  }
+
+  /// @param leastShrunk the sample is at least this many times smaller than the plan's
+  @SuppressWarnings("ReferenceEquality") // Samples are told apart, not compared.
+  Optional<Shortlist> listOfAll(Plan plan, int[] segments, int leastShrunk) {
     Sample last = plan.sample();
-    for (int shrunk = 1; shrunk <= MAX_SHRINKING; shrunk *= 4) {
+    for (int shrunk = leastShrunk; shrunk <= MAX_SHRINKING * leastShrunk; shrunk *= 4) {
       Sample sample =
           shrunk == 1 && last == current && last.fixed.length == problem.include().length
               ? last

@@ -46,9 +46,6 @@ final class Planner {
 
   private static final double BETTER_PATH = 1.01;
 
-  /// Picking and screening again on this share of the target costs as much as exact greedy does.
-  private static final double NEARLY_WHOLE = 1 / 8.0;
-
   private static final int MAX_TURNS = 40;
   private static final int MAX_STARTS = 4;
 
@@ -179,7 +176,7 @@ final class Planner {
   private Outcome check(Plan first) {
     Plan plan = fitted(first);
     if (plan.sample().threshold.isWhole() && !picker.isStage(plan)) {
-      Optional<Outcome> exact = exactInstead(plan, plan.exactOutcome());
+      Optional<Outcome> exact = exactInstead(plan);
       if (exact.isPresent()) {
         return exact.get();
       }
@@ -232,14 +229,8 @@ final class Planner {
       }
       if (overfit > MAX_OVERFIT && picker.canDeepen(plan)) {
         grown = true;
-        double factor = Math.clamp(1.3 * StrictMath.pow(overfit / MAX_OVERFIT, 1.5), 2, 16);
-        if (passed == null && factor * plan.sample().rate() > NEARLY_WHOLE) {
-          Optional<Outcome> exact = exactInstead(plan, counted.outcome());
-          if (exact.isPresent()) {
-            return exact.get();
-          }
-        }
-        plan = picker.deepen(picker.withSampleHeld(plan), factor);
+        double factor = 1.3 * StrictMath.pow(overfit / MAX_OVERFIT, 1.5);
+        plan = picker.deepen(plan, Math.clamp(factor, 2, 16));
       } else if (overfit > LAST_OVERFIT) {
         if (passed != null) {
           break;
@@ -426,7 +417,7 @@ final class Planner {
     double most = Math.min(mostReach(), plan.sample().householdsAtMost() / plan.sample().rate());
     ExactPath exact = new ExactPath(context, picker, counted.draft, outcome);
     if (!exact.isNeedless(mostReach())) {
-      Ties.withinBounds(exact::settle);
+      Ties.withinBounds(() -> exact.settle(ties.showSigns()));
     }
     if (exact.isSettled()) {
       return exact.best();
@@ -439,8 +430,8 @@ final class Planner {
   }
 
   /// Exact greedy's path in place of further screens, if it would probably be needed after them.
-  private Optional<Outcome> exactInstead(Plan draft, Outcome outcome) {
-    ExactPath exact = new ExactPath(context, picker, draft, outcome);
+  private Optional<Outcome> exactInstead(Plan draft) {
+    ExactPath exact = new ExactPath(context, picker, draft, draft.exactOutcome());
     if (!exact.isNeedless(mostReach())) {
       Ties.withinBounds(exact::follow);
     }

@@ -88,7 +88,7 @@ final class Ties {
     inDoubt |= lastInDoubt;
   }
 
-  private boolean showSigns() {
+  boolean showSigns() {
     return inDoubt || beaten;
   }
 

@@ -163,6 +163,7 @@ final class WholeTarget {
   }
 
   private boolean read() {
+    reserve();
     context.source.rows(read, this::add);
     return fits();
   }
@@ -176,9 +177,18 @@ final class WholeTarget {
     }
     held.add(page.rows());
     context.memory.checkpoint();
-    // Where pages end must not decide whether a plan is refused, so this waits for the true size.
-    context.memory.hold(Memory.Use.SCREEN, held.bytes());
+    reserve();
     return fits();
+  }
+
+  /// A query that finds no room starts again, so the guess is reserved before any read. Beyond that
+  /// it goes by the true size, as where pages end must not decide whether a plan is refused.
+  private void reserve() {
+    double guess =
+        HeldRows.bytesWithRows(read.households() * read.meanDegree(), read.households(), 0);
+    context.memory.hold(
+        Memory.Use.SCREEN,
+        Math.max(held.bytes(), (long) Math.min((double) maxBytes(context), guess)));
   }
 
   private boolean fits() {

@@ -84,17 +84,36 @@ class NearTieTest {
     checkPlanOf(51, Budgets.of(Ask.seeded(0)));
   }
 
-  /// No bound holds among unrelated segments of one size, and every step is a race. Counting each
-  /// race made 80 such plans at once too slow to answer.
+  /// No bound holds among unrelated segments of one size, and every step is a race. Counting them
+  /// all made 80 such plans at once too slow to answer.
   @Test
-  void unrelatedSegmentsAreReadWholeOnlyOnce() throws IOException {
+  void unrelatedSegmentsAreNotCountedExactly() throws IOException {
     int[] all = data.fresh(500_000);
     Random random = new Random(1);
     IntStream.range(0, 600).forEach(i -> data.add("s/" + i, SetSystem.some(all, 5_000, random)));
     try (Lab lab = new Lab(data.source(), dir)) {
       Lab.Score score = lab.score(Ask.plan(100).request(), Ask.seeded(0));
-      assertThat(score.quality()).isEqualTo(1);
-      assertThat(score.answer().sketch().scannedPairs()).isLessThan(3 * 600 * 5_000 / 2);
+      assertThat(score.quality()).isGreaterThan(0.98);
+      assertThat(score.answer().sketch().scannedPairs()).isLessThan(600 * 5_000);
+    }
+  }
+
+  /// Some households are in far more segments than others, so every two segments share more than
+  /// their sizes suggest.
+  @Test
+  void norAreTheyIfHouseholdsAndSizesAreUneven() throws IOException {
+    int[] all = data.fresh(500_000);
+    Random random = new Random(1);
+    for (int i = 0; i < 600; i++) {
+      int size = 4_000 + 4 * i;
+      data.add(
+          "s/" + i,
+          random.doubles(size).mapToInt(x -> (int) (all.length * Math.pow(x, 1.5))).toArray());
+    }
+    try (Lab lab = new Lab(data.source(), dir)) {
+      Lab.Score score = lab.score(Ask.plan(100).request(), Ask.seeded(0));
+      assertThat(score.quality()).isGreaterThan(0.98);
+      assertThat(score.answer().sketch().pairs()).isLessThan(600 * 5_000 / 2);
     }
   }
 
