@@ -38,4 +38,6 @@ in ten, which no bound covers, and which takes 0.2 to 1.2 s more. A plan that fo
 | wide, 200M | 4.32M, 4.75M | 5.51, 5.71 | 114, 191 |
 | deep, 60M | 2.21M, 2.11M | 4.10, 3.92 | 68, 78 |
 
+Those are from before the test of overlaps. With it, the CPU was 1.5, 1.5 and 1.0 times that of the old code on the first two shapes and the last, which scanned 2.74M, 3.43M and 2.83M pairs. The third was not run again.
+
 **Tests.** `ScoreCatalogTest.soDoTheyWhereTheSmallPicksAddLittle` failed with 93.5% at 116 picks. `NearTieTest.nothingIsReadWholeIfPricesBoundGreedy` fails on its scanned pairs with prices switched off.
