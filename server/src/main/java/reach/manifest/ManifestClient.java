@@ -233,7 +233,9 @@ public final class ManifestClient implements ManifestReader {
 
   /// @param asked the client's request that the command serves; see [Envelope]
   Outcome submit(Command command, @Nullable ChangeRequest asked, Deadline deadline) {
-    byte[] request = Versioned.write(new Envelope(layout.view().version(), command).serving(asked));
+    var envelope = new Envelope(layout.view().version(), command);
+    byte[] request =
+        Versioned.write(asked == null ? envelope : envelope.serving(asked, scheduler.randomLong()));
     Outcome outcome = Versioned.read(catalog.submit(request, deadline), Outcome.class);
     learn(outcome.progress(), Optional.ofNullable(outcome.view()));
     noteContact();
