@@ -14,4 +14,4 @@
 
 **Replaced.** The limits were only in memory, and are now [in the catalog](restarted-voters-forget-household-limits.md).
 
-**Tests.** In `CapacityTest`, `leadersHandOnTheLimitOfANodeThatIsDown` and `aLargeNodeThatIsDownIsNotTakenForTheSmallest`.
+**Tests.** In `CapacityTest`, `aNodeThatIsDownIsHeldToTheCatalogsLimitUntilItStartsWithAnother` and `aLargeNodeThatIsDownIsNotTakenForTheSmallest`.

@@ -15,5 +15,6 @@ nothing until it has seen a replica of each group, or counts the whole log.
 
 **Cost.** A name and a number for each shard node in the checkpoint. A node that has been down since the upgrade has no limit until it starts, as before.
 
-**Tests.** `CapacityTest.theLimitOfANodeThatIsDownOutlastsARestartOfEveryVoter` was expected to fail, with no refusal. Beside it are `aLeaderThatHasJustRestartedHandsOnNoLossOfLimits` and `aDrainedNodeIsNoMeasureOfOneThatIsUnknown`.
+**Tests.** `CapacityTest.aLeaderThatTookNothingOverGoesByTheCatalogsLimit` was expected to fail, with no refusal. Beside it are `aLeaderThatHasJustRestartedHandsOnNoLossOfLimits` and `aDrainedNodeIsNoMeasureOfOneThatIsUnknown`.
 `BootTest.theLimitOfTheLastBootOutlastsALateCopyAndACheckpoint` and `MembershipTest.votersThatAllRestartStillKnowTheLimitOfAShardNodeThatIsDown` find no limits if the manifest does not keep them.
+The second also follows the number that a node sends through a checkpoint, since the limits in `CapacityTest` come from its fixture.

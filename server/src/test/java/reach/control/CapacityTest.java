@@ -194,7 +194,7 @@ class CapacityTest {
   }
 
   @Test
-  void leadersHandOnTheLimitOfANodeThatIsDown() {
+  void aNodeThatIsDownIsHeldToTheCatalogsLimitUntilItStartsWithAnother() {
     allAnswer(10 * LIMIT, 100);
     answer("n3", LIMIT, 100);
     var first = new Capacity();
@@ -224,7 +224,7 @@ class CapacityTest {
   }
 
   @Test
-  void theLimitOfANodeThatIsDownOutlastsARestartOfEveryVoter() {
+  void aLeaderThatTookNothingOverGoesByTheCatalogsLimit() {
     allAnswer(10 * LIMIT, 100);
     answer("n3", LIMIT, 100);
     new Capacity().update(observation());

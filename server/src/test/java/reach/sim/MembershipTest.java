@@ -11,6 +11,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import reach.manifest.Block;
 import reach.manifest.Command;
+import reach.manifest.ManifestMachine;
+import reach.runtime.Host;
+import reach.shard.HeldHouseholds;
 import reach.sim.Cluster.Shape;
 
 /// Drains, and where copies go when a node is missing.
@@ -36,12 +39,17 @@ class MembershipTest {
     play(
         FOUR_OF_EACH,
         cluster -> {
+          Host down = cluster.node("n6").host;
           cluster.node("n6").kill();
           cluster.voters().forEach(SimNode::kill);
           cluster.voters().forEach(SimNode::start);
           cluster.passSeconds(5);
           assertThat(cluster.raft.leader().machine.state().householdLimits())
               .containsOnlyKeys("n3", "n4", "n5", "n6");
+          var fromCheckpoint = new ManifestMachine(down.config());
+          fromCheckpoint.restore(cluster.raft.leader().machine.save());
+          assertThat(fromCheckpoint.state().householdLimits())
+              .containsEntry("n6", HeldHouseholds.limitOf(down));
           cluster.node("n6").start();
         });
   }
