@@ -11,6 +11,12 @@ This is open.
 **Options,** neither built. Counting from the request's arrival is unsafe, since a node may get a heartbeat until the commit. A term of about 1.7 s would leave room for an election, but a node finds that the voters have stopped only after up to 1.5 s,
 so issued tokens would often lose the metrics in an outage. It needs a quicker watch too.
 
+A second reading found three more, and built none:
+
+- Counting from the old leader's last round is unsafe. It may be only slow, and renew its trust by a read from the new leader just before the commit. Reads do not name their node.
+- A shorter term for the leader alone is unsafe for the same reason: the gateway cannot know that a silent node still takes itself for the leader.
+- A term of 1.5 s for all voters is safe. But a voter hears nothing for about that long in an election. If a second voter stopped then, the third would refuse issued tokens its metrics for the whole outage, which is worse than 0.8 s of waiting.
+
 **Cost.** Nothing was changed.
 
 **Test.** `StoppedVotersTokenTest.norDoesItWaitLongerForAPausedLeader` is expected to fail.
