@@ -17,4 +17,6 @@ Sizes and degrees cannot vouch for a guess, since two pairs can trade households
 So a large lost file is slow to borrow, which was not measured. Nodes have one more call, `shard.pairs`, for which a mend waits up to two minutes.
 
 **Tests.** `LostPairsTest`, which also damages three copies at random and demands exact answers or a refusal, and `SalvageTest`. Each case first sees the mend refused without a donor, as it always was.
+With no borrowing, two cases of `LostPairsTest` failed with `is damaged, and nothing else has what it held`, the random one counted no copy that others had mended, and `SalvageTest.pairsThatAreLostInBothOrdersComeFromAPeer` failed.
+Without the check of the era, `aCopyOfAnotherEraGivesNothing` saw no refusal.
 On real nodes, the case above now answers exactly.

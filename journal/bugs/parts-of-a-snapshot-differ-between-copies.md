@@ -23,9 +23,13 @@ Correcting a bit by the CRC32C alone would be a guess: in a frame of 4 MB, about
 - A copy gives nothing of a damaged frame. So a group is lost if every copy has damage among the new households or other outline of frames that overlap, as it is if all three lose one ordinary frame.
   `PartLogsTest.newHouseholdsComeFromAFrameThatIsDamagedElsewhere` is expected to fail.
 - A copy that applied the snapshot whole cannot take its frame from another's parts. That matters only if the others cannot be mended either.
+  `PartLogsTest.aWholeSnapshotComesFromACopyThatAppliedItInParts` is expected to fail. Having the giver join its parts was considered, and not built. A part puts its changes first, so the whole frame's order is lost if it mixes them with staged pairs or erasures.
+  And a giver cannot tell that request from one for a lost part, so it would read a snapshot of any size into its heap in the common case too. It needs a call of its own, bounded by the frame's length.
 
 **Cost.** No format changes, and applying does no more work: the memtable took the same sum before. A mend holds one part in the heap, and each other copy's outline, which is about as large as the snapshot's slice at most.
 Nodes have one more call, `shard.outline`, for which a mend waits up to two minutes.
 
 **Tests.** `MendingTest.aSnapshotInPartsComesFromACopyThatCutItOtherwise` failed with `is damaged, and nothing else has what it held`. `PartLogsTest` and `DamagedCopiesIT` have more cases.
+With parts not rewritten and neighbours not joined, the five cases of `PartLogsTest` that mend a part or a joined frame failed with that refusal, and `DamagedCopiesIT.copiesThatEachLostAnotherPartOfALargeBatchAreCombined` timed out after 400 s in its second start.
+Without the check of the digest, `aCopyThatNumberedOtherHouseholdsGivesNothing` saw no refusal.
 On real nodes, the case above now answers exactly 16 s after the restart.

@@ -15,4 +15,6 @@ With 128 MB no node died, in five variants of this on three cores.
 
 **Cost.** A large reply takes a second turn on a thread. A log node with the default 1 GiB makes about eight of the largest at once, where it made 16. In the case above the cluster was healthy after 21 s, against 20 s before with 128 MB.
 
-**Tests.** `SliceServerTest` sends 32 polls to a JVM with 128 MB, and failed with `OutOfMemoryError`. `ReplyRoomTest` shows that a refusal loses no room. On real nodes, the case above ends with all alive.
+**Tests.** `SliceServerTest` sends 32 polls to a JVM with 128 MB, and failed with `OutOfMemoryError`. Its first version passed with the room alone taken out, since smaller replies were enough for its slices of 2.5 MB.
+It now has slices of 7 MB too, which end in `OutOfMemoryError` without the room. Without the smaller replies, both cases fail on a reply's length.
+`ReplyRoomTest` shows that a refusal loses no room, and sees no refusal if everything fits. On real nodes, the case above ends with all alive.

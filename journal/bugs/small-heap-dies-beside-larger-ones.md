@@ -19,5 +19,14 @@ A log node's [replies](replies-of-slices-fill-a-small-heap.md) were bounded in t
 | 9M households, all with 1 GB | 41 s | 37 s |
 | 1.6M, one with 160 MB | 19 s | 18 s |
 
-**Tests.** `RestorePaceTest` and `BackupTest.aLargeHeapSendsSmallBatchesToASmallOne` hold the pace and the batches to the smallest node. Both call what the fix added, so the death itself is shown only on real nodes.
+**Tests.** `RestorePaceTest` and `BackupTest.aLargeHeapSendsSmallBatchesToASmallOne` hold the pace and the batches to the smallest node. Each step was taken out:
+
+| taken out | test | how it failed |
+|---|---|---|
+| the wait for a bulletin | `besideASmallHeapEachBatchWaitsForTheLeadersNextCount` | no wait, where one is due |
+| the restore's wait for its turn, or its bound on a batch | `aRestoreSendsARoundAndThenWaitsForTheNextCount` | 5,000 households in one round, not 1,000 in each of five |
+| the export's bound on a batch | `aLargeHeapSendsSmallBatchesToASmallOne` | a batch of 200,000 pairs |
+| the smallest limit in the bulletin | `CapacityTest.leadersHandOnWhatWasLastHeardUntilAShardNodeAnswers` | no limit, for 3,200 |
+
+The other two cases of `RestorePaceTest` fail if every batch waits. The death itself is shown only on real nodes.
 There the restore is now refused at 2.6M with every node alive, in two runs of two. With 256 MB it is refused at 4.36M.

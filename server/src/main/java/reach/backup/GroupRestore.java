@@ -12,12 +12,13 @@ import reach.archive.Location;
 import reach.archive.SavedErasures;
 import reach.archive.SavedStore;
 import reach.archive.SnapshotExport;
+import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Words;
 import reach.change.ErasureSlices;
 import reach.log.BlockParts;
-import reach.log.BlockWriter;
+import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ManifestClient;
 import reach.runtime.Host;
@@ -39,20 +40,25 @@ public final class GroupRestore {
       long origin,
       byte @Nullable [] segments) {}
 
+  /// As [reach.log.BlockWriter#append].
+  public interface Log {
+    Saved append(BlockParts parts, ChangeRequest request, Deadline deadline);
+  }
+
   private final Host host;
   private final ManifestClient manifest;
-  private final BlockWriter blocks;
+  private final Log blocks;
   private final Path folders;
   private final PlaceTurns turns = new PlaceTurns();
 
-  private GroupRestore(Host host, ManifestClient manifest, BlockWriter blocks) {
+  private GroupRestore(Host host, ManifestClient manifest, Log blocks) {
     this.manifest = manifest;
     this.host = host;
     this.blocks = blocks;
     folders = new ReplicaFolders(host.disk(), host.config().data()).restoring();
   }
 
-  public static void serve(Host host, Jobs jobs, ManifestClient manifest, BlockWriter blocks)
+  public static void serve(Host host, Jobs jobs, ManifestClient manifest, Log blocks)
       throws IOException {
     var restore = new GroupRestore(host, manifest, blocks);
     host.disk().delete(restore.folders);

@@ -241,7 +241,7 @@ public final class Node implements AutoCloseable {
     if (storage.shards().isPresent()) {
       Jobs jobs = own(new Jobs(host));
       ReplicaBackup.serve(host, jobs, storage.shards().get());
-      GroupRestore.serve(host, jobs, manifest, blocks);
+      GroupRestore.serve(host, jobs, manifest, blocks::append);
     }
     return storage;
   }

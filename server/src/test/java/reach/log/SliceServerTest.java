@@ -10,8 +10,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reach.base.Deadline;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
@@ -28,13 +29,15 @@ import reach.store.OwnProcess;
 
 class SliceServerTest {
   private static final int BLOCKS = 4;
-  private static final int SLICE_BYTES = 2_500_000;
   private static final int POLLS = 32;
 
-  /// As when a node that was paused finds them all waiting.
-  @Test
-  void manyPollsOfReplicasThatAreBehindFitASmallHeap(@TempDir Path dir) throws Exception {
-    OwnProcess.run("-Xmx128m", SliceServerTest.class, dir.toString());
+  /// As when a node that was paused finds them all waiting. Small slices need only a short reply,
+  /// and large ones need the replies to take turns.
+  @ParameterizedTest
+  @ValueSource(strings = {"2500000", "7000000"})
+  void manyPollsOfReplicasThatAreBehindFitASmallHeap(String sliceBytes, @TempDir Path dir)
+      throws Exception {
+    OwnProcess.run("-Xmx128m", SliceServerTest.class, dir.toString(), sliceBytes);
   }
 
   public static void main(String[] arguments) throws Exception {
@@ -43,18 +46,19 @@ class SliceServerTest {
           System.err.println(failure);
           Runtime.getRuntime().halt(1);
         });
-    SliceServer server = serverOfLargeBlocks(Path.of(arguments[0]));
+    int sliceBytes = Integer.parseInt(arguments[1]);
+    SliceServer server = serverOfLargeBlocks(Path.of(arguments[0]), sliceBytes);
     var request = new LogReader.Request(0, 0, BLOCKS, 0, Integer.MAX_VALUE);
     Callable<Integer> poll =
         () -> server.follow(request, Deadline.after(Duration.ofMinutes(5))).length;
     try (var replicas = Executors.newVirtualThreadPerTaskExecutor()) {
       for (var bytes : replicas.invokeAll(Collections.nCopies(POLLS, poll))) {
-        assertThat(bytes.get()).isGreaterThan(SLICE_BYTES);
+        assertThat(bytes.get()).isStrictlyBetween(sliceBytes, 2 * sliceBytes);
       }
     }
   }
 
-  private static SliceServer serverOfLargeBlocks(Path data) throws Exception {
+  private static SliceServer serverOfLargeBlocks(Path data, int sliceBytes) throws Exception {
     var self = new Member("n0", List.of(Role.values()), "rack", "localhost", 0);
     var config =
         new NodeConfig(
@@ -67,7 +71,7 @@ class SliceServerTest {
     var blocks = new ArrayList<Block>();
     for (int number = 1; number <= BLOCKS; number++) {
       var id = new BlockId(1_000, number);
-      byte[] bytes = BlockFormat.encode(id, BlockParts.of(new byte[][] {new byte[SLICE_BYTES]}));
+      byte[] bytes = BlockFormat.encode(id, BlockParts.of(new byte[][] {new byte[sliceBytes]}));
       files.put(bytes);
       blocks.add(
           new Block(id, BlockFormat.header(bytes, 1).checksum(), bytes.length, List.of("n0")));

@@ -108,6 +108,27 @@ class PartLogsTest {
     assertThat(damaged.mend(donor)).isTrue();
   }
 
+  @Test
+  void aWholeSnapshotComesFromACopyThatAppliedItWhole() throws IOException {
+    assertWholeSnapshotIsMendedBy(applied(2_000, NEW_HOUSEHOLDS));
+  }
+
+  @Test
+  @ExpectedToFail(value = "no copy joins its parts into one frame", withExceptions = Refusal.class)
+  void aWholeSnapshotComesFromACopyThatAppliedItInParts() throws IOException {
+    assertWholeSnapshotIsMendedBy(applied(100, NEW_HOUSEHOLDS));
+  }
+
+  /// Its frame is in the open generation, which has no runs.
+  private void assertWholeSnapshotIsMendedBy(ClosedCopy donor) throws IOException {
+    ClosedCopy sound = applied(1_000, NEW_HOUSEHOLDS);
+    ClosedCopy damaged = sound.twin();
+    assertThat(damaged.index().history()).isEmpty();
+    flip(damaged.logs().getFirst(), 30);
+    assertThat(damaged.mend(donor)).isTrue();
+    assertSame(damaged, sound);
+  }
+
   private static List<Path> partsOf(ClosedCopy copy) throws IOException {
     List<Generation> all = copy.index().generations();
     List<Path> parts =
