@@ -13,3 +13,4 @@
 **Cost.** One optional field in the catalog's log for each change of a setting.
 
 **Test.** `CopiesOfASettingTest` commits two copies in one group. Without the number, neither was refused, in all three cases.
+On three real nodes with a busy catalog, 80 token changes were each sent six times at once. Before the fix, 30 had more than one first answer, and after it none. With an idle catalog it did not show.
