@@ -56,7 +56,16 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [`DensityTest` failed once on a busy machine](bugs/density-test-fails-by-chance.md)
 - [Plans on percentiles of scores got 80% to 93% of greedy](bugs/score-bands-lead-greedy-on.md)
 - [One large segment brought plans on score bands back to 87% of greedy](bugs/large-pick-hides-rivals.md)
-- [Plans among unrelated segments in a small target read the whole pool (open)](bugs/unrelated-segments-are-read-whole.md)
+- [Plans among unrelated segments in a small target took a third more CPU](bugs/unrelated-segments-are-read-whole.md)
+- [Score bands beside one large segment got 92% to 95% of greedy once `k` passed a model's bands](bugs/small-picks-lose-beside-a-large-one.md)
+- [Score bands beside many segments of twice their size got 93.6% of greedy](bugs/picks-of-twice-the-size-hide-rivals.md)
+- [Beside a large pick, a pool of over 16M pairs was not followed](bugs/large-pool-beside-a-large-pick.md)
+- [In a huge pool, greedy was followed only up to 4.2M pairs](bugs/huge-pool-is-not-followed.md)
+- [Score bands that are too many to hold can get under 95% of greedy (open)](bugs/pool-too-large-to-hold.md)
+- [Near ties whose racers are too large to count got 76% to 82% of greedy (partly open)](bugs/racers-too-large-to-count.md)
+- [Following greedy in a target with long rows scanned 837M pairs](bugs/long-rows-are-read-for-each-page.md)
+- [Bounding greedy gave most of 80 plans among unrelated segments a 429](bugs/unrelated-segments-pay-for-the-bound.md)
+- [Counting near ties cut plans from 90 a second to 17](bugs/counting-ties-was-too-dear.md)
 
 ### Segment names
 
@@ -145,6 +154,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A Hudi partition and a Databricks export loaded their stale parts](bugs/export-folders-keep-stale-parts.md)
 - [A sorted batch's case was judged by its first rows](bugs/sorted-batch-is-judged-by-its-start.md)
 - [The Kafka consumer dropped a removal, and folded a stored feed in mixed case](bugs/kafka-consumer-drops-a-removal-of-another-spelling.md)
+- [The Kafka consumer dropped an add, and folded households that had only moved](bugs/kafka-consumer-reorders-a-poll.md)
 
 ### Backups
 

@@ -17,7 +17,6 @@ import confluent_kafka as kafka
 from reach_client import Reach, Refused
 
 DIGEST = re.compile("[0-9A-Fa-f-]{32,}")
-OPS = ("add", "remove")
 OPTIONS = ("--change-case", "--verbatim-ids")
 
 
@@ -103,17 +102,18 @@ class Copier:
 
     def save_kinds(self, rows, messages, refusal):
         """Reach keeps one case for each length, and tells of each batch whether its case may change."""
-        latest = {row[:2]: row for row in rows if row[2] in OPS}
-        last_ops = {pair_of(row): row[2] for row in rows if row[2] in OPS}
-        if any(row[2] != last_ops[pair_of(row)] for row in latest.values()):
+        # A pair's changes keep their order: one in another spelling than the last waits for the next wave.
+        waves, last = collections.defaultdict(list), {}
+        for row in rows:
+            wave, earlier = last.get(pair_of(row), (0, row))
+            wave += row[1] != earlier[1]
+            last[pair_of(row)] = wave, row
+            waves[wave].append(row)
+        if len(waves) > 1:
             self.require_leave(messages[0].topic(), refusal)
-        # Removals go first, so an add that a later removal of another spelling undoes is left out.
-        kept = [row for row in latest.values() if row[2] == "remove" or last_ops[pair_of(row)] == "add"]
-        kept += [row for row in rows if row[2] not in OPS]
-        for removes in (True, False):
-            part = [row for row in kept if (row[2] == "remove") == removes]
-            for kind, _ in collections.Counter(map(kind_of, part)).most_common():
-                self.save_rows([row for row in part if kind_of(row) == kind], messages)
+        for wave in waves.values():
+            for kind, _ in collections.Counter(map(kind_of, wave)).most_common():
+                self.save_rows([row for row in wave if kind_of(row) == kind], messages)
 
     def require_leave(self, topic, refusal, may_be_stored=False):
         """Two spellings of a key go to two partitions, so a removal could overtake its add."""

@@ -257,6 +257,42 @@ class LateRequestsIT extends WithCluster {
   }
 
   @Test
+  void theConsumerSplitsAPollWithoutDroppingOrPartingChanges() throws Exception {
+    String apple = "123E4567-E89B-12D3-A456-426614174001";
+    String android = new UUID(-1, 0).toString();
+    run(
+            "load",
+            Files.writeString(
+                temp.resolve("a.csv"), "segment,household\nandroid,%s\n".formatted(android)))
+        .succeeded();
+    run(
+            "load",
+            "--verbatim-ids",
+            Files.writeString(
+                temp.resolve("b.csv"), "segment,household\napple,%s\n".formatted(apple)))
+        .succeeded();
+    publish(
+        Stream.of(
+            message("android", android, "add"),
+            message("apple", apple, "remove"),
+            message("lapsed", apple, "add")));
+    Process first = consumer(gateway);
+    awaitOffset(3);
+    assertThat(count("lapsed")).isEqualTo(1);
+    assertThat(temp.resolve("sender-0.log")).content().doesNotContain("trying");
+
+    publish(
+        Stream.of(
+            message("lapsed", apple.toLowerCase(Locale.ROOT), "add"),
+            message("lapsed", apple, "remove")));
+    await().atMost(WAIT).until(() -> !first.isAlive());
+    assertThat(temp.resolve("offset")).hasContent("3");
+    consumer(gateway, "--verbatim-ids");
+    awaitOffset(5);
+    assertThat(count("lapsed")).isEqualTo(1);
+  }
+
+  @Test
   void theConsumerJoinsNoSpellingsWhoseChangesHaveNoOrder() throws Exception {
     String device = "123E4567-E89B-12D3-A456-42661417400";
     Files.createFile(temp.resolve("partitions"));
