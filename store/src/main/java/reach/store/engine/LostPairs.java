@@ -88,7 +88,8 @@ final class LostPairs {
   }
 
   private long[] inTrees(Donors.Pairs given, Region region) throws IOException {
-    Long2IntOpenHashMap changes = changesFromTrees(index, given.snapshot(), region);
+    Long2IntOpenHashMap changes =
+        changesFromTrees(index, given.snapshot(), region, Integer.MAX_VALUE);
     Longs pairs = withSign(changes, -1);
     Households theirs = given.households();
     for (int i = 0; i < theirs.size(); i++) {
@@ -113,7 +114,11 @@ final class LostPairs {
     }
     Region region = lost.region();
     int most = region.halves().isEmpty() ? Integer.MAX_VALUE : lost.mostPairs();
-    Long2IntOpenHashMap changes = changesFromTrees(index, snapshot, region);
+    Long2IntOpenHashMap changes = changesFromTrees(index, snapshot, region, most);
+    var tooMany = new Donors.Pairs(snapshot, true, Households.NONE, new int[0]);
+    if (changes.size() > most) {
+      return Optional.of(tooMany);
+    }
     Longs pairs = withSign(changes, 1);
     Remains rows = Remains.within(index.tree(TreeName.ROWS), rowsOf(region));
     LongPredicate wanted = pair -> isIn(region, pair) && !changes.containsKey(pair);
@@ -123,7 +128,7 @@ final class LostPairs {
       take(lists, pair -> pair, wanted.and(pair -> rows.lacks(Records.swap(pair))), most, pairs);
     }
     if (pairs.size > most) {
-      return Optional.of(new Donors.Pairs(snapshot, true, Households.NONE, new int[0]));
+      return Optional.of(tooMany);
     }
     HouseholdTable table = Recovery.numbersIn(index, region.firstBucket(), region.lastBucket() + 1);
     long[] all = pairs.toArray();
@@ -147,30 +152,36 @@ final class LostPairs {
   }
 
   /// For each pair of a region that differs, 1 if only the snapshot has it, and -1 if only the
-  /// trees do.
-  private static Long2IntOpenHashMap changesFromTrees(Index index, long snapshot, Region region)
-      throws IOException {
+  /// trees do. Once it has more than `most`, it takes no further frame and is incomplete.
+  private static Long2IntOpenHashMap changesFromTrees(
+      Index index, long snapshot, Region region, int most) throws IOException {
     var changes = new Long2IntOpenHashMap();
     for (Flushed flushed : index.history()) {
       if (flushed.last() > snapshot) {
-        add(flushed.generation().log(), snapshot, Long.MAX_VALUE, -1, region, changes);
+        add(flushed.generation().log(), snapshot, Long.MAX_VALUE, -1, region, most, changes);
       }
     }
     Generation active = index.active();
     if (active != null && active.first() <= snapshot) {
-      add(active.log(), 0, snapshot, 1, region, changes);
+      add(active.log(), 0, snapshot, 1, region, most, changes);
     }
     return changes;
   }
 
   private static void add(
-      LogFile log, long after, long through, int sign, Region region, Long2IntOpenHashMap changes)
+      LogFile log,
+      long after,
+      long through,
+      int sign,
+      Region region,
+      int most,
+      Long2IntOpenHashMap changes)
       throws IOException {
     var format = new LogFormat();
     log.read(
         after,
         (snapshot, content) -> {
-          if (snapshot > through) {
+          if (snapshot > through || changes.size() > most) {
             return false;
           }
           for (long record : Delta.of(snapshot, format.read(content)).lists()) {

@@ -13,6 +13,8 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.base.Refusal;
+import reach.store.Donors;
+import reach.store.HouseholdNumbers;
 import reach.store.PairModel;
 import reach.store.Scenario;
 import reach.store.Store;
@@ -103,6 +105,25 @@ class LostPairsTest {
     deleteAll(damaged.index().liveRuns());
     ClosedCopy other = loaded(8);
     assertThatThrownBy(() -> damaged.mend(other)).hasMessageContaining("nothing else has");
+  }
+
+  /// The region has one pair at that snapshot, but its later changes would be in the heap too.
+  @Test
+  void aCopyThatIsFarAheadGivesARegionInHalves() throws IOException {
+    ClosedCopy ahead = ClosedCopy.in(dir, LIMITS);
+    try (Store store = ahead.open(1)) {
+      store.apply(List.<byte[]>of(Stores.randomPairs(1, 1, 40, 12, false)));
+      store.apply(List.<byte[]>of(Stores.randomPairs(2, 200, 40, 12, false)));
+      Stores.settle(store, 0);
+    }
+    Index index = ahead.index();
+    var all = new Donors.Region(0, 11, 0, HouseholdNumbers.BUCKETS - 1);
+    long era = index.totals().era();
+    assertThat(
+            LostPairs.lend(index, new Donors.Lost(era, 1, 1, all, 1_000)).orElseThrow().segments())
+        .hasSize(1);
+    assertThat(LostPairs.lend(index, new Donors.Lost(era, 1, 1, all, 8)).orElseThrow().tooMany())
+        .isTrue();
   }
 
   private static boolean mends(ClosedCopy copy, ClosedCopy... donors) throws IOException {
