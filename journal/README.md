@@ -104,6 +104,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A group was lost when each copy lost some old pair in both its lists and its rows](bugs/old-pair-lost-in-both-orders.md)
 - [An accepted loss began a new history every 3 s](bugs/accepted-loss-forks-again-and-again.md)
 - [A sound replica stayed closed until its node was restarted](bugs/sound-replica-stays-closed.md)
+- [A copy that gave pairs held all of a region's later changes](bugs/giver-of-pairs-holds-all-its-later-changes.md)
 
 ### Late and repeated requests
 
@@ -116,6 +117,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [The limit on specs refuses a roll-back](bugs/spec-limit-refuses-roll-back.md)
 - [A stalled upload got a final 400](bugs/stalled-upload-gets-final-refusal.md)
 - [A gateway's first requests could get a bare 500](bugs/first-requests-get-500.md)
+- [Two copies of a keyed setting were both answered as the first](bugs/two-copies-of-a-setting-are-both-first.md)
 
 ### Files and connectors
 
