@@ -3,7 +3,10 @@ package reach.plan;
 import java.util.Arrays;
 import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
+import reach.question.Audience;
 import reach.question.Segments;
+import reach.sketch.Arc;
+import reach.sketch.Households;
 
 /// Shows that a plan reaches 95% of what exact greedy does, or else finds greedy's own picks. It
 /// does neither only if those are past its bounds, or if [Overlaps] finds the segments unrelated.
@@ -31,6 +34,9 @@ final class ExactPath {
 
   /// Each read takes in smaller segments, if greedy's gains fell below the last one's sizes.
   private static final int MAX_READS = 3;
+
+  /// A field is measured on about this part of the pairs that are cheap to read.
+  private static final double MEASURED = 0.25;
 
   /// The segments that greedy may need, and a guess at their pairs in the target.
   ///
@@ -90,7 +96,7 @@ final class ExactPath {
   /// @param tiesMatter whether the screens showed that, which outweighs the test of overlaps
   void settle(boolean tiesMatter) {
     long least = leastGain(best);
-    Field field = fieldOf(least);
+    Field field = measured(fieldOf(least));
     // A sample that has grown for overfit is larger than this look needs.
     double aim =
         Math.max(
@@ -113,7 +119,7 @@ final class ExactPath {
   /// Looks at them on the whole target alone.
   void follow() {
     long least = leastGain(best);
-    follow(fieldOf(least), least);
+    follow(measured(fieldOf(least)), least);
   }
 
   private void follow(Field first, long firstLeast) {
@@ -129,7 +135,7 @@ final class ExactPath {
       Field wider = fieldOf(lower);
       settled = wider.segments <= field.segments || isNearlyExact(path.get(), least);
       least = lower;
-      field = wider;
+      field = settled ? wider : measured(wider);
     }
   }
 
@@ -189,6 +195,29 @@ final class ExactPath {
     double sizes = bulky.isPresent() ? pool.pairsAtMost() : (double) pool.filterPairs();
     return new Field(
         large, bulky.orElseGet(pool::filter), (double) pool.count(), sizes, fairShareOf(sizes));
+  }
+
+  /// The field with its pairs counted on a small sample, if its fair share would rule it out. Its
+  /// segments may lie mostly outside the target, or inside the included picks. The shards still go
+  /// through the pairs that they leave out, so the fair share keeps a bound of its own.
+  private Field measured(Field field) {
+    Audience open = problem.audience().without(problem.include());
+    if (fits(field)
+        || open.isEveryone()
+        || field.pairs > (double) LISTS * context.budgets.heldPairs()) {
+      return field;
+    }
+    Arc arc =
+        context.circle.atRate(Math.min(1, MEASURED * context.budgets.cheapPairs() / field.pairs));
+    double households = householdsIn(field) * arc.rate();
+    long[] pairs = {0};
+    context.source.rows(
+        new Source.RowRead(open, arc, Households.NONE, field.filter, 0, households, 0),
+        page -> {
+          pairs[0] += Arrays.stream(page.degrees()).asLongStream().sum();
+          return true;
+        });
+    return field.withPairs((double) pairs[0] / arc.rate());
   }
 
   private double fairShareOf(double sizes) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -66,6 +67,36 @@ class LimitsTest {
     assertThatThrownBy(() -> memory.hold(Memory.Use.SCREEN, 200 << 20))
         .hasFieldOrPropertyWithValue("reason", Reason.TOO_LARGE)
         .hasMessageContaining("512 MiB");
+  }
+
+  /// A plan that finds no room starts again, so it should learn that before it has read anything.
+  @Test
+  void wholeReadReservesItsRowsFirst() throws IOException {
+    int households = 10_000;
+    int degree = 100;
+    PairBatch batch = new PairBatch();
+    for (int i = 0; i < households; i++) {
+      Household household = Household.of("plain/" + i);
+      IntStream.range(i % 500, i % 500 + degree).forEach(segment -> batch.add(household, segment));
+    }
+    // The pool is small but fits no shortlist, and its pages reserve little.
+    Budgets budgets =
+        new Budgets(20_000, 133, 1_024, 2_000_000, 4_000_000, 1_800_000, 60_000, 30_000, 200_000);
+    List<Long> reserved = new ArrayList<>();
+    try (OneProcess product = new OneProcess(dir, new Sharding(8, 8))) {
+      product.add(List.of(batch));
+      plan(
+          product,
+          new PlanQuery(Ask.plan(5).request(), NAMES, _ -> budgets),
+          reply -> {
+            if (reply.sketches().stream().anyMatch(Rows.class::isInstance)) {
+              reserved.add(reservedBytes);
+            }
+            return reply;
+          });
+    }
+    assertThat(reserved).hasSizeGreaterThan(10);
+    assertThat(reserved.getFirst()).isGreaterThan(2L * Integer.BYTES * households * degree);
   }
 
   @Test
@@ -141,6 +172,10 @@ class LimitsTest {
 
   private PlanAnswer plan(OneProcess product, UnaryOperator<Reply> change) {
     var query = new PlanQuery(Ask.plan(5).allOf("s/0").request(), NAMES, _ -> Ask.SMALL_BUDGETS);
+    return plan(product, query, change);
+  }
+
+  private PlanAnswer plan(OneProcess product, PlanQuery query, UnaryOperator<Reply> change) {
     Query<PlanAnswer> watched =
         new Query<>() {
           @Override

@@ -103,6 +103,27 @@ class ScoreCatalogTest {
     }
   }
 
+  /// By their sizes the candidates are too large to hold, but most of their pairs are customers'.
+  @ParameterizedTest
+  @CsvSource({"200000, false", "200000, true", "2000, false"})
+  void soDoTheyIfMostOfThePoolLiesOutsideTheTarget(int hugePool, boolean included)
+      throws IOException {
+    ScoreCatalog catalog = new ScoreCatalog(1018, 36_444, 59, 100, 0.5, true);
+    catalog.data.add("m/large", catalog.data.fresh(110_000));
+    int[] customers = catalog.data.fresh(10_000);
+    catalog.data.add("customers", customers);
+    for (int list = 0; list < 700; list++) {
+      catalog.data.add("m/crm/" + list, customers);
+    }
+    try (Lab lab = new Lab(catalog.data.source(), dir)) {
+      Ask ask = Ask.plan(116).from("m/");
+      PlanRequest request =
+          (included ? ask.including("customers") : ask.noneOf("customers")).request();
+      PlanAnswer answer = lab.plan(request, Ask.seeded(0), budgets(2_000_000, hugePool));
+      assertThat(lab.score(request, answer).quality()).isEqualTo(1);
+    }
+  }
+
   @Test
   void soDoTheyIfNoShortlistHoldsThePool() throws IOException {
     checkPlans(500_000, 200_000, 1);
