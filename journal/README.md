@@ -105,6 +105,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [An accepted loss began a new history every 3 s](bugs/accepted-loss-forks-again-and-again.md)
 - [A sound replica stayed closed until its node was restarted](bugs/sound-replica-stays-closed.md)
 - [A copy that gave pairs held all of a region's later changes](bugs/giver-of-pairs-holds-all-its-later-changes.md)
+- [A leftover `accept-loss` accepted a second loss](bugs/leftover-acceptance-accepts-another-loss.md)
 
 ### Late and repeated requests
 

@@ -12,6 +12,6 @@
 
 **Dropped.** Never changing a case unasked would close the last gap, a first batch of only new households on one partition. But one odd message would then stop every such topic, which [an earlier fix](kafka-consumer-drops-good-messages.md) rules out.
 
-**Cost.** One message in mixed case stops the consumer until it is given an option, so `theConsumerLeavesEachLengthOfDigestInItsOwnCase` passes one.
+**Cost.** One message in mixed case stops the consumer until it is given an option, so `theConsumerLeavesEachLengthOfDigestInItsOwnCase` passes one for those messages.
 
 **Test.** `LateRequestsIT.theConsumerRemovesASpellingThatIsReplacedAndFoldsNoMixedCaseUnasked`, which counts 2 for 1 without the fix.

@@ -6,7 +6,7 @@
 
 **Cause.** A replica's three log nodes can be exactly the deputies. They answered its idle polls, so it found out only when a new block was wanted, and then spent a whole poll of 6 s on them.
 
-**Fix.** If its three are all deputies, it has a fourth that is none. In the same case the counts then took 20.1 to 22.1 s, in one run on three cores.
+**Fix.** If its three are all deputies, it has a fourth that is none. In the same case the counts then took 20.1 to 22.1 s, in one run on three cores. An independent run beside far more load gave 24.0 to 24.3 s, with none refused.
 
 **Dropped.** A log node that is out of touch with the leader could refuse idle polls. But every replica would then fail its polls during any loss of quorum, and come back with its smallest replies.
 

@@ -180,8 +180,8 @@ class LateRequestsIT extends WithCluster {
             "segment,household\ndevices,%s1\ndevices,%s2\nother,%s\n"
                 .formatted(device, device, new UUID(-1, 0)));
     run("load", "--verbatim-ids", earlier).succeeded();
-    publish(Stream.of(message("odd", "A" + email.substring(1) + 0, "add")));
-    consumer(gateway, "--change-case");
+    publish(Stream.of(message("odd", "a" + email.substring(1) + 0, "add")));
+    Process first = consumer(gateway);
     awaitOffset(1);
     Stream<String> devices =
         Stream.of(message("devices", device + 1, "remove"), message("devices", device + 2, "add"));
@@ -189,8 +189,15 @@ class LateRequestsIT extends WithCluster {
         IntStream.range(0, 5).mapToObj(n -> message("emails", email + n, "add"));
     publish(Stream.concat(devices, emails));
     awaitOffset(8);
-    publish(Stream.of(message("emails", "B" + email.substring(1) + 0, "remove")));
-    awaitOffset(9);
+    assertThat(count("devices")).isEqualTo(1);
+    assertThat(count("emails")).isEqualTo(5);
+    publish(
+        Stream.of(
+            message("odd", "A" + email.substring(1) + 0, "add"),
+            message("emails", "B" + email.substring(1) + 0, "remove")));
+    await().atMost(WAIT).until(() -> !first.isAlive());
+    consumer(gateway, "--change-case");
+    awaitOffset(10);
 
     assertThat(count("odd")).isEqualTo(1);
     assertThat(count("devices")).isEqualTo(1);

@@ -186,6 +186,13 @@ public final class VoterDisk implements Closeable {
     return Files.exists(dir.resolve(ACCEPT_LOSS));
   }
 
+  /// One that is left would override the rules at the next start.
+  public void dropAcceptance() throws IOException {
+    if (Files.deleteIfExists(dir.resolve(ACCEPT_LOSS))) {
+      SafeFiles.sync(dir);
+    }
+  }
+
   void markCaughtUp() throws IOException {
     // A new file each time, so that an older one's content does not fit if it is written back.
     Path joined = dir.resolve(JOINED + ".new");
@@ -204,7 +211,7 @@ public final class VoterDisk implements Closeable {
       }
       SafeFiles.deleteTree(dir.resolve(aside));
     }
-    Files.deleteIfExists(dir.resolve(ACCEPT_LOSS));
+    dropAcceptance();
     SafeFiles.sync(dir);
     SafeFiles.sync(dir.resolve(".."));
   }

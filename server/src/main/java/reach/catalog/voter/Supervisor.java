@@ -176,6 +176,9 @@ final class Supervisor implements Runnable {
         scrub = Deadline.after(Timing.IDLE_PERIOD);
       }
       String now = ratis.leader();
+      if (!now.isEmpty() && ratis.disk().acceptsLoss()) {
+        ratis.disk().dropAcceptance();
+      }
       if (!now.isEmpty() && !now.equals(leader)) {
         leader = now;
         LOG.info(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static reach.catalog.ratis.Voters.soon;
 
 import java.io.IOException;
@@ -142,6 +143,17 @@ final class CatalogFaultTest {
       voters.assertRepaired(voters.all());
       voters.assertNothingLost();
       assertThat(voters.dir(0).resolve("accept-loss")).doesNotExist();
+    }
+  }
+
+  @Test
+  void anAcceptanceThatComesTooLateIsNotKeptForTheNextLoss() throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.write(10);
+      voters.assertRepaired(voters.all());
+      Path late = Files.createFile(voters.dir(2).resolve("accept-loss"));
+      await().atMost(Duration.ofSeconds(30)).until(() -> Files.notExists(late));
+      voters.assertNothingLost();
     }
   }
 
