@@ -425,6 +425,29 @@ Each was run once, on 8 cores of its own, while other work kept the machine's lo
 In seed 1, plans at that gateway took up to 4.6 s just before the kill, so the wait grew by under 1 s. The cluster then had ten nodes on the 8 cores, and answered about 30 plans a second.
 Seed 124's first plans took up to 14.9 s in a trial with no fault at all.
 
+### With the rehearsal
+
+Each was run once on `1b6f3cf4`, on 8 cores of its own, while other work kept the machine's load at about 70 to 220.
+**Each broke `SHORT_WAIT`, and kept every other promise.** No answer was left unjudged.
+
+| run | faults | answers judged | worst error; quality | the long waits |
+|---|---|---|---|---|
+| seed 1, standard | 34 | 49,417 | 0.74%; 99.0% | **In all six single failures,** 4.9 to 9.0 s against 4.9. |
+| seed 301 | 12 | 14,443 | 0.94%; 99.6% | **6.4 s against 4.8,** in the first fault. Its other three single failures had at most 3.0 s. |
+| seed 124 | 5 | 6,855 | 0.59%; 99.7% | **9.5 s against 4.2,** in the first fault. Its second pause had 1.9 s. |
+
+**Seed 1 did worse than on `a821b09`, and we did not find why.** In its first four single failures it answered 36, 18, 34 and 27 plans a second, where that run had 53, 36, 41 and 42.
+The planner has changed more than once since, every restart now rehearses, and the speed of these cores varies with the work on the others. We made no standard run without the rehearsal.
+With no fault and no relays, 80 planners on a new cluster got these plans a second, in single runs:
+
+| commit | 0 to 20 s | to 40 s | to 60 s | to 80 s | longest wait |
+|---|---|---|---|---|---|
+| `627ba79a`, just before the rehearsal | 12 | 38 | 51 | 62 | 11.7 s |
+| `1b6f3cf4` | 21 | 39 | 54 | 70 | 7.0 s |
+
+So the rehearsal does not seem to slow a warm node. Before these runs we replayed only the start of a seed 16 times, to compare [the tries](bugs/one-failure-costs-over-three-seconds.md): ten of seed 124, three of 301 and three of seed 1.
+One was checked, and broke `SHORT_WAIT` with 17.8 s on `ff0e5e2d`. The others were stopped within two minutes of load. Each whose waits we read had one of over 5 s.
+
 ### Nodes that half work
 
 These faults had 4 planners and 200,000 households, and all 8 nodes shared busy cores.

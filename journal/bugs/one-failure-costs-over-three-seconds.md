@@ -1,6 +1,6 @@
 # One failure can cost more than 3 s
 
-This bug is open. Each of its three causes is eased, but [plans have since become dearer](../fault-tests.md#with-the-rehearsal), and the standard run fails by more than before.
+This bug is open. Each of its three causes is eased, but [the last standard run](../fault-tests.md#with-the-rehearsal) failed by more than the one before.
 
 **Found by** the fault harness, in seeds 1, 124 and 301 of [the check of 0.5.0](../fault-tests.md#the-check-of-050), and again in [that of 0.6.0](../fault-tests.md#the-check-of-060).
 
@@ -36,7 +36,7 @@ The harness's limit is 3 s over the p99 of calls that fit between faults. Those 
 | Passing waiting plans to an idle gateway | Not built. In seed 1's last failure neither was idle: their median waits were 2.0 and 3.7 s. It cannot help while a gateway is the node that is out, and would let a paused gateway hold up the other's planners. |
 
 **What is left.** After the rehearsal, compiling still takes about two fifths of the cores in seed 124, much of it for calls between nodes, which the rehearsal does not make. Following and flushing 216 replicas takes much of the rest.
-In seed 1, 80 planners who ask at once wait 80 over the plans a second on average. At the 18 to 36 a second that we saw, that alone is 2.2 to 4.4 s. So only cheaper plans can pass it.
+In seed 1, 80 planners who ask at once wait 80 over the plans a second on average. At the 18 to 36 a second that we saw, that alone is 2.2 to 4.4 s. So it needs more plans a second.
 Hedges are not the cause: one gateway made 127 in 5,210 rounds to 4 groups, through five pauses.
 
 These are single runs, and other work on the machine's other cores changed their speed, so small differences mean nothing.
