@@ -66,6 +66,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Following greedy in a target with long rows scanned 837M pairs](bugs/long-rows-are-read-for-each-page.md)
 - [Bounding greedy gave most of 80 plans among unrelated segments a 429](bugs/unrelated-segments-pay-for-the-bound.md)
 - [Counting near ties cut plans from 90 a second to 17](bugs/counting-ties-was-too-dear.md)
+- [Candidates outside the target kept a plan from following greedy](bugs/field-is-guessed-too-large.md)
 
 ### Segment names
 
