@@ -1,20 +1,29 @@
 package reach.plan;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import reach.sketch.HouseholdIndex;
 import reach.sketch.Lists;
 
-/// Tests whether a shortlist's segments are unrelated: whether every two share as many households
-/// as their overlaps with all the others predict. Among those, no start leads greedy to a family of
-/// disjoint ones. This is a statistical test, and not a bound. For one thread.
+/// Tests whether a shortlist's segments are unrelated: whether no two share far fewer households
+/// than their overlaps with all the others predict. Among those, no start leads greedy to a family
+/// of disjoint ones. This is a statistical test, and not a bound. For one thread.
 ///
-/// The sample is cut in halves. A pair's surplus in one half times that in the other is 0 on
-/// average if chance made both, however uneven the households are. A real surplus or lack shows in
-/// both, so every kind of structure raises the sum.
+/// The sample is cut in halves. A pair's lack in one half times that in the other is 0 on average
+/// if chance made both, however uneven the households are. A real lack shows in both, and raises
+/// the sum. A surplus, as within a topic, counts for little: greedy avoids such pairs.
+///
+/// Columns fall into *parts* that share no household, such as regions. A pick in one changes no
+/// gain in another, so each part is tested by itself.
 final class Overlaps {
   /// The predictions may be off by this share of an overlap, as large segments make them.
   private static final double TOLERATED = 0.015;
+
+  /// A pair that should share many households counts as if it should share this many in a half.
+  private static final double DAMPING = 2;
 
   /// It takes about this many steps for each pair that a shortlist can hold, by comparing only some
   /// of the columns with all the others.
@@ -30,11 +39,11 @@ final class Overlaps {
   /// In each half, every column's overlaps with all the others.
   private final long[][] totals;
 
-  /// What the product of two columns' totals is multiplied by, to predict their overlap in a half.
-  private final double[] scales = new double[2];
-
   private final int[][] shared;
+
+  /// The sums of the part that is being tested.
   private long products;
+
   private long predicted;
   private long compared;
 
@@ -49,7 +58,6 @@ final class Overlaps {
         totals[halfOf(household)][place] += rows.length(household) - 1;
       }
     }
-    Arrays.setAll(scales, half -> scaleOf(totals[half]));
   }
 
   static boolean areChance(Context context, Shortlist list) {
@@ -59,24 +67,86 @@ final class Overlaps {
         (long) list.size() * list.size()
             + Arrays.stream(overlaps.totals).flatMapToLong(Arrays::stream).sum();
     long stride = 1 + steps / ((long) STEPS * context.budgets.heldPairs());
-    for (int place = 0; place < list.size(); place++) {
-      if (Math.floorMod(overlaps.hashOf(place), stride) == 0) {
-        context.memory.checkpoint();
-        overlaps.compareWithAll(place);
+    boolean tested = false;
+    for (int[] part : overlaps.parts()) {
+      if (!overlaps.areChance(context, part, stride)) {
+        return false;
       }
+      tested |= overlaps.compared > 0;
     }
-    // A product's variance is 1, and some pairs are compared both ways.
-    double deviation = Math.sqrt((double) overlaps.compared * (1 + 1.0 / (double) stride));
-    return UNIT * ((double) overlaps.products - TOLERATED * TOLERATED * (double) overlaps.predicted)
-        < Stakes.DEVIATIONS * deviation;
+    return tested;
   }
 
-  /// Makes the predictions add up to the overlaps, given that no column is compared with itself.
-  private static double scaleOf(long[] totals) {
-    double sum = (double) Arrays.stream(totals).sum();
+  /// The columns' places, in sets that are connected by shared households.
+  private List<int[]> parts() {
+    List<int[]> parts = new ArrayList<>();
+    boolean[] placed = new boolean[list.size()];
+    boolean[] visited = new boolean[rows.size()];
+    for (int first = 0; first < placed.length; first++) {
+      if (placed[first]) {
+        continue;
+      }
+      placed[first] = true;
+      IntArrayList part = IntArrayList.of(first);
+      for (int next = 0; next < part.size(); next++) {
+        for (int household : list.column(part.getInt(next)).households()) {
+          for (int i = rows.start(household); !visited[household] && i < rows.end(household); i++) {
+            int other = rows.entries()[i];
+            if (!placed[other]) {
+              placed[other] = true;
+              part.add(other);
+            }
+          }
+          visited[household] = true;
+        }
+      }
+      parts.add(part.intStream().sorted().toArray());
+    }
+    return parts;
+  }
+
+  private boolean areChance(Context context, int[] part, long stride) {
+    products = 0;
+    predicted = 0;
+    compared = 0;
+    double[] scales = {scaleOf(part, 0), scaleOf(part, 1)};
+    for (int place : part) {
+      if (Math.floorMod(hashOf(place), stride) == 0) {
+        context.memory.checkpoint();
+        compareWithAll(place, part, scales);
+      }
+    }
+    // A product's variance is at most 1, and some pairs are compared both ways.
+    double deviation = Math.sqrt((double) compared * (1 + 1.0 / (double) stride));
+    return UNIT * ((double) products - TOLERATED * TOLERATED * (double) predicted)
+        <= Stakes.DEVIATIONS * deviation;
+  }
+
+  /// What the product of two columns' totals is multiplied by, to predict their overlap in a half.
+  /// It makes the predictions add up to the overlaps, given that no column is compared with itself.
+  private double scaleOf(int[] part, int half) {
+    long[] each = Arrays.stream(part).mapToLong(place -> totals[half][place]).toArray();
+    double sum = (double) Arrays.stream(each).sum();
     double own =
-        Arrays.stream(totals).sorted().mapToDouble(total -> (double) total * (double) total).sum();
+        Arrays.stream(each).sorted().mapToDouble(total -> (double) total * (double) total).sum();
     return sum / Math.max(1, sum * sum - own);
+  }
+
+  /// If a pair truly shares `r` times what is expected, and its count is Poisson, this has the mean
+  /// `(1 - r) exp(-r min(expected, DAMPING))`. That is 1 if it is disjoint, and 0 if unrelated.
+  private static double lack(int shared, double expected) {
+    if (shared == 0) {
+      return 1;
+    }
+    if (expected <= DAMPING) {
+      return shared == 1 ? -1 / expected : 0;
+    }
+    double kept = 1 - DAMPING / expected;
+    double lack = kept - shared / expected;
+    for (int i = 1; i < shared; i++) {
+      lack *= kept;
+    }
+    return lack;
   }
 
   private int halfOf(int household) {
@@ -88,7 +158,7 @@ final class Overlaps {
         Arrays.stream(list.column(place).households()).mapToLong(index::position).sum());
   }
 
-  private void compareWithAll(int place) {
+  private void compareWithAll(int place, int[] part, double[] scales) {
     for (int household : list.column(place).households()) {
       int[] counts = shared[halfOf(household)];
       for (int i = rows.start(household), end = rows.end(household); i < end; i++) {
@@ -97,17 +167,18 @@ final class Overlaps {
     }
     double firstScale = scales[0] * (double) totals[0][place];
     double secondScale = scales[1] * (double) totals[1][place];
-    for (int other = 0; other < list.size(); other++) {
+    for (int other : part) {
       double first = firstScale * (double) totals[0][other];
       double second = secondScale * (double) totals[1][other];
       if (other != place && first > 0 && second > 0) {
         double mean = Math.sqrt(first * second);
-        products += (long) ((shared[0][other] - first) * (shared[1][other] - second) / mean / UNIT);
+        double product = lack(shared[0][other], first) * lack(shared[1][other], second);
+        products += (long) (mean * product / UNIT);
         predicted += (long) (mean / UNIT);
         compared++;
       }
+      shared[0][other] = 0;
+      shared[1][other] = 0;
     }
-    Arrays.fill(shared[0], 0);
-    Arrays.fill(shared[1], 0);
   }
 }

@@ -98,6 +98,59 @@ class NearTieTest {
     }
   }
 
+  /// A tenth of the households like each topic, and are four times as likely to be in its segments.
+  @Test
+  void norAreTopics() throws IOException {
+    int[] all = data.fresh(500_000);
+    Random random = new Random(1);
+    for (int topic = 0; topic < 20; topic++) {
+      int[] fans = SetSystem.some(all, 50_000, random);
+      for (int i = 0; i < 30; i++) {
+        data.add(
+            "s/" + topic + "/" + i,
+            SetSystem.some(all, 3_850, random),
+            SetSystem.some(fans, 1_150, random));
+      }
+    }
+    checkNotReadWhole();
+  }
+
+  @Test
+  void norAreRegions() throws IOException {
+    Random random = new Random(1);
+    for (int region = 0; region < 4; region++) {
+      int[] households = data.fresh(125_000);
+      for (int i = 0; i < 150; i++) {
+        data.add("s/" + region + "/" + i, SetSystem.some(households, 5_000, random));
+      }
+    }
+    checkNotReadWhole();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "national segments join the regions, whose segments then count as disjoint",
+      withExceptions = AssertionError.class)
+  void norAreRegionsBesideNationalSegments() throws IOException {
+    int[] all = data.fresh(500_000);
+    Random random = new Random(1);
+    for (int i = 0; i < 600; i++) {
+      int region = i % 5;
+      int[] households =
+          region == 4 ? all : Arrays.copyOfRange(all, 125_000 * region, 125_000 * (region + 1));
+      data.add("s/" + i, SetSystem.some(households, 5_000, random));
+    }
+    checkNotReadWhole();
+  }
+
+  private void checkNotReadWhole() throws IOException {
+    try (Lab lab = new Lab(data.source(), dir)) {
+      Lab.Score score = lab.score(Ask.plan(100).request(), Ask.seeded(0));
+      assertThat(score.quality()).isGreaterThan(0.98);
+      assertThat(score.answer().sketch().scannedPairs()).isLessThan(600 * 5_000);
+    }
+  }
+
   /// Some households are in far more segments than others, so every two segments share more than
   /// their sizes suggest.
   @Test
