@@ -25,6 +25,9 @@ final class Overlaps {
   /// A pair that should share many households counts as if it should share this many in a half.
   private static final double DAMPING = 2;
 
+  /// The test counts only if it could show families that make up this share of the columns.
+  private static final double SHOWN = 0.15;
+
   /// It takes about this many steps for each pair that a shortlist can hold, by comparing only some
   /// of the columns with all the others.
   private static final int STEPS = 2;
@@ -67,14 +70,20 @@ final class Overlaps {
         (long) list.size() * list.size()
             + Arrays.stream(overlaps.totals).flatMapToLong(Arrays::stream).sum();
     long stride = 1 + steps / ((long) STEPS * context.budgets.heldPairs());
-    boolean tested = false;
+    long ofFamilies = 0;
+    long compared = 0;
     for (int[] part : overlaps.parts()) {
       if (!overlaps.areChance(context, part, stride)) {
         return false;
       }
-      tested |= overlaps.compared > 0;
+      // The products' sum if every column were disjoint from as many others as the plan has slots.
+      ofFamilies +=
+          (long)
+              ((double) overlaps.predicted
+                  * Math.min(1, (double) context.problem.slots() / part.length));
+      compared += overlaps.compared;
     }
-    return tested;
+    return SHOWN * UNIT * (double) ofFamilies > noiseOf(compared, stride);
   }
 
   /// The columns' places, in sets that are connected by shared households.
@@ -116,10 +125,14 @@ final class Overlaps {
         compareWithAll(place, part, scales);
       }
     }
-    // A product's variance is at most 1, and some pairs are compared both ways.
-    double deviation = Math.sqrt((double) compared * (1 + 1.0 / (double) stride));
     return UNIT * ((double) products - TOLERATED * TOLERATED * (double) predicted)
-        <= Stakes.DEVIATIONS * deviation;
+        <= noiseOf(compared, stride);
+  }
+
+  /// What chance may add to a sum. A product's variance is at most 1, and some pairs are compared
+  /// both ways.
+  private static double noiseOf(long compared, long stride) {
+    return Stakes.DEVIATIONS * Math.sqrt((double) compared * (1 + 1.0 / (double) stride));
   }
 
   /// What the product of two columns' totals is multiplied by, to predict their overlap in a half.

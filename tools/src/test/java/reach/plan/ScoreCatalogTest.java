@@ -5,6 +5,8 @@ import static reach.plan.Ask.ids;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,6 +123,24 @@ class ScoreCatalogTest {
           (included ? ask.including("customers") : ask.noneOf("customers")).request();
       PlanAnswer answer = lab.plan(request, Ask.seeded(0), budgets(2_000_000, hugePool));
       assertThat(lab.score(request, answer).quality()).isEqualTo(1);
+    }
+  }
+
+  /// The large segment thins the sample, until the bands' overlaps are lost in the others' noise.
+  @Test
+  void soDoTheyAmongManySmallerUnrelatedSegments() throws IOException {
+    ScoreCatalog catalog = new ScoreCatalog(2, 35_000, 53, 100, 0, false);
+    catalog.data.add("m/large", catalog.data.fresh(110_000));
+    int[] scored = IntStream.range(0, 35_000).toArray();
+    Random random = new Random(1);
+    for (int other = 0; other < 20_000; other++) {
+      catalog.data.add("m/other/" + other, SetSystem.some(scored, 200 + other % 100, random));
+    }
+    try (Lab lab = new Lab(catalog.data.source(), dir)) {
+      for (int seed = 0; seed < 3; seed++) {
+        Lab.Score score = lab.score(Ask.plan(101).from("m/").request(), Ask.seeded(seed));
+        assertThat(score.quality()).as("quality under seed %d", seed).isEqualTo(1);
+      }
     }
   }
 
