@@ -67,6 +67,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Bounding greedy gave most of 80 plans among unrelated segments a 429](bugs/unrelated-segments-pay-for-the-bound.md)
 - [Counting near ties cut plans from 90 a second to 17](bugs/counting-ties-was-too-dear.md)
 - [Candidates outside the target kept a plan from following greedy](bugs/field-is-guessed-too-large.md)
+- [Small unrelated segments hid whole families of score bands](bugs/test-of-overlaps-had-no-power.md)
+- [Most of 80 plans among topics or regions got a 429 (partly open)](bugs/topics-pay-for-the-bound.md)
 
 ### Segment names
 
@@ -159,6 +161,9 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A sorted batch's case was judged by its first rows](bugs/sorted-batch-is-judged-by-its-start.md)
 - [The Kafka consumer dropped a removal, and folded a stored feed in mixed case](bugs/kafka-consumer-drops-a-removal-of-another-spelling.md)
 - [The Kafka consumer dropped an add, and folded households that had only moved](bugs/kafka-consumer-reorders-a-poll.md)
+- [The Kafka consumer took a wave of batches for each message](bugs/kafka-consumer-takes-a-wave-for-each-message.md)
+- [The all-zero device ID hid a feed in mixed case from the Kafka consumer](bugs/zero-id-hides-a-mixed-case.md)
+- [The Kafka consumer folds a part of a poll, and then advises against folding (open)](bugs/kafka-consumer-folds-and-then-stops.md)
 
 ### Backups
 

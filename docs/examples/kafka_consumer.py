@@ -88,8 +88,7 @@ class Copier:
                     if not cases:
                         raise
                     # Reach does not look up an ID that has letters of both cases.
-                    household = rows[0][1]
-                    is_mixed = household not in (household.lower(), household.upper())
+                    is_mixed = any(each not in (each.lower(), each.upper()) for _, each, _ in rows)
                     self.require_leave(messages[0].topic(), refusal, may_be_stored=is_mixed)
                     case = cases.pop(0)
                     print(f"trying {len(rows)} rows in {case.__name__} case", file=sys.stderr)
@@ -102,6 +101,9 @@ class Copier:
 
     def save_kinds(self, rows, messages, refusal):
         """Reach keeps one case for each length, and tells of each batch whether its case may change."""
+        # Only the last change of each spelling counts. A row with a bad op undoes nothing.
+        latest = {row[:2]: at for at, row in enumerate(rows) if row[2] in ("add", "remove")}
+        rows = [row for at, row in enumerate(rows) if at >= latest.get(row[:2], 0)]
         # A pair's changes keep their order: one in another spelling than the last waits for the next wave.
         waves, last = collections.defaultdict(list), {}
         for row in rows:

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Json;
 import reach.client.ReachClient;
 import reach.faults.TestPorts;
@@ -297,6 +298,48 @@ class LateRequestsIT extends WithCluster {
     consumer(gateway, "--verbatim-ids");
     awaitOffset(5);
     assertThat(count("lapsed")).isEqualTo(1);
+  }
+
+  @Test
+  void theConsumerSendsOnlyEachSpellingsLastChangeAndFindsAMixedCaseBehindZeros() throws Exception {
+    String lower = new UUID(-1, 0).toString();
+    String upper = lower.toUpperCase(Locale.ROOT);
+    publish(
+        IntStream.range(0, 21)
+            .mapToObj(
+                n -> n % 2 == 0 ? message("ids", lower, "add") : message("ids", upper, "remove")));
+    Process first = consumer(gateway);
+    awaitOffset(21);
+    assertThat(count("ids")).isEqualTo(1);
+    assertThat(Files.readAllLines(temp.resolve("sender-0.log"))).hasSizeLessThan(5);
+
+    publish(
+        Stream.of(
+            message("ids", new UUID(0, 0).toString(), "add"),
+            message("ids", "Fa" + lower.substring(2), "add")));
+    await().atMost(WAIT).until(() -> !first.isAlive());
+    assertThat(temp.resolve("offset")).hasContent("21");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it has saved a part of the poll in the cluster's case before it stops",
+      withExceptions = AssertionError.class)
+  void theConsumerCountsNothingTwiceWhenItIsStartedAgainAsItAdvises() throws Exception {
+    String id = "123E4567-E89B-12D3-A456-42661417400";
+    run(
+            "load",
+            Files.writeString(
+                temp.resolve("a.csv"), "segment,household\nother,%s\n".formatted(new UUID(-1, 0))))
+        .succeeded();
+    publish(
+        Stream.of(id + 1, id + 2, "aB" + id.substring(2) + 3)
+            .map(household -> message("ids", household, "add")));
+    Process first = consumer(gateway);
+    await().atMost(WAIT).until(() -> !first.isAlive());
+    consumer(gateway, "--verbatim-ids");
+    awaitOffset(3);
+    assertThat(count("ids")).isEqualTo(3);
   }
 
   @Test
