@@ -69,6 +69,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Candidates outside the target kept a plan from following greedy](bugs/field-is-guessed-too-large.md)
 - [Small unrelated segments hid whole families of score bands](bugs/test-of-overlaps-had-no-power.md)
 - [Most of 80 plans among topics or regions got a 429 (partly open)](bugs/topics-pay-for-the-bound.md)
+- [A small dense region hid families of score bands (open)](bugs/dense-region-lends-power.md)
 
 ### Segment names
 

@@ -129,15 +129,32 @@ class ScoreCatalogTest {
   /// The large segment thins the sample, until the bands' overlaps are lost in the others' noise.
   @Test
   void soDoTheyAmongManySmallerUnrelatedSegments() throws IOException {
+    checkAmongUnrelatedSegments(20_000, 0, 3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the region's large overlaps pass for the power to see families in the other part",
+      withExceptions = AssertionError.class)
+  void soDoTheyBesideASmallDenseRegion() throws IOException {
+    checkAmongUnrelatedSegments(10_000, 300, 12);
+  }
+
+  private void checkAmongUnrelatedSegments(int unrelated, int inADenseRegion, int seeds)
+      throws IOException {
     ScoreCatalog catalog = new ScoreCatalog(2, 35_000, 53, 100, 0, false);
     catalog.data.add("m/large", catalog.data.fresh(110_000));
     int[] scored = IntStream.range(0, 35_000).toArray();
     Random random = new Random(1);
-    for (int other = 0; other < 20_000; other++) {
+    for (int other = 0; other < unrelated; other++) {
       catalog.data.add("m/other/" + other, SetSystem.some(scored, 200 + other % 100, random));
     }
+    int[] region = catalog.data.fresh(3_000);
+    for (int other = 0; other < inADenseRegion; other++) {
+      catalog.data.add("m/region/" + other, SetSystem.some(region, 2_000, random));
+    }
     try (Lab lab = new Lab(catalog.data.source(), dir)) {
-      for (int seed = 0; seed < 3; seed++) {
+      for (int seed = 0; seed < seeds; seed++) {
         Lab.Score score = lab.score(Ask.plan(101).from("m/").request(), Ask.seeded(seed));
         assertThat(score.quality()).as("quality under seed %d", seed).isGreaterThanOrEqualTo(0.95);
       }
