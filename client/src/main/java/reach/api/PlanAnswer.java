@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /// A plan: its segments in pick order, and their reach with 99.9% bounds.
 ///
+/// @param qualityFloor a share of the best possible reach that the picks are shown to have
+/// @param proved whether they are shown to have 95% of exact greedy's reach, and not only tested
 /// @param unmatched the request's prefixes and excluded IDs that match no segment of the snapshot
 /// @param poolExhausted whether every candidate was picked
 /// @param cluster what `snapshot` is a snapshot of, as in [When]
@@ -18,6 +20,8 @@ public record PlanAnswer(
     long reachLow,
     long reachHigh,
     boolean exact,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) double qualityFloor,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean proved,
     List<Pick> segments,
     Effort sketch,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Comparison comparison,
@@ -30,7 +34,7 @@ public record PlanAnswer(
     unmatched = Objects.requireNonNullElse(unmatched, List.of());
   }
 
-  /// An answer with nothing unmatched, which names no cluster.
+  /// An answer with nothing unmatched or shown, which names no cluster.
   public PlanAnswer(
       long snapshot,
       long reach,
@@ -46,6 +50,8 @@ public record PlanAnswer(
         reachLow,
         reachHigh,
         exact,
+        /* qualityFloor= */ 0,
+        /* proved= */ false,
         segments,
         sketch,
         comparison,
@@ -61,6 +67,8 @@ public record PlanAnswer(
         reachLow,
         reachHigh,
         exact,
+        qualityFloor,
+        proved,
         segments,
         sketch,
         comparison,

@@ -1,5 +1,6 @@
 package reach.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param candidates null for all segments
 /// @param compare whether to add a [PlanAnswer.Comparison]
+/// @param prove whether to work until the plan is [proved][PlanAnswer#proved], which can take far
+///   longer
 public record PlanRequest(
     int k,
     @Nullable Selection candidates,
@@ -15,4 +18,25 @@ public record PlanRequest(
     Target target,
     boolean exact,
     boolean compare,
-    When when) {}
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean prove,
+    When when) {
+
+  /// A question that asks for no proof.
+  public PlanRequest(
+      int k,
+      @Nullable Selection candidates,
+      Selection exclude,
+      List<String> include,
+      Target target,
+      boolean exact,
+      boolean compare,
+      When when) {
+    this(k, candidates, exclude, include, target, exact, compare, /* prove= */ false, when);
+  }
+
+  /// The same question, asking for a proof.
+  public PlanRequest withProof() {
+    return new PlanRequest(
+        k, candidates, exclude, include, target, exact, compare, /* prove= */ true, when);
+  }
+}

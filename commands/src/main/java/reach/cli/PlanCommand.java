@@ -94,6 +94,11 @@ public final class PlanCommand implements Callable<Integer> {
       description = "Add the target's size, and the reach of the k largest segments.")
   private boolean compare;
 
+  @Option(
+      names = "--prove",
+      description = "Work until the plan is proved to have 95%% of exact greedy's reach.")
+  private boolean prove;
+
   @Option(names = "--json", description = "Print the HTTP answer.")
   private boolean json;
 
@@ -134,6 +139,7 @@ public final class PlanCommand implements Callable<Integer> {
         question.target(),
         question.exact(),
         compare,
+        prove,
         question.when());
   }
 
@@ -156,6 +162,7 @@ public final class PlanCommand implements Callable<Integer> {
         request.target(),
         request.exact(),
         request.compare(),
+        request.prove(),
         request.when());
   }
 }

@@ -43,7 +43,7 @@ class CommandsTest {
     String options =
         "-k 5 --prefix p/ --candidate c --candidate-file LIST --exclude-prefix q/ --exclude e"
             + " --include i2 --include i1 --all-of a --any-of-file LIST --bought n --min-snapshot 4"
-            + " --exact --compare --timeout-ms 9000 --cluster c1 --all-of-any w,x --all-of-any y";
+            + " --exact --compare --prove --timeout-ms 9000 --cluster c1 --all-of-any w,x --all-of-any y";
     String[] arguments =
         Stream.of(options.split(" "))
             .map(word -> word.replace("LIST", list))
@@ -58,7 +58,7 @@ class CommandsTest {
                  "target": {"all_of": ["a", ["w", "x"], ["y"]],
                             "any_of": ["f,1", "007"], "none_of": ["n"]},
                  "min_snapshot": 4, "exact": true, "compare": true, "timeout_ms": 9000,
-                 "cluster": "c1"}"""));
+                 "prove": true, "cluster": "c1"}"""));
   }
 
   @Test

@@ -20,12 +20,13 @@ final class SmallPool {
     // Columns are quicker, but take more room than rows where few segments overlap.
     if (!pool.isHuge() && fits(context, pairs)) {
       int[] all = SegmentLists.join(pool.largest(), pool.largerThan(0).orElseThrow());
-      return Optional.of(
-          baseline.betterThanExact(
-              greedy(context, wholeSample(context), all, baseline).exactOutcome()));
+      Outcome outcome = greedy(context, wholeSample(context), all, baseline).exactOutcome();
+      context.ceiling.noteGreedy(outcome);
+      return Optional.of(baseline.betterThanExact(outcome));
     }
     Optional<Outcome> outcome =
         pool.isHuge() ? fromTheLargest(context, baseline) : WholeTarget.ofSmallPool(context);
+    outcome.ifPresent(context.ceiling::noteGreedy);
     return outcome.map(baseline::betterThanExact);
   }
 

@@ -35,11 +35,18 @@ final class Questions {
   static final Fields PLAN =
       withCommonFields(
           Map.of(
-              "k", new Whole(1, Limits.K),
-              "candidates", SELECTION,
-              "exclude", SELECTION,
-              "include", IDS,
-              "compare", new Flag()));
+              "k",
+              new Whole(1, Limits.K),
+              "candidates",
+              SELECTION,
+              "exclude",
+              SELECTION,
+              "include",
+              IDS,
+              "compare",
+              new Flag(),
+              "prove",
+              new Flag()));
   static final Fields REACH = withCommonFields(Map.of("segments", IDS));
 
   private Questions() {}
@@ -60,6 +67,7 @@ final class Questions {
             target(body),
             body.flag("exact"),
             body.flag("compare"),
+            body.flag("prove"),
             when(body));
     checkInclude(request);
     return request;

@@ -30,7 +30,7 @@ class QuestionsTest {
       {"k": 300, "candidates": {"prefixes": ["p/"], "segments": ["c"]},
        "exclude": {"prefixes": ["p/x"], "segments": ["e"]}, "include": ["j", "\\ud83d\\ude00"],
        "target": {"all_of": [["w", "x"], "t", ["y"]], "any_of": ["u"], "none_of": ["v"]},
-       "min_snapshot": 812, "exact": true, "compare": true, "timeout_ms": 5}
+       "min_snapshot": 812, "exact": true, "compare": true, "prove": true, "timeout_ms": 5}
       """;
 
   @Test
@@ -47,6 +47,7 @@ class QuestionsTest {
                     List.of("u"),
                     List.of("v"),
                     List.of(List.of("w", "x"), List.of("y"))),
+                true,
                 true,
                 true,
                 new When(null, 812L, 5)));

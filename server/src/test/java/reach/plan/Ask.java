@@ -18,6 +18,7 @@ public final class Ask {
   private Target target = Target.EVERYONE;
   private boolean exact;
   private boolean compare;
+  private boolean prove;
   private When when = When.NOW;
 
   private Ask(int k) {
@@ -105,12 +106,17 @@ public final class Ask {
     return this;
   }
 
+  public Ask proved() {
+    prove = true;
+    return this;
+  }
+
   public Ask when(When wanted) {
     when = wanted;
     return this;
   }
 
   public PlanRequest request() {
-    return new PlanRequest(k, candidates, exclude, include, target, exact, compare, when);
+    return new PlanRequest(k, candidates, exclude, include, target, exact, compare, prove, when);
   }
 }
