@@ -1,9 +1,8 @@
 package reach.plan;
 
-/// The memory and time that one run of a query may use. Call it on the query's own thread.
+/// The memory and time that a query may use. Call it on the query's own thread.
 ///
-/// Either method may throw to end the run. A query must let that pass and keep nothing, since it
-/// may then be run again from its start.
+/// Either method may throw to end the query, which must let that pass.
 public interface WorkLimit {
   /// The most that any query may hold.
   long MAX_BYTES = 512L << 20;
@@ -18,7 +17,8 @@ public interface WorkLimit {
         public void checkpoint() {}
       };
 
-  /// Says how much the query is about to hold in all, before it allocates or asks the shards.
+  /// Says how much the query is about to hold in all, before it allocates or asks the shards. It
+  /// may wait for other queries to end, so the caller must hold no lock.
   void holdBytes(long total);
 
   /// Called between steps. It throws once the deadline has passed or the client has gone.

@@ -1,5 +1,6 @@
 package reach.admission;
 
+import reach.plan.WorkLimit;
 import reach.store.engine.SharedHeap;
 
 /// How a gateway's heap is divided. An eighth is left for the collector and everything else.
@@ -9,7 +10,8 @@ public final class HeapShares {
   /// All requests, their answers and the work on them. With the default heap it holds the longest
   /// plan together with the most that a plan may work with. The households of a shard role on the
   /// same node come out of it.
-  public static final MemoryPool REQUESTS = new MemoryPool(HeapShares::requestBytes);
+  public static final MemoryPool REQUESTS =
+      new MemoryPool(HeapShares::requestBytes, WorkLimit.MAX_BYTES);
 
   /// The segments' sizes at pinned snapshots. As much again is left for the present sizes, which
   /// take 4 bytes for each segment.

@@ -5,18 +5,31 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
+import reach.admission.AdmissionQueue.Headroom;
 import reach.admission.AdmissionQueue.Reservation;
 
 class AdmissionQueueTest {
-  private final MemoryPool pool = new MemoryPool(550);
+  private static final Semaphore WAITS = new Semaphore(0);
+
+  private final MemoryPool pool = new MemoryPool(() -> 550, 0);
   private final AdmissionQueue queue = new AdmissionQueue("things", 3, 2, 100, pool);
 
   private record Patient(long arrivalNanos) implements AdmissionQueue.Request {
     @Override
     public Duration checkWait(Duration waited) {
       return Duration.ofSeconds(1);
+    }
+  }
+
+  private record Watched(long arrivalNanos) implements AdmissionQueue.Request {
+    @Override
+    public Duration checkWait(Duration waited) {
+      WAITS.release();
+      return Duration.ofMinutes(1);
     }
   }
 
@@ -33,7 +46,7 @@ class AdmissionQueueTest {
       assertThatThrownBy(() -> queue.reserve(new Impatient(2), 41)).hasMessage("will not wait");
       try (var _ = queue.reserve(new Impatient(3), 40);
           var _ = queue.reserve(new Impatient(4), 0)) {
-        assertThat(queue.tryReserve(new Impatient(5), 0)).isEmpty();
+        assertThatThrownBy(() -> queue.reserve(new Impatient(5), 0)).hasMessage("will not wait");
       }
     }
     assertThat(queue.heldBytes() + queue.admitted() + queue.waiting()).isZero();
@@ -67,30 +80,69 @@ class AdmissionQueueTest {
   @Test
   void onlyTheOldestRequestMayOverdraw() {
     try (var oldest = queue.reserve(new Impatient(1), 10);
-        var newer = queue.reserve(new Impatient(2), 10)) {
-      assertThat(oldest.tryGrowTo(500)).isFalse();
+        var newer = queue.reserve(new Watched(2), 10)) {
       oldest.growTo(500);
-      assertThat(newer.tryGrowTo(11)).isFalse();
+      CompletableFuture<Void> grown = growing(newer, 11);
       oldest.shrinkTo(20);
+      grown.join();
       newer.growTo(80);
       assertThat(queue.heldBytes()).isEqualTo(100);
-      assertThatThrownBy(() -> newer.growTo(81)).hasMessage("will not wait");
+      CompletableFuture<Void> overdrawn = growing(newer, 81);
+      oldest.shrinkTo(19);
+      overdrawn.join();
     }
-    assertThat(queue.tryReserve(new Impatient(3), 100)).isPresent();
+    assertThat(queue.reserve(new Impatient(3), 100).bytes()).isEqualTo(100);
+  }
+
+  @Test
+  void aRequestThatWasHeardLateDoesNotBecomeTheOldest() {
+    try (var oldest = queue.reserve(new Impatient(2), 10);
+        var late = queue.reserve(new Impatient(1), 10)) {
+      oldest.growTo(200);
+      assertThatThrownBy(() -> late.growTo(11)).hasMessage("will not wait");
+    }
+  }
+
+  @Test
+  void noOtherRequestGrowsIntoTheHeadroom() {
+    var shared = new MemoryPool(() -> 1_000, 400);
+    var owners = new AdmissionQueue("owners", _ -> 3, 2, 1_000, shared, Headroom.OWNS);
+    var others = new AdmissionQueue("others", 3, 2, 1_000, shared);
+    var lasting = new AdmissionQueue("lasting", _ -> 3, 2, 1_000, shared, Headroom.NONE);
+    try (var oldest = owners.reserve(new Impatient(1), 100);
+        var _ = owners.reserve(new Impatient(2), 300);
+        var _ = others.reserve(new Impatient(3), 300)) {
+      for (AdmissionQueue each : List.of(owners, others, lasting)) {
+        assertThatThrownBy(() -> each.reserve(new Impatient(4), 1)).hasMessage("will not wait");
+      }
+      oldest.growTo(400);
+      assertThat(shared.heldBytes()).isEqualTo(1_000);
+    }
   }
 
   @Test
   void classesTogetherNeverHoldMoreThanTheirPool() {
     var other = new AdmissionQueue("others", 3, 2, 100, pool);
     Reservation large = other.reserve(new Impatient(1), 500);
-    try (var oldest = queue.reserve(new Impatient(2), 50)) {
-      assertThat(oldest.tryGrowTo(51)).isFalse();
-      assertThat(queue.tryReserve(new Impatient(3), 0)).isPresent();
+    try (var oldest = queue.reserve(new Watched(2), 50)) {
+      assertThat(queue.reserve(new Impatient(3), 0).bytes()).isZero();
+      CompletableFuture<Void> grown = growing(oldest, 51);
       CompletableFuture<Reservation> next = queued(4, 1);
       assertThat(pool.heldBytes()).isEqualTo(550);
       large.close();
+      grown.join();
       assertThat(next.join().bytes()).isEqualTo(1);
     }
+  }
+
+  /// Returns once the reservation, which must be of a [Watched] request, has had to wait.
+  private static CompletableFuture<Void> growing(Reservation reservation, long bytes) {
+    WAITS.drainPermits();
+    var grown =
+        CompletableFuture.runAsync(() -> reservation.growTo(bytes), Thread::startVirtualThread);
+    await().until(WAITS::tryAcquire);
+    assertThat(reservation.holds(bytes)).isFalse();
+    return grown;
   }
 
   private CompletableFuture<Reservation> queued(long arrival, long bytes) {

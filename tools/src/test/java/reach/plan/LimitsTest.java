@@ -69,7 +69,7 @@ class LimitsTest {
         .hasMessageContaining("512 MiB");
   }
 
-  /// A plan that finds no room starts again, so it should learn that before it has read anything.
+  /// A plan that finds no room waits, and should do so before it holds any rows.
   @Test
   void wholeReadReservesItsRowsFirst() throws IOException {
     int households = 10_000;
