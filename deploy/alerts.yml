@@ -10,7 +10,7 @@ groups:
         annotations:
           summary: No node hears from the catalog's leader, so every request is refused.
 
-      # While most voters are silent or the catalog is halted, the scrape's token cannot be checked.
+      # Every node is down or out of reach, or the scrape does not have the metrics token.
       - alert: ReachClusterUnreadable
         expr: max by (job) (up) == 0 and on (job) last_over_time(reach_version[1d])
         for: 1m

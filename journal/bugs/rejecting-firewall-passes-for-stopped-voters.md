@@ -1,4 +1,4 @@
-# Behind a firewall that rejects, a revoked token reads one node's metrics (open)
+# Behind a firewall that rejects, a revoked token reads one node's metrics
 
 **Found by** an independent recorded load under faults, and then shown on real nodes.
 
@@ -6,9 +6,9 @@
 
 **Cause.** A refused connection is taken as proof that its peer has stopped, by the node and by `RevocationNotice`.
 
-**Why it is open.** Such a node sees just what the last node that runs would see, and the others see what they would if it had stopped. So no rule can refuse the token in one case and accept it in the other.
+**Why 0.6.0 left it open.** Such a node sees just what the last node that runs would see, and the others see what they would if it had stopped. So no rule can refuse the token in one case and accept it in the other.
 Refusing in both, at once or after some time, blinds monitoring in every outage of the catalog, which `StoppedVotersTokenTest.aTokenWorksForAsLongAsTheOutageLasts` rules out. We judged that worse. Asking a node that does not vote would help only if the firewall spared it.
 
-**Cost.** None.
+**Fix.** [Monitors have a token of their own](../metrics-token.md), so issued ones are refused in both cases.
 
-**Test.** `StoppedVotersTokenTest.aRevokedTokenIsRefusedBehindAFirewallThatRejects` is expected to fail.
+**Test.** `RevokedTokenTest.aRevokedTokenIsRefusedBehindAFirewallThatRejects`.

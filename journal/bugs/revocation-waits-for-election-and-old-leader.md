@@ -17,6 +17,6 @@ A second reading found three more, and built none:
 - A shorter term for the leader alone is unsafe for the same reason: the gateway cannot know that a silent node still takes itself for the leader.
 - A term of 1.5 s for all voters is safe. But a voter hears nothing for about that long in an election. If a second voter stopped then, the third would refuse issued tokens its metrics for the whole outage, which is worse than 0.8 s of waiting.
 
-**Cost.** Nothing was changed.
+**Later.** [The wait has gone](../metrics-token.md), with the exception that needed it.
 
-**Test.** `StoppedVotersTokenTest.norDoesItWaitLongerForAPausedLeader` is expected to fail.
+**Test.** `RevokedTokenTest.aRevocationWaitsAtMostThreeSecondsForAPausedLeader`.

@@ -1,5 +1,7 @@
 package reach.ops;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -11,10 +13,13 @@ import picocli.CommandLine.Spec;
 import reach.cli.Columns;
 import reach.cli.ConnectionOptions;
 import reach.client.ReachClient;
+import reach.cluster.FoundingToken;
 import reach.manifest.Token;
 
-/// `reach token create`, `list` and `revoke`.
-@Command(name = "token", description = "Creates, lists and revokes tokens.")
+/// `reach token create`, `list`, `revoke` and `metrics`.
+@Command(
+    name = "token",
+    description = "Creates, lists and revokes tokens, and prints the metrics token.")
 public final class TokenCommand {
   private static final String PATH = "/v1/tokens";
 
@@ -42,7 +47,7 @@ public final class TokenCommand {
     }
   }
 
-  @Command(description = "Lists the tokens, other than the founding one.")
+  @Command(description = "Lists the issued tokens.")
   void list(@Mixin ConnectionOptions connection) {
     try (ReachClient client = connection.open()) {
       List<List<String>> rows = new ArrayList<>(List.of(List.of("NAME", "ROLE")));
@@ -61,5 +66,21 @@ public final class TokenCommand {
       client.delete(PATH + "/" + ReachClient.encode(name));
       spec.commandLine().getOut().println("Revoked " + name + ".");
     }
+  }
+
+  @Command(
+      description = {
+        "Prints the token that may only read /metrics, and does so even while the catalog is down.",
+        "It follows from the founding token, so the cluster need not run."
+      })
+  void metrics(
+      @Option(
+              names = "--dir",
+              paramLabel = "D",
+              required = true,
+              description = "The cluster's folder, or a node's secrets folder.")
+          Path dir)
+      throws IOException {
+    spec.commandLine().getOut().println(FoundingToken.read(dir).metricsToken());
   }
 }

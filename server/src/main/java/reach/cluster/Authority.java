@@ -15,7 +15,6 @@ import java.security.cert.CertificateEncodingException;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.Date;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -70,10 +69,7 @@ public final class Authority {
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     byte[] token = new byte[32];
     RANDOM.nextBytes(token);
-    return new Authority(
-        sign(draft, keys.getPrivate()),
-        keys.getPrivate(),
-        Base64.getUrlEncoder().withoutPadding().encodeToString(token));
+    return new Authority(sign(draft, keys.getPrivate()), keys.getPrivate(), Secrets.encode(token));
   }
 
   /// Reads what [#save] wrote.

@@ -1,30 +1,43 @@
 package reach.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 
-/// The operator's token that a cluster is made with. Every node has it, so it needs no catalog.
+/// The operator's token that a cluster is made with, and the metrics token that follows from it.
+/// Every node has both, so they need no catalog.
 public final class FoundingToken {
-  private final byte[] secret;
+  /// Monitors keep the metrics token across upgrades, so this must never change.
+  private static final String METRICS_LABEL = "reach metrics token";
 
-  private FoundingToken(byte[] secret) {
+  private final String secret;
+  private final String metricsToken;
+
+  private FoundingToken(String secret) {
     this.secret = secret;
+    metricsToken = Secrets.derive(secret, METRICS_LABEL);
   }
 
-  public static FoundingToken read(NodeConfig config) throws IOException {
-    Path file = config.secrets().resolve("token");
+  /// @param folder a cluster's folder, or a node's secrets
+  public static FoundingToken read(Path folder) throws IOException {
+    Path file = folder.resolve("token");
     String token = Files.readString(file).strip();
     require(!token.isEmpty(), file + " is empty");
-    return new FoundingToken(token.getBytes(UTF_8));
+    return new FoundingToken(token);
   }
 
-  /// The time that this takes depends only on the length of its argument.
+  /// The secret that may only read metrics. The founding token cannot be worked out from it.
+  public String metricsToken() {
+    return metricsToken;
+  }
+
   public boolean is(String offered) {
-    return MessageDigest.isEqual(offered.getBytes(UTF_8), secret);
+    return Secrets.match(offered, secret);
+  }
+
+  public boolean isMetricsToken(String offered) {
+    return Secrets.match(offered, metricsToken);
   }
 }

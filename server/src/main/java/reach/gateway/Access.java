@@ -14,7 +14,7 @@ import reach.manifest.Authenticator;
 import reach.manifest.Token;
 import reach.runtime.Timing;
 
-/// Checks bearer tokens. The founding token is an operator's, and works even without the catalog.
+/// Checks bearer tokens. The founding token and the metrics token work even without the catalog.
 record Access(FoundingToken foundingToken, Authenticator tokens) {
 
   /// A healthy catalog answers within this, so most requests never have their body read early.
@@ -22,19 +22,25 @@ record Access(FoundingToken foundingToken, Authenticator tokens) {
 
   /// What a route asks of a token.
   enum Right {
-    /// Metrics and status, which a token can read even while the catalog is down.
-    MONITOR,
+    METRICS,
+    STATUS,
     READ,
     PLAN,
     PRODUCE,
     OPERATE;
 
     boolean heldBy(Token.Role role) {
-      return switch (role) {
-        case PLANNER -> this == MONITOR || this == READ || this == PLAN;
-        case PRODUCER -> this == MONITOR || this == READ || this == PRODUCE;
-        case OPERATOR -> true;
+      return switch (this) {
+        case METRICS, STATUS, READ -> true;
+        case PLAN -> role != Token.Role.PRODUCER;
+        case PRODUCE -> role != Token.Role.PLANNER;
+        case OPERATE -> role == Token.Role.OPERATOR;
       };
+    }
+
+    /// Status and metrics are what tell an operator of a lost quorum, so they are served during it.
+    boolean outlastsQuorum() {
+      return this == METRICS || this == STATUS;
     }
   }
 
@@ -50,10 +56,15 @@ record Access(FoundingToken foundingToken, Authenticator tokens) {
       onName.accept("(founding)");
       return;
     }
+    if (foundingToken.isMetricsToken(secret)) {
+      onName.accept("(metrics)");
+      if (right != Right.METRICS) {
+        throw new Refusal(Reason.FORBIDDEN, "the metrics token may only read /metrics");
+      }
+      return;
+    }
     Token token =
-        (right == Right.MONITOR
-                ? tokens.authenticateMonitor(secret, deadline.get().atMost(Timing.LONG_TIMEOUT))
-                : find(secret, deadline))
+        find(secret, deadline)
             .orElseThrow(
                 () -> new Refusal(Reason.UNAUTHENTICATED, "the token is wrong or revoked"));
     onName.accept(token.name());
@@ -66,6 +77,10 @@ record Access(FoundingToken foundingToken, Authenticator tokens) {
     try {
       return tokens.authenticate(secret, Deadline.after(FIRST_TRY));
     } catch (Refusal _) {
+      Optional<String> lostQuorum = tokens.manifest().lostQuorum();
+      if (lostQuorum.isPresent()) {
+        throw new Refusal(Reason.UNAVAILABLE, lostQuorum.get());
+      }
       return tokens.authenticate(secret, deadline.get().atMost(Timing.LONG_TIMEOUT));
     }
   }

@@ -134,10 +134,6 @@ record ControlRoutes(Backend backend, ClusterName cluster) {
       admin.revokeToken(name, exchange.deadline());
     } catch (Refusal refusal) {
       saved = idempotency.settle(refusal);
-      // A copy that found no token has waited already.
-      if (refusal.reason() != Reason.NOT_FOUND) {
-        admin.confirmRevocation(exchange.deadline());
-      }
     }
     return Idempotency.reply(saved, Map.of("revoked", name));
   }

@@ -4,11 +4,12 @@ import static io.javalin.http.HandlerType.DELETE;
 import static io.javalin.http.HandlerType.GET;
 import static io.javalin.http.HandlerType.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static reach.gateway.Access.Right.MONITOR;
+import static reach.gateway.Access.Right.METRICS;
 import static reach.gateway.Access.Right.OPERATE;
 import static reach.gateway.Access.Right.PLAN;
 import static reach.gateway.Access.Right.PRODUCE;
 import static reach.gateway.Access.Right.READ;
+import static reach.gateway.Access.Right.STATUS;
 
 import io.javalin.Javalin;
 import io.javalin.util.JavalinBindException;
@@ -52,7 +53,8 @@ public final class Gateway implements AutoCloseable {
     this.backend = backend;
     this.meters = meters;
     this.queues = queues;
-    access = new Access(FoundingToken.read(config), new Authenticator(backend.manifest()));
+    access =
+        new Access(FoundingToken.read(config.secrets()), new Authenticator(backend.manifest()));
     SSLContext tls = config.https() ? Credentials.forHttps(config.secrets()).serverContext() : null;
     Reply description = description();
     queues.report(meters);
@@ -138,7 +140,7 @@ public final class Gateway implements AutoCloseable {
     router.add(GET, "/v1/fence", READ, queue, control::fence);
     router.add(GET, "/v1/sketch-specs/current", READ, queue, control::currentSpec);
     router.add(POST, "/v1/sketch-specs", OPERATE, queue, control::changeSpec);
-    router.add(GET, "/v1/status", MONITOR, queue, control::status);
+    router.add(GET, "/v1/status", STATUS, queue, control::status);
     router.add(GET, "/v1/tokens", OPERATE, queue, control::tokens);
     router.add(POST, "/v1/tokens", OPERATE, queue, control::issueToken);
     router.add(DELETE, "/v1/tokens/{name}", OPERATE, queue, control::revokeToken);
@@ -147,7 +149,7 @@ public final class Gateway implements AutoCloseable {
     var backups = new BackupRoutes(backend.backups());
     router.add(POST, "/v1/backups", OPERATE, queue, backups::backUp);
     router.add(POST, "/v1/restores", OPERATE, queue, backups::restore);
-    router.add(GET, "/metrics", MONITOR, queue, _ -> metrics());
+    router.add(GET, "/metrics", METRICS, queue, _ -> metrics());
   }
 
   private Reply readiness() {

@@ -76,9 +76,8 @@ final class Router {
     Handler handler =
         context -> {
           Timer.Sample sample = Timer.start(meters);
-          // Status and metrics are what tell an operator of a lost quorum.
           Supplier<Optional<String>> lostQuorum =
-              right == Access.Right.MONITOR ? Optional::empty : this::lostQuorum;
+              right.outlastsQuorum() ? Optional::empty : this::lostQuorum;
           try (var exchange =
               new Exchange(
                   context,

@@ -1,24 +1,19 @@
 package reach.manifest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
-import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.cluster.Secrets;
 import reach.manifest.ManifestReader.ActiveSpec;
 import reach.runtime.Timing;
 import reach.sketch.SketchSpec;
@@ -88,7 +83,8 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
             () -> {
               long decidedOn = manifest.layout().view().version();
               checkIssuer.run();
-              String secret = keyedSecret(decidedOn).orElseGet(() -> encode(random.array()));
+              String secret =
+                  keyedSecret(decidedOn).orElseGet(() -> Secrets.encode(random.array()));
               var token = new Token(name, role, Token.digest(secret));
               submitAndMark(new Command.AddToken(decidedOn, token), deadline);
               return secret;
@@ -118,43 +114,21 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
     if (sender == null || key == null) {
       return Optional.empty();
     }
-    try {
-      Mac mac = Mac.getInstance("HmacSHA256");
-      mac.init(new SecretKeySpec(sender.credential().getBytes(UTF_8), mac.getAlgorithm()));
-      String request = key.name() + " " + key.digest() + " " + viewVersion;
-      return Optional.of(encode(mac.doFinal(request.getBytes(UTF_8))));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("every JDK has HMAC-SHA256", e);
-    }
+    String request = key.name() + " " + key.digest() + " " + viewVersion;
+    return Optional.of(Secrets.derive(sender.credential(), request));
   }
 
-  private static String encode(byte[] secret) {
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
-  }
-
-  /// Returns once no node will accept the token again, even if the voters then stop.
+  /// Every node refuses the token within a second of the commit; see [Authenticator].
   public void revokeToken(String name, Deadline deadline) {
     Optional<Token> token =
         tokens(deadline).stream().filter(candidate -> candidate.name().equals(name)).findAny();
     if (token.isEmpty()) {
-      var notice = new RevocationNotice(manifest);
       mark("no token has that name, but its revocation may not be safe yet. Repeat it", deadline);
-      notice.give(deadline);
       throw new Refusal(Reason.NOT_FOUND, "there is no token named " + name);
     }
     submit(new Command.RevokeToken(token.get()), deadline);
-    var notice = new RevocationNotice(manifest);
-    try {
-      mark(UNMARKED, deadline);
-      LOG.info("Revoked the token {}", name);
-    } finally {
-      notice.give(deadline);
-    }
-  }
-
-  /// Waits as [#revokeToken] does, for a revocation that another copy of the request has made.
-  public void confirmRevocation(Deadline deadline) {
-    new RevocationNotice(manifest).give(deadline);
+    mark(UNMARKED, deadline);
+    LOG.info("Revoked the token {}", name);
   }
 
   /// Starts moving all data off a node. [#status] tells when it is drained.

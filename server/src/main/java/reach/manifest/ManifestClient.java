@@ -20,7 +20,6 @@ import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.rpc.Transport;
 import reach.runtime.Coalescer;
-import reach.runtime.Deputies;
 import reach.runtime.DeputyCalls;
 import reach.runtime.Hedger;
 import reach.runtime.Retry;
@@ -55,14 +54,12 @@ public final class ManifestClient implements ManifestReader {
   private final Scheduler scheduler;
   private final Hedger hedger;
   private final DeputyCalls deputies;
-  private final List<Member> ownDeputies;
   private final Coalescer.Read<Head> head;
   private final Coalescer.Read<Long> fenceMark;
   private final Coalescer<Command.Waiter, Queued> waiters;
   private final Member self;
   private final CommitMarker marker;
   private final AnswerMarks answerMarks;
-  private final TokenTrust tokenTrust;
   private final Watermark newest = new Watermark(0);
   private volatile Layout layout;
   private volatile Progress progress = Progress.START;
@@ -87,7 +84,6 @@ public final class ManifestClient implements ManifestReader {
     scheduler = hedger.scheduler();
     voters = config.voters();
     deputies = new DeputyCalls(config, hedger);
-    ownDeputies = new Deputies(config).of(self);
     layout = Layout.first(config);
     bulletinExpiry = scheduler.after(Duration.ZERO);
     heartbeatDue = scheduler.after(Timing.BRIEF_TIMEOUT);
@@ -95,7 +91,6 @@ public final class ManifestClient implements ManifestReader {
     contactExpiry = scheduler.after(Timing.BRIEF_TIMEOUT);
     leaderHeardNanos = scheduler.clock().nanos();
     answerMarks = new AnswerMarks(scheduler, this::writeMark, marker::writeOwn);
-    tokenTrust = new TokenTrust(scheduler);
     head = Coalescer.sharing(scheduler, "the catalog", this::readHead);
     fenceMark = Coalescer.sharing(scheduler, "the catalog", () -> read().number());
     waiters = new Coalescer<>(scheduler, "the catalog", QUEUE_SPACING, this::queue);
@@ -132,9 +127,7 @@ public final class ManifestClient implements ManifestReader {
 
   private Outcome read() {
     Deadline expiry = scheduler.after(TOKENS_TRUSTED);
-    Outcome outcome =
-        tokenTrust.renewBy(
-            () -> submit(new Command.Read(), scheduler.after(Timing.ATTEMPT_TIMEOUT)));
+    Outcome outcome = submit(new Command.Read(), scheduler.after(Timing.ATTEMPT_TIMEOUT));
     tokensExpiry = expiry;
     return outcome;
   }
@@ -158,15 +151,6 @@ public final class ManifestClient implements ManifestReader {
   /// Whether the tokens of the layout may be over a second old.
   boolean tokensAreOld() {
     return tokensExpiry.passed();
-  }
-
-  TokenTrust tokenTrust() {
-    return tokenTrust;
-  }
-
-  /// The newest version of the layout that this node has, or has been told of.
-  long newestViewVersion() {
-    return Math.max(layout.view().version(), bulletin.viewVersion());
   }
 
   boolean catalogAnswers(Deadline deadline) {
@@ -212,7 +196,7 @@ public final class ManifestClient implements ManifestReader {
   }
 
   /// The same for any nodes.
-  Map<String, Refusal> ping(List<Member> nodes, Deadline deadline) {
+  private Map<String, Refusal> ping(List<Member> nodes, Deadline deadline) {
     Deadline brief = deadline.atMost(Timing.BRIEF_TIMEOUT);
     var pings = nodes.stream().map(node -> transport.ping(node.rpc(), brief)).toList();
     var silent = new LinkedHashMap<String, Refusal>();
@@ -336,12 +320,6 @@ public final class ManifestClient implements ManifestReader {
         leaderFirst(), new Hedger.Call(method, request, Timing.LEADER_HEDGE_DELAY, deadline));
   }
 
-  /// Asks this node's deputies once. It refuses at once if the node has none.
-  byte[] askDeputy(String method, Deadline deadline) {
-    return hedger.callOne(
-        ownDeputies, new Hedger.Call(method, new byte[0], Timing.RELAY_HEDGE_DELAY, deadline));
-  }
-
   /// Has the leader run a round of heartbeats.
   public ClusterStatus askStatus(Deadline deadline) {
     String method = leaderIsOutOfReach(deadline) ? LeaderRelay.STATUS : ClusterStatus.METHOD;
@@ -373,7 +351,6 @@ public final class ManifestClient implements ManifestReader {
       heartbeatDue = scheduler.after(longestSilence().dividedBy(2));
       hadHeartbeat = true;
     }
-    tokenTrust.heardLeader();
   }
 
   /// Takes in another node's bulletin, unless a heartbeat or a new era comes while it is fetched.
@@ -590,14 +567,6 @@ public final class ManifestClient implements ManifestReader {
 
   int voterCount() {
     return voters.size();
-  }
-
-  Transport transport() {
-    return transport;
-  }
-
-  List<Member> voters() {
-    return voters;
   }
 
   <T> T retrying(Deadline deadline, Reason passing, Supplier<T> attempt) {

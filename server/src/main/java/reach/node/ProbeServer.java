@@ -68,7 +68,7 @@ final class ProbeServer implements AutoCloseable {
     server.start();
   }
 
-  /// Any token may read the metrics, as at a gateway. The founding one needs no catalog.
+  /// Any token may read the metrics, as at a gateway. Only issued ones need the catalog.
   static ProbeServer start(
       NodeConfig config,
       ManifestClient manifest,
@@ -76,12 +76,13 @@ final class ProbeServer implements AutoCloseable {
       Supplier<Optional<String>> obstacle,
       PrometheusMeterRegistry meters)
       throws IOException {
-    FoundingToken founding = FoundingToken.read(config);
+    FoundingToken founding = FoundingToken.read(config.secrets());
     Predicate<String> validToken =
         token ->
             founding.is(token)
+                || founding.isMetricsToken(token)
                 || new Authenticator(manifest)
-                    .authenticateMonitor(token, Deadline.after(Timing.ATTEMPT_TIMEOUT))
+                    .authenticate(token, Deadline.after(Timing.ATTEMPT_TIMEOUT))
                     .isPresent();
     return new ProbeServer(config, validToken, unready, obstacle, meters);
   }

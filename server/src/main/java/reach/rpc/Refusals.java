@@ -18,11 +18,6 @@ public final class Refusals {
 
   private Refusals() {}
 
-  /// Whether a call failed because its peer is known not to run. Silence proves no such thing.
-  public static boolean provesStopped(Throwable failure) {
-    return of(failure).detail().endsWith(NOT_LISTENING);
-  }
-
   private record Sent(Reason reason, String detail, List<String> segments) {}
 
   /// Waits for a call, and throws its refusal unwrapped.

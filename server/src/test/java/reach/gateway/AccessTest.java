@@ -71,6 +71,16 @@ class AccessTest extends WithGateway {
         .contains("POST /v1/plans", "POST /v1/reach", "GET /v1/segments");
   }
 
+  /// The value is HMAC-SHA256 as `openssl dgst` gives it. Monitors keep it across upgrades.
+  @Test
+  void theMetricsTokenReadsMetricsAndNothingElse() {
+    String token = "n44y4qgP2vl4zD8IS0UgfUDF2KylUB_nqYXdQgeTCNo";
+    assertThat(OpenApiTest.routes(server).filter(route -> call(route, token).statusCode() != 403))
+        .containsExactlyInAnyOrder(
+            "GET /metrics", "GET /healthz", "GET /readyz", "GET /openapi.json");
+    assertThat(call("GET /metrics", token).body()).contains("reach_names");
+  }
+
   @Test
   void aTokenIsShownOnceAndWorksUntilRevoked() {
     String secret = issue("planner");

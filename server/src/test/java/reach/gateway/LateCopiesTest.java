@@ -63,20 +63,12 @@ class LateCopiesTest extends WithGateway {
   /// @param later a change that this one would undo by coming after it
   private record Case(HttpRequest.Builder change, Runnable later) {}
 
-  /// Of heartbeats, one for each status.
-  private final AtomicInteger rounds = new AtomicInteger();
-
   /// A drain asks who is down.
   @BeforeEach
   void serveStatus() {
     var status =
         new ClusterStatus(true, "n0", 0, 0, 0, 0, 0, 0, List.of(), List.of(), null, List.of());
-    server.transport.serve(
-        ClusterStatus.METHOD,
-        (_, _) -> {
-          rounds.incrementAndGet();
-          return Versioned.write(status);
-        });
+    server.transport.serve(ClusterStatus.METHOD, (_, _) -> Versioned.write(status));
   }
 
   private HttpRequest.Builder keyed(String method, String path, String body) {
@@ -249,15 +241,14 @@ class LateCopiesTest extends WithGateway {
 
   /// A copy that sees the token is refused only at its commit, as one that loses a race is.
   @Test
-  void aReplayedRevocationIsConfirmedOnlyOnceTheNodesAreTold() {
+  void aReplayedRevocationSparesANewTokenOfTheSameName() {
     HttpRequest.Builder revoke = keyed("DELETE", "/v1/tokens/feed", "");
     making("POST", "/v1/tokens", TOKEN).run();
     json(server.send(revoke), 200);
     making("POST", "/v1/tokens", TOKEN).run();
-    rounds.set(0);
 
     assertThat(server.send(revoke).headers().firstValue("Idempotent-Replayed")).hasValue("true");
-    assertThat(rounds).hasPositiveValue();
+    assertThat(server.machine.layout().view().tokens()).hasSize(1);
   }
 
   @Test

@@ -46,16 +46,16 @@ class RelayedBulletinTest {
     assertThat(manifest.unservable()).isEmpty();
   }
 
-  /// It may be older than a revocation that did not wait for this node.
+  /// It may be older than a revocation.
   @Test
-  void itDoesNotProlongTheTrustInTokens() {
+  void aRelayedBulletinDoesNotKeepTheTokensFresh() {
     manifest.head(Deadline.after(PATIENCE));
     await()
         .atMost(PATIENCE)
         .until(
             () -> {
               manifest.hearRelayed(() -> SERVABLE);
-              return !manifest.tokenTrust().holds();
+              return manifest.tokensAreOld();
             });
   }
 }

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -25,7 +24,6 @@ final class SimNetwork {
   private final World world;
   private final Map<String, Endpoint> endpoints = new HashMap<>();
   private final Set<List<String>> cuts = new HashSet<>();
-  private final Map<String, Set<String>> pingers = new HashMap<>();
   private final Map<String, Integer> calls = new HashMap<>();
   private final Map<String, Integer> overlapping = new HashMap<>();
 
@@ -79,11 +77,6 @@ final class SimNetwork {
     return overlapping.getOrDefault(method, 0);
   }
 
-  /// The nodes that have pinged one since this was last asked.
-  Set<String> takePingersOf(String node) {
-    return Objects.requireNonNullElse(pingers.remove(node), Set.of());
-  }
-
   private void send(String from, String to, Runnable arrive) {
     if (isCut(from, to) || world.chance(hostility)) {
       return;
@@ -115,9 +108,6 @@ final class SimNetwork {
         Address to, String method, byte[] request, Deadline deadline) {
       process.checkAlive();
       calls.merge(method, 1, Integer::sum);
-      if (method.equals(PING)) {
-        pingers.computeIfAbsent(to.host(), _ -> new HashSet<>()).add(name);
-      }
       var reply = new CompletableFuture<byte[]>();
       var last = lastCalls.put(method, reply);
       overlapping.merge(method, last == null || last.isDone() ? 0 : 1, Integer::sum);

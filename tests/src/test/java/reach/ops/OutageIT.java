@@ -20,6 +20,7 @@ class OutageIT extends WithCluster {
         Outcome.of("token", "create", "monitor", "--role", "planner", "--dir", dir())
             .succeeded()
             .strip();
+    String metrics = Outcome.of("token", "metrics", "--dir", dir()).succeeded().strip();
     List<Integer> survivors = List.of(0, 3, 5);
     for (int node : survivors) {
       assertThat(get(node, "/metrics", token).statusCode()).isEqualTo(200);
@@ -33,9 +34,11 @@ class OutageIT extends WithCluster {
           .untilAsserted(
               () -> assertThat(get(node, "/readyz").body()).contains("the catalog's leader"));
       assertThat(get(node, "/readyz").statusCode()).isEqualTo(503);
-      assertThat(get(node, "/metrics", token).body()).contains("reach_cluster_silent_nodes 3.0");
+      assertThat(get(node, "/metrics", metrics).body()).contains("reach_cluster_silent_nodes 3.0");
     }
-    assertThat(get(3, "/v1/status", token).body()).contains("n1, n2, n4 do not answer");
+    assertThat(get(3, "/v1/status").body()).contains("n1, n2, n4 do not answer");
+    assertThat(get(3, "/v1/status", token).body()).contains("n1, n2, n4");
+    assertThat(get(3, "/metrics", token).statusCode()).isEqualTo(503);
     assertThat(get(3, "/metrics", "wrong").statusCode()).isNotEqualTo(200);
     Outcome status = run("status");
     assertThat(status.exit()).isNotZero();
