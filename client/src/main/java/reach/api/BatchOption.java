@@ -3,7 +3,7 @@ package reach.api;
 import java.util.Locale;
 
 /// Says that a batch which looks like a mistake is meant. Those on IDs apply to erasures too.
-public enum BatchOption {
+public enum BatchOption implements Waiver {
   /// Takes every ID as it is written, even one such as `1234.0`, `NULL` or one with spaces around
   /// it.
   VERBATIM_IDS,

@@ -12,8 +12,10 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import reach.api.AllowedSegment;
 import reach.api.BatchOption;
 import reach.api.Erasure;
 import reach.api.LoadSize;
@@ -24,6 +26,7 @@ import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
 import reach.api.SegmentList;
 import reach.api.Selection;
+import reach.api.Waiver;
 import reach.api.When;
 import reach.base.Pools;
 
@@ -112,23 +115,30 @@ public final class ReachClient implements AutoCloseable {
   }
 
   /// @param options say that what looks like a mistake is meant
-  public Receipt ingest(byte[] csv, Duration timeout, Set<BatchOption> options) {
+  public Receipt ingest(byte[] csv, Duration timeout, Set<? extends Waiver> options) {
     return ingest(csv, timeout, options, UUID.randomUUID().toString());
   }
 
   /// @param key names this batch, so that a later call or another process can repeat it safely
-  public Receipt ingest(byte[] csv, Duration timeout, Set<BatchOption> options, String key) {
+  public Receipt ingest(byte[] csv, Duration timeout, Set<? extends Waiver> options, String key) {
     return batch(new StringJoiner("&", "?", "").setEmptyValue(""), csv, timeout, options, key);
   }
 
   private Receipt batch(
-      StringJoiner query, byte[] csv, Duration timeout, Set<BatchOption> options, String key) {
+      StringJoiner query, byte[] csv, Duration timeout, Set<? extends Waiver> options, String key) {
     var call = new Call("POST", "/v1/batches" + with(options, query), Call.CSV, csv, timeout);
     return WireForm.read(failover.change(call.withKey(key), true), Receipt.class);
   }
 
-  private static String with(Set<BatchOption> options, StringJoiner query) {
-    options.stream().sorted().forEach(option -> query.add(option.parameter() + "=true"));
+  /// The order is fixed, since a repeat with the same key must have the same query.
+  private static String with(Set<? extends Waiver> options, StringJoiner query) {
+    Stream.of(BatchOption.values())
+        .filter(options::contains)
+        .forEach(option -> query.add(option.parameter() + "=true"));
+    options.stream()
+        .flatMap(option -> option instanceof AllowedSegment one ? Stream.of(one.id()) : Stream.of())
+        .sorted()
+        .forEach(id -> query.add(AllowedSegment.PARAMETER + "=" + encode(id)));
     return query.toString();
   }
 
@@ -138,7 +148,7 @@ public final class ReachClient implements AutoCloseable {
   }
 
   /// Adds CSV with the header `segment,household` to an open load. No answer shows it yet.
-  public Receipt stage(String load, byte[] csv, Duration timeout, Set<BatchOption> options) {
+  public Receipt stage(String load, byte[] csv, Duration timeout, Set<? extends Waiver> options) {
     var query = new StringJoiner("&", "?", "").add("load=" + encode(load));
     return batch(query, csv, timeout, options, UUID.randomUUID().toString());
   }

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import reach.api.AllowedSegment;
 import reach.api.BatchOption;
 import reach.api.Fence;
 import reach.api.ReachAnswer;
@@ -361,6 +362,19 @@ class ReachClientTest {
     assertThat(gateway.requests())
         .extracting(Request::uri)
         .containsExactly("/v1/batches?verbatim_ids=true&many_segments=true&padded_ids=true");
+  }
+
+  @Test
+  void batchNamesItsAllowedSegmentsInOneOrder() {
+    FakeGateway gateway = gateway(_ -> new Reply(200, "{\"snapshot\": 1, \"pairs\": 1}"));
+    client(gateway)
+        .ingest(
+            BATCH,
+            Duration.ofSeconds(30),
+            Set.of(new AllowedSegment("NA"), new AllowedSegment("N/A"), BatchOption.PADDED_IDS));
+    assertThat(gateway.requests())
+        .extracting(Request::uri)
+        .containsExactly("/v1/batches?padded_ids=true&allow_segment=N%2FA&allow_segment=NA");
   }
 
   @Test
