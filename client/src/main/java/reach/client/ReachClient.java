@@ -158,30 +158,43 @@ public final class ReachClient implements AutoCloseable {
   }
 
   /// Makes each segment that the load names hold exactly the load's households. A load that does
-  /// not [fit][LoadSize#fits] is refused as `TOO_LARGE`, and stays open.
+  /// not [fit][LoadSize#fits] is refused as `TOO_LARGE`, and one with under two thirds of 10,000 or
+  /// more [present pairs][LoadSize#pairsBefore] as `CONFLICT`. Either stays open.
   ///
   /// @return the first snapshot with the new segments
   public long commit(String load) {
-    return change("POST", "/v1/loads/" + encode(load) + "/commit", Map.of(), Latest.class)
-        .snapshot();
+    return commit(load, false);
+  }
+
+  /// @param allowShrink says that the load is whole, however few of the pairs it leaves
+  public long commit(String load, boolean allowShrink) {
+    String path =
+        "/v1/loads/" + encode(load) + "/commit" + (allowShrink ? "?allow_shrink=true" : "");
+    return change("POST", path, Map.of(), Latest.class).snapshot();
   }
 
   public void abandon(String load) {
     change("DELETE", "/v1/loads/" + encode(load), null, Latest.class);
   }
 
-  /// Removes every pair of some segments, or refuses as `TOO_LARGE` if they hold too many. IDs and
-  /// prefixes that match nothing are passed over.
+  /// Removes every pair of some segments, or refuses as `TOO_LARGE` if they hold too many. It
+  /// deletes nothing, and refuses as `CONFLICT`, if an ID or prefix matches no segment that the
+  /// cluster ever had.
   ///
   /// @return the first snapshot without them
   public long deleteSegments(Selection segments) {
-    return change("POST", "/v1/deletions", segments, Latest.class).snapshot();
+    return deleteSegments(segments, false);
   }
 
-  /// The same, but it deletes nothing and refuses as `CONFLICT` if an ID or prefix matches no
-  /// segment that the cluster ever had.
+  /// @param allowUnknown says to pass over IDs and prefixes that match nothing
+  public long deleteSegments(Selection segments, boolean allowUnknown) {
+    String path = "/v1/deletions?known_only=" + !allowUnknown;
+    return change("POST", path, segments, Latest.class).snapshot();
+  }
+
+  /// Another name for [#deleteSegments(Selection)].
   public long deleteKnownSegments(Selection segments) {
-    return change("POST", "/v1/deletions?known_only=true", segments, Latest.class).snapshot();
+    return deleteSegments(segments);
   }
 
   /// Takes up to 100,000 households out of every later snapshot for good, and then off the disks.

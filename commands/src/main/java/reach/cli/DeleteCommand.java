@@ -53,7 +53,7 @@ public final class DeleteCommand implements Callable<Integer> {
       description = "Succeed even if an ID or prefix matches no segment that the cluster ever had.")
   private boolean allowUnknown;
 
-  /// Why an ID or prefix seems misspelled.
+  /// An ID or prefix that seems misspelled.
   private @Nullable String unknown;
 
   private int deletions;
@@ -109,7 +109,9 @@ public final class DeleteCommand implements Callable<Integer> {
     if (unknown == null) {
       return 0;
     }
-    Terminal.error(unknown + "; check the spelling, or pass --allow-unknown");
+    Terminal.error(
+        "the cluster never had a segment that matches %s; check the spelling, or pass --allow-unknown"
+            .formatted(Words.quoted(unknown, IdLimits.BYTES)));
     return Terminal.FAILED;
   }
 
@@ -161,15 +163,17 @@ public final class DeleteCommand implements Callable<Integer> {
   private long send(ReachClient client, Selection some) {
     if (!allowUnknown && unknown == null) {
       try {
-        return client.deleteKnownSegments(some);
+        return client.deleteSegments(some);
       } catch (Refusal refusal) {
-        if (refusal.reason() != Reason.CONFLICT || refusal.inDoubt()) {
+        if (refusal.reason() != Reason.CONFLICT
+            || refusal.inDoubt()
+            || refusal.segments().isEmpty()) {
           throw refusal;
         }
-        unknown = refusal.detail();
+        unknown = refusal.segments().getFirst();
       }
     }
-    return client.deleteSegments(some);
+    return client.deleteSegments(some, true);
   }
 
   private boolean deleteAtOnce(ReachClient client, Selection some) {

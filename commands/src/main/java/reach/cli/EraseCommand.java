@@ -1,12 +1,14 @@
 package reach.cli;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static picocli.CommandLine.Help.Visibility.NEVER;
 import static reach.base.Checks.require;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reach.api.Erasure;
 import reach.api.IdLimits;
+import reach.base.Words;
 import reach.client.ReachClient;
 import reach.load.HouseholdFiles;
 import reach.load.LoadReport;
@@ -40,6 +43,11 @@ public final class EraseCommand implements Callable<Integer> {
       description = "Only say whether an earlier erasure has left the disks. Fails until it has.")
   private @Nullable String status;
 
+  @Option(
+      names = "--allow-unknown",
+      description = "Succeed even if the cluster knew none of the households.")
+  private boolean allowUnknown;
+
   @Mixin private HouseholdFiles files = new HouseholdFiles();
 
   /// Erasures are purged in order, so the last one speaks for all.
@@ -47,6 +55,12 @@ public final class EraseCommand implements Callable<Integer> {
 
   /// One batch of the files may take several requests, so its report would count too few.
   private final AtomicLong erased = new AtomicLong();
+
+  /// The distinct IDs of the requests whose answer had a count, and the sum of those counts.
+  private final AtomicLong sought = new AtomicLong();
+
+  private final AtomicLong found = new AtomicLong();
+  private final AtomicLong uncounted = new AtomicLong();
 
   @Override
   public Integer call() {
@@ -83,17 +97,42 @@ public final class EraseCommand implements Callable<Integer> {
     Terminal.result(
         "Erased %s. Snapshot %d no longer holds them."
             .formatted(AnswerText.count(report.pairs(), "household"), erasure.snapshot()));
+    int exitCode = reportFound();
     Terminal.result(
         "To see when they have left the disks, replace the files with --status "
             + erasure.erasure());
-    return 0;
+    return exitCode;
+  }
+
+  private int reportFound() {
+    if (uncounted.get() > 0) {
+      Terminal.note(
+          "the shards could not say whether the cluster knew %s"
+              .formatted(AnswerText.count(uncounted.get(), "household")));
+    }
+    if (sought.get() == 0) {
+      return 0;
+    }
+    Terminal.result(
+        "Found %s of %s in the cluster, with pairs or erased before."
+            .formatted(Words.grouped(found.get()), Words.grouped(sought.get())));
+    if (found.get() > 0 || allowUnknown) {
+      return 0;
+    }
+    Terminal.error(
+        "no pair was taken out, though these IDs are now barred. Check that they have the cluster's form, such as SHA-256 digests in place of addresses, or pass --allow-unknown");
+    return Terminal.FAILED;
   }
 
   private long erase(ReachClient client, List<String> households) {
     for (int done = 0; done < households.size(); done += IdLimits.PER_LIST) {
       int end = Math.min(households.size(), done + IdLimits.PER_LIST);
-      last = client.erase(households.subList(done, end), files.waivedRules());
-      erased.addAndGet(end - done);
+      List<String> some = households.subList(done, end);
+      Erasure erasure = client.erase(some, files.waivedRules());
+      last = erasure;
+      erased.addAndGet(some.size());
+      (erasure.found() == null ? uncounted : sought).addAndGet(Set.copyOf(some).size());
+      found.addAndGet(requireNonNullElse(erasure.found(), 0));
     }
     return requireNonNull(last).snapshot();
   }

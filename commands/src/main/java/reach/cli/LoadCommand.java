@@ -54,6 +54,12 @@ public final class LoadCommand implements Callable<Integer> {
       description = "Make each segment in the files hold exactly the files' households.")
   private boolean replace;
 
+  @Option(
+      names = "--allow-shrink",
+      description =
+          "With --replace: go on even if the files have under two thirds of the present pairs.")
+  private boolean allowShrink;
+
   @Mixin private ReadOptions options = new ReadOptions();
 
   @Option(
@@ -86,6 +92,7 @@ public final class LoadCommand implements Callable<Integer> {
     require(retrySeconds >= 1, "--retry-seconds must be at least 1");
     require(!paths.isEmpty() || !onTerminal(), "name the files to load, or - for standard input");
     require(!replace || !options.mayRemove(), "--replace takes neither --remove nor --op-column");
+    require(replace || !allowShrink, "--allow-shrink goes with --replace");
     options.setReplacing(replace);
     long start = Clock.SYSTEM.nanos();
     Outcome outcome = load();
@@ -143,7 +150,7 @@ public final class LoadCommand implements Callable<Integer> {
         }
         if (replace) {
           var cluster = Replacer.Cluster.of(client, timeout, meant);
-          Replacer.Result result = new Replacer(loader(), cluster, parallel, bar).run();
+          Replacer.Result result = new Replacer(loader(), cluster, parallel, bar).run(allowShrink);
           return new Outcome(
               result.read(), amount -> List.of(replaced(result, amount)), result.left());
         }

@@ -19,6 +19,7 @@ import reach.api.LoadSize;
 import reach.api.OpenLoad;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.Shrinkage;
 import reach.client.ReachClient;
 
 /// Makes each segment in the inputs hold exactly the inputs' households.
@@ -40,6 +41,7 @@ public final class Replacer {
 
     LoadSize measure(String load);
 
+    /// The cluster is not to judge whether it shrinks too much, as it sees only one part.
     long commit(String load);
 
     void abandon(String load);
@@ -64,7 +66,7 @@ public final class Replacer {
 
         @Override
         public long commit(String load) {
-          return client.commit(load);
+          return client.commit(load, true);
         }
 
         @Override
@@ -94,6 +96,9 @@ public final class Replacer {
   /// The loads to abandon if anything fails.
   private final List<String> open = new ArrayList<>();
 
+  /// What the segments of the parts that fit hold now.
+  private long pairsBefore;
+
   private int commits;
   private boolean committing;
 
@@ -105,7 +110,9 @@ public final class Replacer {
   }
 
   /// Refuses with what was changed, if the cluster does.
-  public Result run() {
+  ///
+  /// @param allowShrink whether the inputs may have far fewer pairs than their segments do
+  public Result run(boolean allowShrink) {
     loader.spoolPipes();
     var counting = new Lanes(1, false, (segment, _) -> count(segment));
     LoadReport read = loader.send(new Uploader((_, _) -> 0, counting, parallel), Progress.NONE);
@@ -116,6 +123,9 @@ public final class Replacer {
     List<Part> parts = List.of();
     try {
       parts = sendAll(read.pairs());
+      if (!allowShrink) {
+        Shrinkage.check(read.pairs(), pairsBefore, "pass --allow-shrink");
+      }
       committing = true;
       long snapshot = 0;
       for (Part part : parts) {
@@ -154,8 +164,9 @@ public final class Replacer {
         LoadSize size = cluster.measure(part.load());
         if (size.fits()) {
           fitting.add(part);
+          pairsBefore += size.pairsBefore();
         } else {
-          again.addAll(split(part, size.pairs() - size.rows(), limit));
+          again.addAll(split(part, size.pairsBefore(), limit));
         }
       }
       unsent = again;

@@ -223,12 +223,12 @@ class CommandsTest {
     Function<FakeGateway.Request, FakeGateway.Reply> gateway =
         request ->
             request.uri().endsWith("?known_only=true")
-                ? new FakeGateway.Reply(409, "{\"detail\":\"never had bots\"}")
+                ? new FakeGateway.Reply(409, "{\"unknown_segments\":[\"bots\"]}")
                 : deletingTwoAtMost(segments, request);
     Run run = run(new DeleteCommand(), gateway, "cars", "bots");
 
     assertThat(run.code()).isOne();
-    assertThat(run.err()).contains("never had bots", "--allow-unknown");
+    assertThat(run.err()).contains("never had", "bots", "--allow-unknown");
     assertThat(segments).containsExactly("kept");
     assertThat(run(new DeleteCommand(), gateway, "bots", "--allow-unknown").code()).isZero();
   }

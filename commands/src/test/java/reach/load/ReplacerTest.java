@@ -31,6 +31,7 @@ class ReplacerTest implements Replacer.Cluster {
   private int commits;
   private int failingCommit = -1;
   private boolean batchesFail;
+  private boolean allowShrink;
 
   @Override
   public OpenLoad openLoad() {
@@ -53,7 +54,8 @@ class ReplacerTest implements Replacer.Cluster {
     int rows = loads.get(load).size();
     long pairs =
         rows + segments.stream().mapToLong(s -> live.getOrDefault(s, Set.of()).size()).sum();
-    return new LoadSize(rows, segments.size(), pairs, segments.size() <= 1 || pairs <= LIMIT);
+    return new LoadSize(
+        rows, segments.size(), pairs, pairs - rows, segments.size() <= 1 || pairs <= LIMIT);
   }
 
   @Override
@@ -84,13 +86,29 @@ class ReplacerTest implements Replacer.Cluster {
     String csv = "segment,household\n" + String.join("\n", pairs).replace('>', ',');
     var stdin = new ByteArrayInputStream(csv.getBytes(UTF_8));
     var loader = new Loader(List.of(Path.of("-")), stdin, Loaded.options());
-    return new Replacer(loader, this, 3, Progress.NONE).run();
+    return new Replacer(loader, this, 3, Progress.NONE).run(allowShrink);
   }
 
   private static List<String> pairs(int segments, int households) {
     return IntStream.range(0, segments * households)
         .mapToObj(row -> "s" + row % segments + ">h" + row)
         .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  @Test
+  void aSplitLoadIsJudgedWholeForShrinkingBeforeAnyCommit() {
+    // No part holds 10,000 pairs.
+    live.putAll(bySegment(pairs(200, 60)));
+    var before = Map.copyOf(live);
+    assertThatThrownBy(() -> replace(pairs(200, 30)))
+        .hasMessageContainingAll(
+            "6,000 rows", "12,000 pairs", "--allow-shrink", "Nothing was changed");
+    assertThat(live).isEqualTo(before);
+    assertThat(loads).isEmpty();
+
+    allowShrink = true;
+    assertThat(replace(pairs(200, 30)).commits()).isGreaterThan(1);
+    assertThat(live).isEqualTo(bySegment(pairs(200, 30)));
   }
 
   @Test

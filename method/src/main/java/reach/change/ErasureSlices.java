@@ -12,23 +12,13 @@ public final class ErasureSlices {
   private ErasureSlices() {}
 
   /// One slice for each group.
-  public static byte[][] of(List<String> householdIds, Sharding sharding) {
-    return ofFingerprints(householdIds.stream().map(Household::of).toList(), sharding);
-  }
-
-  /// The same, for households whose IDs are not known.
-  public static byte[][] ofFingerprints(List<Household> households, Sharding sharding) {
+  public static byte[][] of(List<Household> households, Sharding sharding) {
     byte[][] slices = new byte[sharding.groups()][0];
     households.stream()
         .collect(groupingBy(household -> sharding.groupOf(household.placement())))
-        .forEach((group, own) -> slices[group] = SliceFormat.write(erase(own)));
+        .forEach(
+            (group, own) ->
+                slices[group] = SliceFormat.write(new Change.Erase(Households.of(own))));
     return slices;
-  }
-
-  private static Change erase(List<Household> households) {
-    return new Change.Erase(
-        new Households(
-            households.stream().mapToLong(Household::position).toArray(),
-            households.stream().mapToInt(Household::placement).toArray()));
   }
 }

@@ -42,12 +42,7 @@ public record Request(long snapshot, List<Question> questions) {
   public byte[] toBytes() {
     WireWriter out = new WireWriter();
     questions.forEach(question -> question.write(out));
-    List<Households> listed =
-        questions.stream()
-            .map(
-                question ->
-                    question instanceof Question.RowsOf rows ? rows.listed() : Households.NONE)
-            .toList();
+    List<Households> listed = questions.stream().map(Question::listed).toList();
     return new Encoded(snapshot, affinity(), listed, out.toBytes()).toBytes();
   }
 

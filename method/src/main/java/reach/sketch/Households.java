@@ -4,6 +4,8 @@ import static reach.base.Checks.require;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
@@ -14,6 +16,12 @@ public record Households(long[] positions, int[] placements) {
 
   public Households {
     require(positions.length == placements.length, "each position needs one placement");
+  }
+
+  public static Households of(List<Household> households) {
+    return new Households(
+        households.stream().mapToLong(Household::position).toArray(),
+        households.stream().mapToInt(Household::placement).toArray());
   }
 
   public static Households concatenate(List<Households> parts) {
@@ -30,6 +38,10 @@ public record Households(long[] positions, int[] placements) {
 
   public int size() {
     return positions.length;
+  }
+
+  public Stream<Household> stream() {
+    return IntStream.range(0, size()).mapToObj(at -> new Household(positions[at], placements[at]));
   }
 
   public Households range(int from, int to) {

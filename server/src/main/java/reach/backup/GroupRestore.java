@@ -88,11 +88,7 @@ public final class GroupRestore {
       if (segments == null && !request.group().erased().isEmpty()) {
         for (Chunk page : request.group().erased()) {
           var households = SavedErasures.load(archive, page);
-          append(
-              ErasureSlices.ofFingerprints(households, host.config().sharding()),
-              request,
-              pace,
-              job);
+          append(ErasureSlices.of(households, host.config().sharding()), request, pace, job);
         }
         return true;
       }

@@ -32,7 +32,9 @@ record DeletionRoute(Backend backend, Sharding sharding) {
 
   Reply delete(Exchange exchange) {
     var idempotency = new Idempotency(exchange, backend, KNOWN_ONLY);
-    boolean knownOnly = BatchOptions.isOn(KNOWN_ONLY, exchange);
+    boolean knownOnly =
+        exchange.context().queryParam(KNOWN_ONLY) == null
+            || BatchOptions.isOn(KNOWN_ONLY, exchange);
     JsonBody body = idempotency.parseLists(DELETION);
     require(
         !body.ids("segments").isEmpty() || !body.ids("prefixes").isEmpty(),
@@ -79,7 +81,8 @@ record DeletionRoute(Backend backend, Sharding sharding) {
     if (!unknown.isEmpty()) {
       throw new Refusal(
           Reason.CONFLICT,
-          "the cluster never had a segment that matches " + Limits.quoted(unknown.getFirst()),
+          "the cluster never had a segment that matches %s, so nothing was deleted; check the spelling, or add known_only=false"
+              .formatted(Limits.quoted(unknown.getFirst())),
           unknown);
     }
   }

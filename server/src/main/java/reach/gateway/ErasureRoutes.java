@@ -3,10 +3,12 @@ package reach.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.base.Checks.require;
 
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reach.api.BatchOption;
 import reach.api.Erasure;
 import reach.base.Deadline;
@@ -21,11 +23,15 @@ import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
 import reach.manifest.Outcome;
+import reach.sketch.Household;
 import reach.sketch.Sharding;
 
 /// Erases households, and tells when their pairs have left every disk.
 record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
   static final Fields ERASURE = new Fields(Map.of("households", new JsonBody.Ids(1, 0)));
+
+  /// The answer to a committed erasure waits this long for the shards' count.
+  private static final Duration FINDING_TIME = Duration.ofSeconds(10);
 
   /// IDs are held to a batch's rules, with the same waivers, so any that was loaded can be erased.
   Reply erase(Exchange exchange) {
@@ -38,35 +44,54 @@ record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
     IdRules rules = BatchOptions.idRules(exchange);
     List<String> households = idempotency.parseLists(ERASURE).ids("households");
     require(!households.isEmpty(), "households must list at least one ID");
+    List<List<Household>> spellings = spellings(households, rules);
+    List<Household> all = spellings.stream().flatMap(List::stream).distinct().toList();
     Saved saved =
         idempotency.append(
-            BlockParts.of(
-                ErasureSlices.of(
-                    rules == null ? households : spellings(households, rules), sharding)),
+            BlockParts.of(ErasureSlices.of(all, sharding)),
             idempotency.request(new ChangeRequest.Erase()),
             exchange.deadline());
-    return Idempotency.reply(saved, new Erasure(ids.idOf(saved.snapshot()), saved.snapshot()));
+    long snapshot = saved.snapshot();
+    Integer found = found(spellings, all, snapshot, exchange.deadline().atMost(FINDING_TIME));
+    return Idempotency.reply(saved, new Erasure(ids.idOf(snapshot), snapshot, found));
   }
 
-  /// Refuses an ID that a tool seems to have changed, as it would erase nobody. A digest or UUID is
-  /// erased in both cases, since the cluster may hold either.
-  private static List<String> spellings(List<String> households, IdRules rules) {
-    List<String> spellings = new ArrayList<>();
-    for (int at = 0; at < households.size(); at++) {
-      String id = households.get(at);
-      byte[] bytes = id.getBytes(UTF_8);
+  /// How many of the IDs the cluster knew just before an erasure, in any spelling. It is asked
+  /// afterwards, so that shards which are away never hold an erasure up.
+  private @Nullable Integer found(
+      List<List<Household>> spellings, List<Household> all, long erasure, Deadline deadline) {
+    try {
+      Set<Household> known = backend.queries().known(all, erasure - 1, deadline);
+      return (int) spellings.stream().filter(id -> id.stream().anyMatch(known::contains)).count();
+    } catch (Refusal _) {
+      return null;
+    }
+  }
+
+  /// The households that each distinct ID stands for. A digest or UUID is erased in both cases,
+  /// since the cluster may hold either. An ID that a tool seems to have changed is refused, as it
+  /// would erase nobody.
+  ///
+  /// @param rules null if the IDs are meant as written
+  private static List<List<Household>> spellings(List<String> ids, @Nullable IdRules rules) {
+    if (rules == null) {
+      return ids.stream().distinct().map(id -> List.of(Household.of(id))).toList();
+    }
+    for (int at = 0; at < ids.size(); at++) {
+      byte[] bytes = ids.get(at).getBytes(UTF_8);
       Artifact artifact = rules.inHousehold(bytes, 0, bytes.length);
       if (artifact != null && artifact != Artifact.MIXED_CASE) {
         throw new Refusal(
             Reason.MALFORMED,
             "households[%d]: %s; if it was loaded like that, add verbatim_ids=true to the request"
-                .formatted(at, artifact.describe("household", id)));
+                .formatted(at, artifact.describe("household", ids.get(at))));
       }
-      Stream.of(id, IdRules.foldDigest(id), IdRules.raiseDigest(id))
-          .distinct()
-          .forEach(spellings::add);
     }
-    return spellings;
+    return ids.stream()
+        .distinct()
+        .map(id -> Stream.of(id, IdRules.foldDigest(id), IdRules.raiseDigest(id)))
+        .map(cases -> cases.distinct().map(Household::of).toList())
+        .toList();
   }
 
   Reply status(Exchange exchange) {

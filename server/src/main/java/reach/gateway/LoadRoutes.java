@@ -9,6 +9,7 @@ import org.roaringbitmap.RoaringBitmap;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
 import reach.base.Deadline;
+import reach.base.Shrinkage;
 import reach.change.Change;
 import reach.gateway.JsonBody.Fields;
 import reach.log.BlockParts;
@@ -26,6 +27,8 @@ import reach.sketch.Sharding;
 record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
   static final Fields OPENING = new Fields(Map.of("mode", new JsonBody.Text()));
 
+  private static final String ALLOW_SHRINK = "allow_shrink";
+
   Reply open(Exchange exchange) throws IOException {
     var idempotency = new Idempotency(exchange, backend);
     require(
@@ -41,19 +44,19 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
     Deadline deadline = exchange.deadline();
     var commit = new ChangeRequest(null, new CloseLoad(load(exchange), Fate.COMMITTED));
     LoadContents contents = requireNonNull(backend.manifest().judge(commit, deadline).load());
-    ChangeSize size = sizeOf(contents, deadline);
-    return Reply.ok(new LoadSize(contents.rows(), size.segments(), size.pairs(), size.fits()));
+    return Reply.ok(sizeOf(contents, deadline));
   }
 
   Reply commit(Exchange exchange) throws IOException {
     long load = load(exchange);
-    var idempotency = new Idempotency(exchange, backend);
+    var idempotency = new Idempotency(exchange, backend, ALLOW_SHRINK);
+    boolean allowShrink = BatchOptions.isOn(ALLOW_SHRINK, exchange);
     idempotency.skipBody();
     return Idempotency.reply(
-        idempotency.settled(() -> commit(load, idempotency, exchange.deadline())));
+        idempotency.settled(() -> commit(load, allowShrink, idempotency, exchange.deadline())));
   }
 
-  private Saved commit(long load, Idempotency idempotency, Deadline deadline) {
+  private Saved commit(long load, boolean allowShrink, Idempotency idempotency, Deadline deadline) {
     ChangeRequest request =
         idempotency.request(new CloseLoad(load, Fate.COMMITTED), Kind.ADDS, Kind.REMOVES);
     Outcome judged = backend.manifest().judge(request, deadline);
@@ -61,7 +64,14 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
     if (first > 0) {
       return new Saved(first, true);
     }
-    sizeOf(requireNonNull(judged.load()), deadline).check("the load, which stays open,");
+    LoadSize size = sizeOf(requireNonNull(judged.load()), deadline);
+    new ChangeSize(size.segments(), size.pairs(), sharding).check("the load, which stays open,");
+    if (!allowShrink) {
+      Shrinkage.check(
+          size.rows(),
+          size.pairsBefore(),
+          "commit the load, which stays open, with allow_shrink=true");
+    }
     return idempotency.append(parts(new Change.Commit(load)), request, deadline);
   }
 
@@ -75,10 +85,11 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
   }
 
   /// Every old pair may go, and every row may be new.
-  private ChangeSize sizeOf(LoadContents contents, Deadline deadline) {
+  private LoadSize sizeOf(LoadContents contents, Deadline deadline) {
     RoaringBitmap segments = contents.readSegments();
     long oldPairs = backend.queries().total(segments, deadline).pairs();
-    return new ChangeSize(segments.getLongCardinality(), oldPairs + contents.rows(), sharding);
+    var size = new ChangeSize(segments.getLongCardinality(), oldPairs + contents.rows(), sharding);
+    return new LoadSize(contents.rows(), size.segments(), size.pairs(), oldPairs, size.fits());
   }
 
   private long load(Exchange exchange) {

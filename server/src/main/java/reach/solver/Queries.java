@@ -2,6 +2,7 @@ package reach.solver;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
@@ -33,6 +34,9 @@ public interface Queries {
   ///
   /// @param snapshot null for the newest
   int held(List<Household> households, @Nullable Long snapshot, Deadline deadline);
+
+  /// Those of some distinct households that had a pair, or were erased, at a committed snapshot.
+  Set<Household> known(List<Household> households, long snapshot, Deadline deadline);
 
   default PlanAnswer plan(PlanRequest request) {
     return plan(request, deadlineOf(request.when()));

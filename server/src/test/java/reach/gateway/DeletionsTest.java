@@ -23,7 +23,11 @@ class DeletionsTest extends WithGateway {
   @Test
   void namesAndPrefixesBecomeOneRecordForEveryGroup() {
     server.upload("segment,household\na/1,h\nab,h\nb,h\na/2,h\n");
-    json(delete("k", "{'segments': ['b', 'unknown'], 'prefixes': ['a/', 'z']}"), 200);
+    json(
+        server.post(
+            "/v1/deletions?known_only=false",
+            "{\"segments\": [\"b\", \"unknown\"], \"prefixes\": [\"a/\", \"z\"]}"),
+        200);
 
     var deleted = (Change.Delete) server.changes().getLast();
     assertThat(Arrays.stream(deleted.segments()).mapToObj(server.dictionary.names()::name))
@@ -45,9 +49,9 @@ class DeletionsTest extends WithGateway {
   }
 
   @Test
-  void aNameThatTheClusterNeverHadIsRefusedOnRequestButNotARepeat() {
+  void aNameThatTheClusterNeverHadIsRefusedButNotARepeat() {
     server.upload("segment,household\ncars/1,h\n");
-    String path = "/v1/deletions?known_only=true";
+    String path = "/v1/deletions";
     String typos = "{\"segments\": [\"cars/1\", \"crs/1\"], \"prefixes\": [\"cars/\", \"Cars/\"]}";
     assertThat(json(server.post(path, typos), 409).get("unknown_segments"))
         .hasToString("[\"crs/1\",\"Cars/\"]");

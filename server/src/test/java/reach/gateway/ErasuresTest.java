@@ -9,11 +9,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.base.Json;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.change.Change;
 import reach.change.SliceFormat;
 import reach.manifest.Command;
@@ -63,6 +67,27 @@ class ErasuresTest extends WithGateway {
                     "h-Ab")
                 .map(id -> Household.of(id).position())
                 .toList());
+  }
+
+  @Test
+  void foundCountsEachIdThatWasKnownJustBeforeInEitherCaseOnce() {
+    var known =
+        Stream.of("h-1", "a".repeat(32), "A".repeat(32), "b".repeat(32))
+            .map(Household::of)
+            .collect(Collectors.toSet());
+    server.knownAt = snapshot -> snapshot == 0 ? known : Set.of();
+    var answer = json(post("", "h-1", "h-1", "h-2", "a".repeat(32), "B".repeat(32)), 200);
+    assertThat(answer.get("found").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  void anErasureHoldsThoughTheShardsCannotSayWhomItFound() {
+    server.knownAt =
+        _ -> {
+          throw new Refusal(Reason.UNAVAILABLE, "no replica answers");
+        };
+    assertThat(json(post("", "h-1"), 200).get("found").isNull()).isTrue();
+    assertThat(erased()).containsOnly(Household.of("h-1").position());
   }
 
   @Test

@@ -418,7 +418,7 @@ class LateCopiesTest extends WithGateway {
           server.beforeAppend = () -> {};
           server.upload(PAIRS);
         };
-    making("POST", "/v1/deletions", "{'segments': ['a/1', 'a/2']}").run();
+    making("POST", "/v1/deletions?known_only=false", "{'segments': ['a/1', 'a/2']}").run();
 
     assertThat(deleted()).containsExactly("a/1", "a/2");
   }

@@ -1,5 +1,6 @@
 package reach.gateway;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
@@ -8,7 +9,10 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import reach.api.ChangeLimits;
 import reach.change.Change;
 
@@ -37,7 +41,7 @@ class LoadsTest extends WithGateway {
     String load = openLoad();
     json(stage(load, "a,1\nb,1\n"), 200);
     assertThat(server.get("/v1/loads/" + load).body())
-        .isEqualTo("{\"rows\":2,\"segments\":2,\"pairs\":4,\"fits\":true}");
+        .isEqualTo("{\"rows\":2,\"segments\":2,\"pairs\":4,\"pairs_before\":2,\"fits\":true}");
     assertThat(server.post("/v1/loads/" + load + "/commit", "").body())
         .isEqualTo("{\"snapshot\":3}");
 
@@ -47,6 +51,21 @@ class LoadsTest extends WithGateway {
         .usingRecursiveComparison()
         .isEqualTo(new Change.Declare(1, new int[] {0, 1}));
     assertThat(((Change.Pairs) changes.get(1)).load()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9999, 1, 200", "10000, 1, 409", "10002, 6667, 409", "10002, 6668, 200"})
+  void aLoadOfUnderTwoThirdsOfManyPairsStaysOpenUntilThatIsMeant(int before, int rows, int status) {
+    server.segmentSize = before;
+    String load = openLoad();
+    json(
+        stage(load, IntStream.range(0, rows).mapToObj("a,h%d\n"::formatted).collect(joining())),
+        200);
+    String commit = "/v1/loads/" + load + "/commit";
+    json(server.post(commit, ""), status);
+    assertThat(server.changes().getLast() instanceof Change.Commit).isEqualTo(status == 200);
+    // A load that has ended gets 409.
+    json(server.post(commit + "?allow_shrink=true", ""), status == 200 ? 409 : 200);
   }
 
   @Test
@@ -95,7 +114,7 @@ class LoadsTest extends WithGateway {
     assertThat(problem(server.post("/v1/loads/" + two + "/commit", ""), 413))
         .contains("24,000,002 pairs", "12,000,000");
     json(abandon(two), 200);
-    json(server.post("/v1/loads/" + one + "/commit", "{}"), 200);
+    json(server.post("/v1/loads/" + one + "/commit?allow_shrink=true", "{}"), 200);
     assertThat(server.changes()).endsWith(new Change.Abandon(1), new Change.Commit(2));
   }
 

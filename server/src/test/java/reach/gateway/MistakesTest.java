@@ -6,7 +6,6 @@ import static reach.gateway.TestGateway.problem;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /// Mistakes that look like a request that somebody may mean.
 class MistakesTest extends WithGateway {
@@ -28,22 +27,10 @@ class MistakesTest extends WithGateway {
     json(server.post("/v1/plans?trace=7", "{\"k\": 1}"), 200);
   }
 
+  /// A limit: the same bytes are a valid batch of two new segments.
   @Test
-  @ExpectedToFail(
-      value = "swapped columns with none of the guard's signs look like new segments",
-      withExceptions = AssertionError.class)
-  void swappedColumnsAreRefused() {
-    assertThat(server.upload("segment,household\nh-1,cars\nh-2,cars\n").statusCode())
-        .isEqualTo(400);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "without known_only, it looks like the deletion before a first load",
-      withExceptions = AssertionError.class)
-  void aMisspelledDeletionIsRefused() {
-    json(server.upload("segment,household\ncars,h\n"), 200);
-    assertThat(server.post("/v1/deletions", "{\"segments\": [\"crs\"]}").statusCode())
-        .isNotEqualTo(200);
+  void swappedColumnsWithNoSignOfItLoadAsWritten() {
+    json(server.upload("segment,household\nh-1,cars\nh-2,cars\n"), 200);
+    assertThat(server.dictionary.names().find("h-2")).isNotNegative();
   }
 }

@@ -22,12 +22,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
@@ -95,6 +98,7 @@ final class TestGateway implements AutoCloseable, Queries {
   final List<Deadline> deadlines = new CopyOnWriteArrayList<>();
   volatile Duration leftToAppend = Duration.ZERO;
   volatile long segmentSize = 1;
+  volatile LongFunction<Set<Household>> knownAt = _ -> Set.of();
   volatile Function<Order, JobStatus> backups = _ -> new JobStatus("starting", null, null);
   volatile Runnable beforeCommand = () -> {};
   volatile Runnable beforeSpecChange = () -> {};
@@ -298,6 +302,13 @@ final class TestGateway implements AutoCloseable, Queries {
   }
 
   /// Every segment has [#segmentSize] pairs, unless it is [#empty].
+  @Override
+  public Set<Household> known(List<Household> households, long snapshot, Deadline deadline) {
+    return households.stream()
+        .filter(knownAt.apply(snapshot)::contains)
+        .collect(Collectors.toSet());
+  }
+
   @Override
   public SizeQuery.Total total(RoaringBitmap segments, Deadline deadline) {
     beforeTotal.run();

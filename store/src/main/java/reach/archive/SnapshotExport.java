@@ -92,7 +92,7 @@ public record SnapshotExport(
   }
 
   private void erase(List<Household> households) {
-    changes.accept(ErasureSlices.ofFingerprints(households, sharding));
+    changes.accept(ErasureSlices.of(households, sharding));
   }
 
   private void addAll(SnapshotReader reader) {

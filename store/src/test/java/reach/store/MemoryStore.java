@@ -34,7 +34,7 @@ public final class MemoryStore implements Store {
 
   private final List<byte[]> slices = new ArrayList<>();
   private final Set<Pair> live = new HashSet<>();
-  private final Set<Household> erased = new HashSet<>();
+  private final Map<Household, Long> erasedAt = new HashMap<>();
   private final Map<Long, Load> loads = new HashMap<>();
 
   /// For each snapshot from the first, its changed pairs, and whether each was added.
@@ -85,7 +85,7 @@ public final class MemoryStore implements Store {
     switch (change) {
       case Change.Pairs pairs -> applyPairs(pairs);
       case Change.Erase(Households households) -> {
-        IntStream.range(0, households.size()).forEach(i -> erased.add(at(households, i)));
+        households.stream().forEach(household -> erasedAt.putIfAbsent(household, applied()));
         List.copyOf(live).forEach(pair -> set(pair, true));
         cleanLimit = Math.min(cleanLimit, applied() - 1);
       }
@@ -125,7 +125,7 @@ public final class MemoryStore implements Store {
 
   /// Adds or removes a pair. One of an erased household is always removed.
   private void set(Pair pair, boolean wanted) {
-    boolean present = wanted && !erased.contains(pair.household);
+    boolean present = wanted && !erasedAt.containsKey(pair.household);
     if (present ? live.add(pair) : live.remove(pair)) {
       // A second change in one snapshot undoes the first.
       changes.getLast().merge(pair, present, (_, _) -> null);
@@ -264,12 +264,13 @@ public final class MemoryStore implements Store {
     return answers.answer(request);
   }
 
-  /// It never purges.
   @Override
-  public Households erased(long snapshot) {
-    throw new UnsupportedOperationException("only a real store is backed up");
+  public synchronized Households erased(long snapshot) {
+    return Households.of(
+        erasedAt.keySet().stream().filter(each -> erasedAt.get(each) <= snapshot).toList());
   }
 
+  /// It never purges.
   @Override
   public synchronized long cleanThrough() {
     return Math.min(flushed, cleanLimit);

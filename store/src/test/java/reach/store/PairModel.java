@@ -23,6 +23,7 @@ import reach.question.Segments;
 import reach.sketch.Arc;
 import reach.sketch.Columns;
 import reach.sketch.Household;
+import reach.sketch.Households;
 import reach.sketch.Lists;
 import reach.sketch.Rows;
 import reach.sketch.Sharding;
@@ -85,6 +86,11 @@ public final class PairModel {
       checkColumns(reply.sketches().removeFirst(), columns, snapshot);
     } else if (question instanceof Question.RowsOf rows) {
       checkRows(reply.sketches().removeFirst(), rows, snapshot);
+    } else if (question instanceof Question.Known(Households listed)) {
+      Set<Household> known = new HashSet<>(rowsAt(snapshot).keySet());
+      truth.erased(snapshot).stream().forEach(known::add);
+      assertThat(((Rows) reply.sketches().removeFirst()).households().stream())
+          .containsExactlyInAnyOrderElementsOf(listed.stream().filter(known::contains).toList());
     } else {
       Map<Integer, Integer> tally = new TreeMap<>();
       var answer = reply.tallies().removeFirst();

@@ -66,7 +66,8 @@ public final class Scenario {
         List<PairModel.Pair> batch = batch(1 + random.nextInt(pairs));
         switch (random.nextInt(16)) {
           case 0 -> shared.add(SliceFormat.write(new Change.Delete(sorted(some(3)))));
-          case 1 -> own.add(SliceFormat.write(new Change.Erase(listOf(List.of(household())))));
+          case 1 ->
+              own.add(SliceFormat.write(new Change.Erase(Households.of(List.of(household())))));
           case 2, 3, 4 -> {
             if (openLoads.isEmpty() || random.nextInt(3) == 0) {
               openLoads.add(random.nextLong(1, Long.MAX_VALUE));
@@ -108,7 +109,7 @@ public final class Scenario {
         changes.add(slice(batch(pairs), load, 0));
       }
       if (random.nextInt(20) == 0) {
-        changes.add(SliceFormat.write(new Change.Erase(listOf(List.of(household())))));
+        changes.add(SliceFormat.write(new Change.Erase(Households.of(List.of(household())))));
       }
       changes.add(slice(batch(1 + random.nextInt(pairs)), Change.Pairs.LIVE, 0.1));
       model.addSlice(SliceFormat.join(changes));
@@ -133,7 +134,7 @@ public final class Scenario {
           Arrays.asList(
               SliceFormat.write(new Change.Commit(load)),
               SliceFormat.write(new Change.Delete(sorted(some(3)))),
-              SliceFormat.write(new Change.Erase(listOf(List.of(household())))),
+              SliceFormat.write(new Change.Erase(Households.of(List.of(household())))),
               slice(batch(pairs), Change.Pairs.LIVE, 0.3));
       Collections.shuffle(changes, random);
       model.addSlice(
@@ -159,10 +160,10 @@ public final class Scenario {
     return Arrays.stream(segments).sorted().distinct().toArray();
   }
 
-  private static Households listOf(List<Household> households) {
-    return new Households(
-        households.stream().mapToLong(Household::position).toArray(),
-        households.stream().mapToInt(Household::placement).toArray());
+  /// Asks about all of its households, and one that no store has.
+  public Question known() {
+    var listed = Stream.concat(households.stream(), Stream.of(Household.of("stranger")));
+    return new Question.Known(Households.of(listed.toList()));
   }
 
   /// Nothing, one long row, one long list, or short rows with repeats; in order or shuffled.
@@ -252,7 +253,7 @@ public final class Scenario {
     return new Question.RowsOf(
         audience.without(picks),
         arc,
-        listOf(listed),
+        Households.of(listed),
         filter,
         random.nextBoolean() ? Integer.MAX_VALUE : 1 + random.nextInt(50),
         maxWeight());

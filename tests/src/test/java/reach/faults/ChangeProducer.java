@@ -128,7 +128,8 @@ final class ChangeProducer {
         switch (change.type()) {
           case ADD, REMOVE, MIX -> deliver(batch(change, change.rows(data)));
           case REPLACE -> replace(change);
-          case DELETE -> deliver(commit(change, "/v1/deletions", json(change.segments())));
+          case DELETE ->
+              deliver(commit(change, "/v1/deletions?known_only=false", json(change.segments())));
           case ERASE -> {
             List<String> ids = change.erased(data).mapToObj(h -> data.prefix() + h).toList();
             yield deliver(commit(change, "/v1/erasures", json(Map.of("households", ids))));
@@ -164,7 +165,8 @@ final class ChangeProducer {
     if (random.nextInt(6) == 0) {
       return deliver(request(change, "abandon", Purpose.STAGE, "DELETE", "/v1/loads/" + load, ""));
     }
-    ChangeCall committed = deliver(commit(change, "/v1/loads/" + load + "/commit", ""));
+    ChangeCall committed =
+        deliver(commit(change, "/v1/loads/" + load + "/commit?allow_shrink=true", ""));
     String late = csv(List.of(new Row(rows.getFirst().segment(), 0, false)), false);
     sender.send(request(change, "late", Purpose.CLOSED_LOAD, "POST", path, late), random);
     return committed;

@@ -51,7 +51,9 @@ class CorrectionsIT extends WithModel {
     List<Pair> refresh = pairs("a/", 3, 5_000);
     assertThat(launch("load", "--replace", file(refresh), write("segment,household\na/4,\n")).err())
         .contains("line 2", "Nothing was saved");
-    assertThat(launch("load", "--replace", file(refresh)).succeeded())
+    assertThat(launch("load", "--replace", file(pairs("a/", 10, 5_000))).err())
+        .contains("--allow-shrink", "Nothing was changed");
+    assertThat(launch("load", "--replace", "--allow-shrink", file(refresh)).succeeded())
         .contains("Replaced 3 segments");
     refresh.forEach(pair -> model.remove(pair.segment()));
     refresh.forEach(this::add);
@@ -93,6 +95,12 @@ class CorrectionsIT extends WithModel {
           load, "segment,household\nnew,h1\nnew,h19999\n".getBytes(UTF_8), TIMEOUT, Set.of());
       String printed = launch("erase", write("\uFEFF" + String.join("\r\n", erased))).succeeded();
       erasure = printed.substring(printed.indexOf("erasure-")).strip();
+      assertThat(printed).contains("Found 19,000 of 19,000");
+      assertThat(launch("erase", write("h19997\nh77777\n")).succeeded()).contains("Found 1 of 2");
+      var nobody = launch("erase", write("ann@example.com\n"));
+      assertThat(nobody.out()).contains("Found 0 of 1");
+      assertThat(nobody.exit()).isOne();
+      launch("erase", "--allow-unknown", write("bob@example.com\n")).succeeded();
       assertThat(launch("erase", "--status", erasure).out()).contains("Not purged");
       client.commit(load);
       client.ingest("segment,household\nlater,h19998\n".getBytes(UTF_8));

@@ -173,7 +173,7 @@ class AllAtOnceTest {
     int[] households = random.ints(1 << random.nextInt(6), 0, HOUSEHOLDS).toArray();
     Arrays.stream(households).forEach(state.erased()::set);
     List<Household> erased = Arrays.stream(households).mapToObj(Stores::household).toList();
-    return ErasureSlices.ofFingerprints(erased, ONE_GROUP)[0];
+    return ErasureSlices.of(erased, ONE_GROUP)[0];
   }
 
   private static byte[] delete(Random random, State state) {

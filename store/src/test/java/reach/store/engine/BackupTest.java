@@ -96,7 +96,7 @@ class BackupTest {
                   List.of(
                       live.slices(ONE_GROUP)[0],
                       staged.slices(ONE_GROUP, 1)[0],
-                      ErasureSlices.ofFingerprints(erased, ONE_GROUP)[0]))));
+                      ErasureSlices.of(erased, ONE_GROUP)[0]))));
       model.add(next);
     }
   }

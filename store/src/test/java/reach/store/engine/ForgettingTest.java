@@ -140,7 +140,7 @@ class ForgettingTest {
       add(store, 0, 0);
       delete(store, 0);
       settle(store, 0);
-      apply(store, ErasureSlices.ofFingerprints(List.of(household(0)), ONE_GROUP)[0]);
+      apply(store, ErasureSlices.of(List.of(household(0)), ONE_GROUP)[0]);
       settle(store, store.applied());
       assertThat(store.households()).isOne();
       add(store, 0, 0);

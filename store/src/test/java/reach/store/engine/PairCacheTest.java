@@ -151,7 +151,7 @@ class PairCacheTest {
       case 0 -> store.apply(List.of(SliceFormat.write(new Change.Delete(segments))));
       case 1 -> {
         var erased = List.of(Stores.household(random.nextInt(HOUSEHOLDS)));
-        store.apply(List.of(ErasureSlices.ofFingerprints(erased, sharding)[0]));
+        store.apply(List.of(ErasureSlices.of(erased, sharding)[0]));
       }
       default -> {
         long load = store.applied();

@@ -77,7 +77,7 @@ class PurgeTimeTest {
 
   private static byte[] change(long snapshot) {
     return ERASURES.contains(snapshot)
-        ? ErasureSlices.ofFingerprints(List.of(household((int) snapshot)), new Sharding(1, 1))[0]
+        ? ErasureSlices.of(List.of(household((int) snapshot)), new Sharding(1, 1))[0]
         : randomPairs(snapshot, 200, 40, 500, false);
   }
 }

@@ -75,7 +75,7 @@ class SmallHeapTest {
       }
       apply(store, batch.slices(ONE_GROUP)[0]);
     }
-    apply(store, ErasureSlices.ofFingerprints(giants, ONE_GROUP)[0]);
+    apply(store, ErasureSlices.of(giants, ONE_GROUP)[0]);
   }
 
   private static void apply(Store store, byte[] slice) throws IOException {

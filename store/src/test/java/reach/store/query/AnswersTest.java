@@ -48,6 +48,19 @@ class AnswersTest {
     }
   }
 
+  @Test
+  void householdsAreKnownJustWhileTheyHaveAPairOrAreErased() throws IOException {
+    var scenario = new Scenario(1, 300, 4);
+    PairModel model = scenario.changingModel(60, 40);
+    try (Store store = LsmStore.open(dir, "test/0")) {
+      model.feed(store, 60);
+      assertThat(store.erased(60).size()).isGreaterThan(3);
+      for (int snapshot = 0; snapshot <= 60; snapshot++) {
+        model.check(store, snapshot, scenario.known());
+      }
+    }
+  }
+
   /// Once no candidate is left, no clause reads a list or a row.
   @Test
   void workOnManyClausesCanBeEndedAtEachOne() throws IOException {
