@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,38 +28,29 @@ final class Folder {
   private static final Pattern NEVER_EMPTY =
       Pattern.compile("(?i).*(" + PACKING + "|\\.(parquet|parq|pq))");
 
-  /// A known extension, or none as in `part-00000` and Spark's `part-00000-….c000`. Text that is
-  /// packed in an unknown way counts, so that it is refused and not left out. Plain `.json` is more
-  /// often a description than data.
-  private static final Pattern DATA_FILE =
-      Pattern.compile(
-          "(?is)(?!.*\\.json$).*%s(\\.(bz2|xz|lz4|zip))?|part-.*\\.json|[^.]*\\d[^.]*(\\.c\\d{3,})?|.*%s"
-              .formatted(FORMAT, PACKING));
+  private static final Pattern EXTENSIONS =
+      Pattern.compile("(?i)(%s)?(%s)?$".formatted(FORMAT, PACKING));
 
   /// What a table keeps beside its files when only some of them, or of their rows, are current.
   private static final Pattern TABLE_LOG =
       Pattern.compile(
-          "_delta_log|\\.hoodie(_partition_metadata.*)?|.*\\.metadata\\.json|_spark_metadata|delete_delta_\\d.*");
+          "_delta_log|\\.hoodie(_partition_metadata.*)?|_spark_metadata"
+              + "|(v\\d+|\\d+-[-\\p{XDigit}]{36})(\\.gz)?\\.metadata\\.json(\\.gz)?");
 
-  /// The folder of one transaction of a Hive ACID table. Impala does not pad its numbers.
-  private static final Pattern TRANSACTION =
-      Pattern.compile("(?:base|delta)_\\d{7}(?:_v?\\d+)*|base_\\d{1,3}|delta_(\\d{1,6})_\\1");
-
-  /// A longer number may be a date, unless Impala named the file inside.
-  private static final Pattern IMPALA_PART =
-      Pattern.compile("(?:.*/)?base_\\d+/\\p{XDigit}+-\\p{XDigit}+_\\d+_data\\.\\d+\\.\\w*");
+  /// A file in the folder of one transaction of a Hive ACID table. Impala does not pad its numbers,
+  /// so such a folder counts only if Hive or Impala named the file.
+  private static final Pattern PART_OF_TRANSACTION =
+      Pattern.compile(
+          "(?:.*/)?(?:(?:base|(?:delete_)?delta)_\\d{7}(?:_v?\\d+)*/.*"
+              + "|(?:base_\\d{1,3}|(?:delete_)?delta_(\\d{1,6})_\\1)/(?:\\d{6}_\\d|bucket_\\d).*"
+              + "|(?:base|delta_\\d+)_\\d+/\\p{XDigit}+-\\p{XDigit}+_\\d+_data\\.\\d+\\.\\w*)");
 
   /// As Beam and Hugging Face name their parts: `pairs-00001-of-00004.csv`.
   private static final Pattern COUNTED_PART = Pattern.compile("(.*?)(\\d+)-of-(\\d{1,9})(\\D.*)?");
 
-  /// A part as fastparquet names it, in a folder that looks hidden below a partition. That writer
-  /// does not escape a value such as `tech/.net`.
-  private static final Pattern PART_THAT_LOOKS_HIDDEN =
-      Pattern.compile(
-          "([^._/][^/]*/)*[^./][^/]*=[^/]*/([^/]+/)*(\\.[^/]*|_[^/=]*)/([^/]+/)*part\\.\\d+\\.parquet");
-
   private Folder() {}
 
+  /// Every file that may hold pairs is loaded, refused or noted.
   static List<Input> inputs(Path folder, ReadOptions options, Consumer<String> notes)
       throws IOException {
     List<Path> entries;
@@ -67,38 +59,10 @@ final class Folder {
     }
     refuseTable(folder, entries);
     List<Path> files = entries.stream().filter(entry -> !Files.isDirectory(entry)).toList();
-    for (Path file : files) {
-      if (PART_THAT_LOOKS_HIDDEN.matcher(folder.relativize(file).toString()).matches()) {
-        throw Inputs.refusal(
-            file
-                + " is in a hidden folder, which could be the rest of a partition's value; write a / in"
-                + " a partition as %2F, or move the folder away");
-      }
-    }
-    DatabricksCommits.check(
-        files.stream()
-            .filter(file -> !isHidden(folder.relativize(file).resolveSibling("part")))
-            .toList());
-    List<Path> visible = files.stream().filter(file -> !isHidden(folder.relativize(file))).toList();
-    var manifests = new PartManifests(visible);
-    List<Path> parts = new ArrayList<>();
-    for (Path file : visible) {
-      if (PartManifests.isManifest(file)) {
-        continue;
-      }
-      if (manifests.lists(file)
-          || (DATA_FILE.matcher(name(file)).matches() && !StrayFile.isNotData(file))) {
-        manifests.checkListed(file);
-        parts.add(file);
-      } else if (StrayFile.mayHoldPairs(file, options)) {
-        throw Inputs.refusal(
-            file
-                + " may hold pairs, but its name is not a data file's; rename it, move it away, or"
-                + " name the files to load");
-      } else {
-        notes.accept(file + ": skipped, as it does not seem to be data; name it to load it");
-      }
-    }
+    var hidden = new HiddenFiles(folder, options, notes);
+    DatabricksCommits.check(files.stream().filter(file -> !hidden.isInHiddenFolder(file)).toList());
+    List<Path> visible = hidden.leaveOut(files);
+    List<Path> parts = parts(visible, options, notes);
     checkCounts(parts);
     List<Input> inputs = new ArrayList<>();
     for (Path part : options.isOrdered() ? FileOrder.of(parts) : parts) {
@@ -124,6 +88,43 @@ final class Folder {
     return inputs;
   }
 
+  private static List<Path> parts(List<Path> files, ReadOptions options, Consumer<String> notes)
+      throws IOException {
+    var manifests = new PartManifests(files);
+    Map<Path, FileKind> kinds = new LinkedHashMap<>();
+    Set<String> seriesOfData = new HashSet<>();
+    for (Path file : files) {
+      if (!manifests.isManifest(file)) {
+        kinds.put(file, FileKind.of(file, manifests.lists(file), options));
+        if (kinds.get(file) == FileKind.DATA) {
+          seriesOfData.add(series(file));
+        }
+      }
+    }
+    List<Path> parts = new ArrayList<>();
+    kinds.forEach(
+        (file, kind) -> {
+          // A part that is cut short may not look like the others.
+          if (seriesOfData.contains(series(file))) {
+            manifests.checkListed(file);
+            parts.add(file);
+          } else if (kind == FileKind.MAY_HOLD_PAIRS) {
+            throw Inputs.refusal(
+                file
+                    + " may hold pairs, but its name is not a data file's; rename it, move it away,"
+                    + " or name the files to load");
+          } else {
+            notes.accept(file + ": skipped, as it does not seem to be data; name it to load it");
+          }
+        });
+    return parts;
+  }
+
+  /// The same for files whose names differ only in their numbers.
+  private static String series(Path file) {
+    return name(file).replaceAll("\\d+", "0");
+  }
+
   private static void refuseTable(Path folder, List<Path> entries) throws IOException {
     List<Path> suspects = new ArrayList<>(entries);
     // The folder may be one partition of a table.
@@ -137,13 +138,12 @@ final class Folder {
     // Iceberg keeps its log beside its folder of data.
     if (name(at).equals("data") && Files.isDirectory(at.resolveSibling("metadata"))) {
       try (Stream<Path> log = Files.list(at.resolveSibling("metadata"))) {
-        log.filter(file -> name(file).endsWith(".metadata.json")).forEach(suspects::add);
+        log.forEach(suspects::add);
       }
     }
     for (Path entry : suspects) {
       if (TABLE_LOG.matcher(name(entry)).matches()
-          || IMPALA_PART.matcher(entry.toString()).matches()
-          || (TRANSACTION.matcher(name(entry)).matches() && Files.isDirectory(entry))) {
+          || PART_OF_TRANSACTION.matcher(entry.toString()).matches()) {
         throw Inputs.refusal(
             entry
                 + " shows a table whose files also hold deleted or replaced rows; export its"
@@ -184,15 +184,8 @@ final class Folder {
     return String.valueOf(path.getFileName());
   }
 
-  /// Spark and Hadoop mark what is not data with a leading `_` or `.`, except in a partition's
-  /// name.
-  private static boolean isHidden(Path relative) {
-    for (Path part : relative) {
-      String name = part.toString();
-      if (name.startsWith(".") || (name.startsWith("_") && !name.contains("="))) {
-        return true;
-      }
-    }
-    return false;
+  /// A name or path without the extensions of its format.
+  static String stem(String name) {
+    return EXTENSIONS.matcher(name).replaceFirst("");
   }
 }

@@ -20,8 +20,8 @@ enum Format {
   GZIP("1f8b"),
   /// A frame, or the skippable one that `pzstd` starts with.
   ZSTD("28b52ffd|5.2a4d18"),
-  /// `ustar` follows the first file's name and owner.
-  TAR(".{514}7573746172(00|202000)"),
+  /// `ustar` follows the first file's name and owner. The oldest form has only their octal fields.
+  TAR(".{514}7573746172(00|2020)|.{198}00(3[0-7]|20){6}(3[0-7]|20|00){50}"),
   /// Zip and so Excel, old Excel, bzip2, xz, LZ4 and Avro.
   UNSUPPORTED("504b0304|d0cf11e0|425a683.31|fd377a58|04224d18|4f626a01"),
   /// `{"`, with any spaces.
@@ -30,7 +30,7 @@ enum Format {
   JSON_ARRAY("(efbbbf)?(20|09|0d|0a)*5b(20|09|0d|0a)*7b"),
   TEXT("");
 
-  private static final int MAGIC_BYTES = 263;
+  static final int MAGIC_BYTES = 264;
 
   /// Zstandard's largest window, which `zstd --long=31` uses. Only what is filled takes memory.
   private static final int LOG_OF_LONGEST_WINDOW = 31;
@@ -88,7 +88,7 @@ enum Format {
           text.require();
         }
       }
-      case JSON_LINES -> JsonRows.read(in.bytes, schema, sink);
+      case JSON_LINES -> JsonRows.read(in.bytes, input.sampleBytes(), schema, sink);
       case EMPTY -> {
         if (!(input instanceof Input.Stored stored && stored.inFolder())) {
           throw new BadInput("it is empty");

@@ -4,54 +4,66 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reach.base.Json;
+import reach.load.JsonCell.Items;
+import reach.load.JsonCell.NotIds;
+import reach.load.JsonCell.Text;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.JsonNodeFactory;
-import tools.jackson.databind.node.MissingNode;
 
-/// Reads JSON Lines: one object a row, whose fields are its columns. An integer is taken as it is
-/// written, so it keeps every digit.
+/// Reads JSON Lines: one object a row, whose fields are its columns.
 final class JsonRows {
   /// Writers leave out fields that are null, so rows differ in their names.
   private static final int MOST_REMEMBERED_SHAPES = 1024;
 
-  private sealed interface Value {}
+  private static final JsonCell NULL_LIST = new Items(List.of());
 
-  /// A null is empty text.
-  private record Text(String text) implements Value {}
-
-  private record Items(List<String> items) implements Value {}
-
-  private record NotIds(String kind, JsonNode tree) implements Value {}
+  /// @param names a row's fields, and then the list's if the row leaves it out
+  private record Shape(List<String> names, IdColumns columns) {
+    /// Empty for a column that the path or an option supplies.
+    String name(int column) {
+      return column < names.size() ? names.get(column) : "";
+    }
+  }
 
   private final JsonParser parser;
   private final Schema schema;
   private final RowSink sink;
+  private final int sampleBytes;
   private final SegmentLists lists;
-  private final Map<List<String>, IdColumns> shapes = new HashMap<>();
+  private final AbsentLists absentLists;
+  private final Map<List<String>, Shape> shapes = new HashMap<>();
   private final List<String> names = new ArrayList<>();
-  private final List<Value> values = new ArrayList<>();
+  private final List<JsonCell> values = new ArrayList<>();
 
-  private JsonRows(JsonParser parser, Schema schema, RowSink sink) {
+  private JsonRows(JsonParser parser, int sampleBytes, Schema schema, RowSink sink) {
     this.parser = parser;
     this.schema = schema;
     this.sink = sink;
+    this.sampleBytes = sampleBytes;
+    absentLists = new AbsentLists(schema, sink);
     lists = new SegmentLists(schema.options(), sink.listSigns());
   }
 
-  static void read(InputStream in, Schema schema, RowSink sink) throws IOException {
+  /// @param sampleBytes how far to read for a row with a list, if the first have none
+  static void read(InputStream in, int sampleBytes, Schema schema, RowSink sink)
+      throws IOException {
     try (JsonParser parser = Json.MAPPER.createParser(in)) {
-      var rows = new JsonRows(parser, schema, sink);
+      var rows = new JsonRows(parser, sampleBytes, schema, sink);
       while (parser.nextToken() != null) {
         rows.readRow();
       }
+      rows.absentLists.finish();
     } catch (JacksonIOException e) {
       throw new IOException(e.getOriginalMessage(), e);
     } catch (JacksonException e) {
@@ -63,8 +75,27 @@ final class JsonRows {
     }
   }
 
+  /// Whether these bytes begin with so many objects, which between them have the ID columns.
+  static boolean startsWithRows(byte[] start, Schema schema, int fewest) {
+    Set<String> names = new HashSet<>();
+    int rows = 0;
+    try (JsonParser parser = Json.MAPPER.createParser(start)) {
+      while (parser.nextToken() == JsonToken.START_OBJECT) {
+        rows++;
+        while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
+          names.add(parser.currentName());
+          var _ = JsonCell.read(parser);
+        }
+      }
+    } catch (JacksonException _) {
+      // The bytes may end inside a row. Reading the whole file finds any real fault.
+    }
+    return rows >= fewest && schema.namesIds(List.copyOf(names));
+  }
+
   private void readRow() {
-    sink.atLine(parser.currentTokenLocation().getLineNr());
+    long line = parser.currentTokenLocation().getLineNr();
+    sink.atLine(line);
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw new BadInput("each line of JSON Lines must be an object");
     }
@@ -72,32 +103,47 @@ final class JsonRows {
     values.clear();
     while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
       names.add(parser.currentName());
-      values.add(value(parser.nextToken()));
+      values.add(JsonCell.read(parser));
     }
-    IdColumns columns = columns();
+    Shape shape = shape();
+    IdColumns columns = shape.columns;
+    if (shape.names.size() > names.size()) {
+      noteAbsentList(line, columns);
+      values.add(NULL_LIST);
+    } else if (columns.listed() || cell(columns, columns.segment()) instanceof Items) {
+      absentLists.present(names);
+    } else {
+      absentLists.single();
+    }
     for (int column = 0; column < values.size(); column++) {
       if (columns.others().isWatched(column)) {
         check(columns.others(), names.get(column), values.get(column));
       }
     }
-    String household =
-        switch (cell(columns, columns.household())) {
-          case Text(String text) -> text;
-          case Items _ -> throw BadInput.householdLists();
-          case NotIds(String kind, _) ->
-              throw BadInput.notIds(names.get(columns.household()), kind);
-        };
     sink.row(
-        household,
-        switch (cell(columns, columns.segment())) {
-          case Text(String text) -> columns.listed() ? lists.split(text) : List.of(text);
-          case Items(List<String> items) -> lists.bracketed(items);
-          case NotIds(String kind, _) -> throw BadInput.notIds(names.get(columns.segment()), kind);
-        },
-        columns.hasOp() && removes(cell(columns, columns.op())));
+        cell(columns, columns.household()).household(shape.name(columns.household())),
+        cell(columns, columns.segment())
+            .segments(shape.name(columns.segment()), columns.listed(), lists),
+        columns.hasOp() && cell(columns, columns.op()).removes());
   }
 
-  private static void check(OtherColumns others, String name, Value value) {
+  private void noteAbsentList(long line, IdColumns columns) {
+    List<String> telling =
+        IntStream.range(0, names.size())
+            .filter(
+                column ->
+                    column == columns.household()
+                        || (values.get(column) instanceof Items
+                            && columns.others().isWatched(column)))
+            .mapToObj(names::get)
+            .toList();
+    absentLists.absent(line, names, telling);
+    if (parser.currentLocation().getByteOffset() > sampleBytes) {
+      absentLists.settle();
+    }
+  }
+
+  private static void check(OtherColumns others, String name, JsonCell value) {
     switch (value) {
       case Text(String text) -> others.checkValue(name, text);
       case Items(List<String> items) -> items.forEach(item -> others.checkValue(name, item));
@@ -117,60 +163,23 @@ final class JsonRows {
     }
   }
 
-  private static boolean removes(Value op) {
-    if (op instanceof Text(String text)) {
-      return IdColumns.removes(text);
-    }
-    throw BadInput.opNotText();
-  }
-
-  private IdColumns columns() {
-    IdColumns columns = shapes.get(names);
-    if (columns == null) {
+  private Shape shape() {
+    Shape shape = shapes.get(names);
+    if (shape == null) {
       if (shapes.size() == MOST_REMEMBERED_SHAPES) {
         shapes.clear();
       }
-      columns = schema.require(names);
-      shapes.put(List.copyOf(names), columns);
+      String list = Objects.requireNonNullElse(schema.options().segmentColumn, "segments");
+      List<String> withList = Stream.concat(names.stream(), Stream.of(list)).toList();
+      boolean lacksList = !schema.namesIds(names) && schema.namesIds(withList);
+      List<String> all = lacksList ? withList : List.copyOf(names);
+      shape = new Shape(all, schema.require(all));
+      shapes.put(List.copyOf(names), shape);
     }
-    return columns;
+    return shape;
   }
 
-  private Value cell(IdColumns columns, int column) {
+  private JsonCell cell(IdColumns columns, int column) {
     return columns.isStored(column) ? values.get(column) : new Text(columns.constant(column));
-  }
-
-  private Value value(JsonToken token) {
-    return token == JsonToken.START_ARRAY ? items() : single(token);
-  }
-
-  private Value single(JsonToken token) {
-    return switch (token) {
-      case VALUE_STRING, VALUE_NUMBER_INT -> new Text(parser.getString());
-      case VALUE_NULL -> new Text("");
-      case VALUE_NUMBER_FLOAT -> new NotIds("a floating-point number", MissingNode.getInstance());
-      case VALUE_TRUE, VALUE_FALSE -> new NotIds("true or false", MissingNode.getInstance());
-      default -> new NotIds("nested values", parser.readValueAsTree());
-    };
-  }
-
-  private Value items() {
-    List<String> items = new ArrayList<>();
-    ArrayNode rest = JsonNodeFactory.instance.arrayNode();
-    String otherKind = null;
-    while (parser.nextToken() != JsonToken.END_ARRAY) {
-      Value item = single(parser.currentToken());
-      if (item instanceof Text(String text)) {
-        items.add(text);
-      } else if (item instanceof NotIds(String kind, JsonNode tree)) {
-        otherKind = kind;
-        rest.add(tree);
-      }
-    }
-    if (otherKind == null) {
-      return new Items(items);
-    }
-    items.forEach(rest::add);
-    return new NotIds(otherKind, rest);
   }
 }

@@ -3,6 +3,7 @@ package reach.load;
 import com.github.luben.zstd.Zstd;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
 import net.jpountz.lz4.LZ4Exception;
@@ -116,22 +117,30 @@ final class ParquetCodecs {
     return page.limit(LZ4.decompress(packed, 0, packed.limit(), page, 0, page.limit()));
   }
 
-  /// Under this one name, Hadoop writes blocks that each follow their unpacked and packed sizes,
-  /// and other writers one bare block.
+  /// Under this one name, some writers put one bare block. Hadoop writes blocks that each start
+  /// with their unpacked size, and have as many chunks as that takes, each after its packed size.
   private static ByteBuffer oldLz4(ByteBuffer packed, ByteBuffer page) {
     ByteBuffer blocks = packed.duplicate();
     int filled = 0;
     try {
-      while (blocks.remaining() > 2 * Integer.BYTES) {
-        int unpacked = blocks.getInt();
-        int length = blocks.getInt();
-        filled += LZ4.decompress(packed, blocks.position(), length, page, filled, unpacked);
-        blocks.position(blocks.position() + length);
+      while (blocks.hasRemaining()) {
+        // An empty chunk after a full block reads as an empty block.
+        for (int end = Math.addExact(filled, blocks.getInt()); filled != end; ) {
+          int length = blocks.getInt();
+          if (length != 0) {
+            filled += LZ4.decompress(packed, blocks.position(), length, page, filled, end - filled);
+            blocks.position(blocks.position() + length);
+          }
+        }
       }
-    } catch (LZ4Exception | IllegalArgumentException | IndexOutOfBoundsException _) {
+    } catch (LZ4Exception
+        | IllegalArgumentException
+        | IndexOutOfBoundsException
+        | BufferUnderflowException
+        | ArithmeticException _) {
       return lz4(packed, page);
     }
-    return filled == page.limit() && !blocks.hasRemaining() ? page : lz4(packed, page);
+    return filled == page.limit() ? page : lz4(packed, page);
   }
 
   private static IOException wrongSize() {

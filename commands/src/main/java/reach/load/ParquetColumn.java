@@ -23,6 +23,7 @@ final class ParquetColumn {
   private final String name;
   private final ParquetField leaf;
   private final ParquetType.Spelling spelling;
+  private final boolean isJson;
   private final boolean checksBounds;
   private final PageMemory memory;
   private final Iterator<RowGroup> groups;
@@ -41,6 +42,7 @@ final class ParquetColumn {
     this.leaf = leaf;
     this.spelling = spelling;
     this.checksBounds = checksBounds;
+    isJson = ParquetType.of(leaf.element()) == ParquetType.JSON;
     groups = file.groups().iterator();
   }
 
@@ -65,6 +67,16 @@ final class ParquetColumn {
 
   boolean isText() {
     return leaf.element().type == Type.BYTE_ARRAY;
+  }
+
+  /// The next row's value, or its list. Text of the JSON type is read as JSON.
+  JsonCell nextCell() throws IOException {
+    List<String> values = next();
+    if (!isList()) {
+      return isJson ? JsonCell.parse(values.getFirst()) : new JsonCell.Text(values.getFirst());
+    }
+    return new JsonCell.Items(
+        isJson ? values.stream().map(item -> JsonCell.parse(item).id(name)).toList() : values);
   }
 
   /// The next row's values. A null list has none, and a null value is empty.

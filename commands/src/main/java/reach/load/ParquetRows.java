@@ -59,16 +59,17 @@ final class ParquetRows {
     double bytesPerRow = (double) (file.footerStart() - file.start()) / Math.max(1, rows);
     for (long row = 1; row <= rows; row++) {
       sink.atRow(rowsBefore + row);
-      List<String> cell = next(segments, columns.segment());
-      if (segments != null && segments.isList()) {
-        cell = segments.isText() ? lists.checked(cell) : cell;
-      } else if (columns.listed()) {
-        cell = lists.split(cell.getFirst());
+      JsonCell cell = next(segments, columns.segment());
+      List<String> ids;
+      if (segments != null && segments.isList() && cell instanceof JsonCell.Items(var items)) {
+        ids = segments.isText() ? lists.checked(items) : items;
+      } else {
+        ids = cell.segments(name(columns.segment()), columns.listed(), lists);
       }
       sink.row(
-          next(households, columns.household()).getFirst(),
-          cell,
-          columns.hasOp() && IdColumns.removes(next(ops, columns.op()).getFirst()));
+          next(households, columns.household()).household(name(columns.household())),
+          ids,
+          columns.hasOp() && next(ops, columns.op()).removes());
       if (row % ROWS_BETWEEN_PROGRESS == 0) {
         sink.progress(file.start() + (long) (row * bytesPerRow));
       }
@@ -81,7 +82,11 @@ final class ParquetRows {
     return columns.isStored(column) ? ParquetColumn.ofIds(file, fields.get(column), options) : null;
   }
 
-  private List<String> next(@Nullable ParquetColumn reader, int column) throws IOException {
-    return reader == null ? List.of(columns.constant(column)) : reader.next();
+  private String name(int column) {
+    return columns.isStored(column) ? fields.get(column).name() : "";
+  }
+
+  private JsonCell next(@Nullable ParquetColumn reader, int column) throws IOException {
+    return reader == null ? new JsonCell.Text(columns.constant(column)) : reader.nextCell();
   }
 }

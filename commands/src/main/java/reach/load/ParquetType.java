@@ -15,7 +15,8 @@ import org.apache.parquet.format.Type;
 
 /// What a Parquet leaf's values mean, and so how they are spelled as IDs.
 ///
-/// An integer becomes its decimal digits, so 123 is the same ID as the text "123".
+/// An integer becomes its decimal digits, so 123 is the same ID as the text "123". A value of the
+/// JSON type is left as it is written, for [JsonCell] to read.
 enum ParquetType {
   /// A signed integer, or bytes of no stated kind.
   BARE,
@@ -63,7 +64,7 @@ enum ParquetType {
     return switch (of(leaf)) {
       case BARE ->
           spelling(name, leaf.type, true, bytes -> verbatim ? text(bytes) : binary(name, bytes));
-      case TEXT -> spelling(name, leaf.type, true, ParquetType::text);
+      case TEXT, JSON -> spelling(name, leaf.type, true, ParquetType::text);
       case UNSIGNED -> spelling(name, leaf.type, false, ParquetType::text);
       case UUID_BYTES -> spelling(name, leaf.type, true, ParquetType::uuid);
       case DECIMAL -> {
@@ -72,7 +73,7 @@ enum ParquetType {
         int scale = logical ? leaf.logicalType.getDECIMAL().scale : leaf.scale;
         yield scale == 0 ? unscaled : reader -> whole(name, unscaled.of(reader), scale);
       }
-      case JSON, OTHER ->
+      case OTHER ->
           throw BadInput.notIds(
               name,
               leaf.isSetConverted_type()

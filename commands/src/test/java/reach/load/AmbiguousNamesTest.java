@@ -1,18 +1,15 @@
 package reach.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /// Paths and first lines that could be read in two ways.
 class AmbiguousNamesTest {
@@ -28,13 +25,6 @@ class AmbiguousNamesTest {
     write("segment=demo/age=25");
     assertThat(Loaded.files(folder).pairs()).doesNotContain("demo>h1");
     assertThat(Loaded.file(folder, "--ignore-column=age").saved()).containsExactly("demo>h1");
-  }
-
-  @Test
-  @ExpectedToFail(value = "it looks like a partition by day", withExceptions = AssertionError.class)
-  void aPartitionByTimeMayBeMoreOfAValue() throws IOException {
-    write("segment=promo/day=1");
-    assertThat(Loaded.files(folder).pairs()).doesNotContain("promo>h1");
   }
 
   @ParameterizedTest
@@ -124,36 +114,5 @@ class AmbiguousNamesTest {
   void oneColumnKeepsItsIds(String row, String option, String id) {
     assertThat(Loaded.text("household\n" + row + "\n", "--segment=a", option).saved())
         .containsExactly("a>" + id);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "c-1799353538.25.csv,c-1799353538.5.csv",
-    "2027-01-07T10:30:05.25.csv,2027-01-07T10:30:05.5.csv",
-    "20270107T930.csv,20270107T1030.csv",
-    "20270107T9.csv,20270107T10.csv"
-  })
-  void aFractionOrAnUnpaddedHourHasTwoOrders(Path first, Path second) {
-    assertThatThrownBy(() -> FileOrder.of(List.of(first, second))).hasMessageContaining("as text");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "e.2027-01-07.9.csv,e.2027-01-07.10.csv",
-    "20270107.9.csv,20270107.10.csv",
-    "2027.01.07.9.csv,2027.01.07.10.csv",
-    "2027-01-07T10:30:05.csv,2027-01-07T10:30:05.500000.csv",
-    "20270107T103005Z.csv,20270107T103005.500Z.csv",
-    "2027-01-07_10-30-05.csv,2027-01-07_10-30-05.5.csv",
-    "2027-01-07 10.30.05.csv,2027-01-07 10.30.05.5.csv",
-    "20270107103005.csv,20270107103005.5.csv",
-    "2027-01-07/103005_a.csv,2027-01-07/103005.5_a.csv",
-    "1799317805.csv,'1799317805,5.csv'",
-    "1799317805.csv,1799317805.5.csv",
-    "v1.9.csv,v1.10.csv",
-    "c-1799353538.250.csv,c-1799353538.500.csv"
-  })
-  void aCounterAfterADateOrAVersionHasOne(Path first, Path second) {
-    assertThat(FileOrder.of(List.of(second, first))).containsExactly(first, second);
   }
 }

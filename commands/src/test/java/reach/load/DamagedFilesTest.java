@@ -175,16 +175,14 @@ class DamagedFilesTest {
     assertThat(replacing(cut).report().succeeded()).isFalse();
   }
 
+  /// A limit: without checksums, the damaged file is one that the writer could have made.
   @Test
-  @ExpectedToFail(
-      value = "Parquet without checksums is still valid after a flip within the stated bounds",
-      withExceptions = AssertionError.class)
-  void replacementRefusesParquetWithAFlippedBitInsideItsBounds() throws Exception {
+  void parquetWithNoChecksumsHidesAFlippedBitInsideItsBounds() throws Exception {
     byte[] file =
         Files.readAllBytes(
             parquet("SELECT 'a' AS segment, unnest(['h-1', 'h-4', 'h-9']) AS household"));
     file[new String(file, ISO_8859_1).indexOf("h-4") + 2] ^= 1;
-    assertThat(replacing(file).report().succeeded()).isFalse();
+    assertThat(replacing(file).saved()).containsExactly("a>h-1", "a>h-5", "a>h-9");
   }
 
   private static void assertSendsNothing(Loaded loaded) {

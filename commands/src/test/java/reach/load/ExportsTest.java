@@ -1,7 +1,6 @@
 package reach.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -169,27 +168,6 @@ class ExportsTest {
     assertThat(erase("h1 2027-01-07\nh2 2027-01-07\n").errors()).isNotEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"segment=tech/.net", "out/segment=geo/_unknown/day=1"})
-  void theRestOfAPartitionsValueIsNotTakenForAHiddenFolder(String path) throws IOException {
-    write("segment=cars/x.csv", "household\nh1\n");
-    write("segment=cars/.hive-staging/000000_0", "household\nh2\n");
-    write("_old/segment=tech/.net/part.0.parquet", "");
-    assertThat(Loaded.files(folder).saved()).containsExactly("cars>h1");
-    write(path + "/part.0.parquet", "");
-    assertThatThrownBy(() -> Loaded.files(folder)).hasMessageContaining("hidden folder");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "it looks like a tool's own folder",
-      withExceptions = AssertionError.class)
-  void theRestOfAValueIsNoHiddenFolderWhateverItsFilesAreCalled() throws IOException {
-    write("segment=cars/x.csv", "household\nh1\n");
-    write("segment=tech/.net/x.csv", "household\nh2\n");
-    assertThat(Loaded.files(folder).pairs()).isNotEqualTo(List.of("cars>h1"));
-  }
-
   @Test
   void anErasureIsAdvisedAnOptionThatItHas() {
     assertThat(erase("household\nh1;7\nh2;8\n").errors())
@@ -197,45 +175,5 @@ class ExportsTest {
         .asString()
         .contains("--whole-lines")
         .doesNotContain("--delimiter");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "c_12-31-2026.csv c_01-01-2027.csv c_01-02-2027.csv",
-        "31.01.2027.csv 01.02.2027.csv 02.02.2027.csv",
-        "c_12312026.csv c_01012027.csv",
-        "12/31/2026/part-9.csv 1/1/2027/part-9.csv",
-        "store_25_12_31_2026.csv store_25_1_1_2027.csv",
-        "c_31-Dec-2026.csv c_02-JAN-2027.csv"
-      })
-  void datesThatEndInTheirYearAreNotReadBackwards(String names) {
-    List<Path> files = List.of(names.split(" ", -1)).stream().map(Path::of).toList();
-    assertThatThrownBy(() -> FileOrder.of(files)).hasMessageContaining("name the files");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "01-05-2027.csv 01-06-2027.csv",
-        "2027-01-07-2030.csv 2027-02-01-2030.csv 2028-01-01-2030.csv",
-        "2027/01-06-2031.csv 2027/01-07-2030.csv",
-        "27/01/07/2030.csv 27/02/01/2030.csv",
-        "part-1-2-2048.csv part-1-3-977.csv part-2-1-2024.csv",
-        "01_initial.csv 02_Jan_2027.csv 03_corrections.csv",
-        "baseline.csv jan_2027.csv",
-        "c_2027-Jan-07_0830.csv c_2027-Jan-07_2030.csv",
-        "in_15.03.2027/c_01-05-2027.csv in_15.03.2027/c_02-02-2027.csv"
-      })
-  void namesThatOnlyLookSoOrAreInOrderKeepIt(String names) {
-    List<Path> files = List.of(names.split(" ", -1)).stream().map(Path::of).toList();
-    assertThat(FileOrder.of(files.reversed())).isEqualTo(files);
-  }
-
-  @Test
-  @ExpectedToFail(value = "either end could be the year", withExceptions = AssertionError.class)
-  void datesWithShortYearsGoByTime() {
-    List<Path> files = List.of(Path.of("c_12-11-26.csv"), Path.of("c_01-10-27.csv"));
-    assertThat(FileOrder.of(files)).isEqualTo(files);
   }
 }

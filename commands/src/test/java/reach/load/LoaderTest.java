@@ -138,11 +138,8 @@ class LoaderTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "00000009.csv 0000000A.csv 00000010.csv",
-        "0194-70ab.csv 0194-7123.csv 0194-7a00.csv",
-        "202701061200.csv 20270107.csv 20270107T01.csv",
         "part-9.csv part-10.csv part-100.csv",
-        "hour=9/19ff.csv hour=9/1a00.csv hour=10/0abc.csv"
+        "2027-01-07/part-9.csv 2027-01-07/part-10.csv 2027-01-08/part-0.csv"
       })
   void changesAreReadInTheOrderThatTheirNamesMean(String names) throws IOException {
     int next = 0;

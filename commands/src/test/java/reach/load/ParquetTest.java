@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import net.jpountz.lz4.LZ4Factory;
 import org.apache.parquet.format.CompressionCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,6 +110,41 @@ class ParquetTest {
           """)
   void badFileSavesNothingAndIsExplained(String query, String message) throws Exception {
     assertThat(Loaded.files(write(query, "")).refusal()).contains(message);
+  }
+
+  @Test
+  void aColumnOfTypeJsonIsReadAsJsonLinesAre() throws Exception {
+    String lists = "('[\"a\", \"b,\\u0063\", 7]'), ('[]'), ('null'), (NULL), ('\"d\"')";
+    String query = "SELECT '\"h\"'::JSON AS household, s::JSON AS segments FROM (VALUES %s) t(s)";
+    assertThat(Loaded.files(write(query.formatted(lists), "")).saved())
+        .containsExactly("a>h", "b,c>h", "7>h", "d>h");
+    Path items = write("SELECT 1::JSON AS household, ['\"a\"'::JSON] AS segment", "");
+    assertThat(Loaded.files(items).saved()).containsExactly("a>1");
+    assertThat(Loaded.files(write(query.formatted("('[{\"id\": 1}]')"), "")).refusal())
+        .contains("\"segments\" holds nested values");
+  }
+
+  /// Each number is a chunk's unpacked size. Hadoop ends a long block with an empty chunk.
+  @ParameterizedTest
+  @ValueSource(strings = {"900", "300|600", "500 400", "500 300 0|100", "100|400 400 0"})
+  void aBlockOfHadoopsLz4MayHaveSeveralChunks(String blocks) throws IOException {
+    byte[] page = "household".repeat(100).getBytes(ISO_8859_1);
+    var packed = ByteBuffer.allocate(2 * page.length);
+    int from = 0;
+    for (String block : blocks.split("\\|", -1)) {
+      int[] chunks = Arrays.stream(block.split(" ", -1)).mapToInt(Integer::parseInt).toArray();
+      packed.putInt(IntStream.of(chunks).sum());
+      for (int size : chunks) {
+        var lz4 = LZ4Factory.safeInstance().fastCompressor();
+        byte[] chunk = size == 0 ? new byte[0] : lz4.compress(page, from, size);
+        packed.putInt(chunk.length).put(chunk);
+        from += size;
+      }
+    }
+    assertThat(
+            ParquetCodecs.unpack(
+                CompressionCodec.LZ4, packed.flip(), page.length, ByteBuffer::allocate))
+        .isEqualTo(ByteBuffer.wrap(page));
   }
 
   @Test
