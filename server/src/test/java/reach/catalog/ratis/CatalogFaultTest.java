@@ -57,6 +57,34 @@ final class CatalogFaultTest {
     }
   }
 
+  /// The others' log then begins just after its own, so it needs entries and no checkpoint.
+  @Test
+  void aLeaderThatDiedJustAfterACheckpointRejoinsOnceTheOthersHavePurgedUpToIt() throws IOException {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.write(5);
+      voters.assertRepaired(voters.all());
+      int dead = voters.leader();
+      RatisInstance ratis = voters.server(dead).ratis().orElseThrow();
+      long next = ratis.division().getRaftLog().getNextIndex();
+      ratis.checkpointIfDue(1, 1);
+      voters.stop(dead);
+
+      for (int other : voters.allBut(dead)) {
+        RatisInstance running = voters.server(other).ratis().orElseThrow();
+        Voters.until(
+            () -> {
+              voters.write(1);
+              running.checkpointIfDue(1, 1);
+              return running.division().getRaftLog().getStartIndex() == next;
+            });
+      }
+      voters.start(dead);
+
+      voters.assertRepaired(dead);
+      voters.assertNothingLost();
+    }
+  }
+
   @Test
   void aDeposedLeaderNeverAnswersFromItsOldState() throws IOException {
     try (Voters voters = new Voters(root, 3)) {
