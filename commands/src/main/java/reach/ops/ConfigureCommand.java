@@ -1,5 +1,6 @@
 package reach.ops;
 
+import java.util.Set;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
@@ -100,6 +101,8 @@ public final class ConfigureCommand implements Callable<Integer> {
         folder.reissue(blueprint, Duration.ofDays(reissueDays));
       }
       folder.list(blueprint, Map.of());
+      ListWarnings.of(blueprint, listed)
+          .forEach(warning -> spec.commandLine().getErr().println("warning: " + warning));
       report(blueprint);
       sayWhatToCopy(folder.dir().resolve("nodes"), existed);
     }
@@ -113,6 +116,10 @@ public final class ConfigureCommand implements Callable<Integer> {
     require(
         existing.https() || !https,
         "this cluster serves plain HTTP; pass --plain-http to keep it so beyond loopback");
+    require(
+        !existing.https() || !plainHttp,
+        "this cluster serves HTTPS, which cannot change; leave --plain-http out, or use a new --dir");
+    requireVoters(existing, lines);
     List<Member> listed = SuggestedRoles.fill(lines, existing.members(), dense);
     Map<String, Member> known =
         existing.members().stream().collect(Collectors.toMap(Member::name, member -> member));
@@ -125,13 +132,18 @@ public final class ConfigureCommand implements Callable<Integer> {
     return existing.with(listed.stream().filter(m -> !known.containsKey(m.name())).toList());
   }
 
+  /// A line with another host or port is a new node, which would never get the old one's vote.
+  private static void requireVoters(Blueprint existing, List<Member> lines) {
+    Set<String> listed = lines.stream().map(Member::name).collect(Collectors.toSet());
+    for (Member member : existing.founders()) {
+      require(
+          !member.has(Role.CATALOG) || listed.contains(member.name()),
+          "%s is a voter, so its line cannot be renamed or removed; put it back. To replace its machine, point %s at the new one and start its folder there with an empty data/. To change the voters, restore a backup into a new cluster"
+              .formatted(member.name(), member.host()));
+    }
+  }
+
   private void report(Blueprint blueprint) {
-    PrintWriter err = spec.commandLine().getErr();
-    warnIfShort(err, blueprint, Role.CATALOG, 5, 3);
-    warnOfVoterMajority(err, blueprint);
-    warnIfShort(err, blueprint, Role.LOG, 4, 3);
-    warnIfShort(err, blueprint, Role.SHARD, 4, 3);
-    warnIfShort(err, blueprint, Role.GATEWAY, 2, 2);
     spec.commandLine()
         .getOut()
         .printf(
@@ -157,34 +169,6 @@ public final class ConfigureCommand implements Callable<Integer> {
     } else if (existed && reissueDays != null) {
       out.println(
           "Give every other node just its new secrets/node.pem and node.key, and restart them one at a time.");
-    }
-  }
-
-  /// With fewer than three domains, another warning says so.
-  private static void warnOfVoterMajority(PrintWriter err, Blueprint blueprint) {
-    long voters = Blueprint.count(blueprint.members(), Role.CATALOG);
-    var byDomain =
-        blueprint.members().stream()
-            .filter(member -> member.has(Role.CATALOG))
-            .collect(Collectors.groupingBy(Member::domain, Collectors.counting()));
-    byDomain.forEach(
-        (domain, there) -> {
-          if (byDomain.size() >= 3 && 2 * there > voters) {
-            err.printf(
-                "warning: %s has %d of the %d catalog nodes, so nothing is answered without it%n",
-                domain, there, voters);
-          }
-        });
-  }
-
-  private static void warnIfShort(
-      PrintWriter err, Blueprint blueprint, Role role, int nodesWanted, int domainsWanted) {
-    List<Member> members = blueprint.members().stream().filter(m -> m.has(role)).toList();
-    long domains = members.stream().map(Member::domain).distinct().count();
-    if (members.size() < nodesWanted || domains < domainsWanted) {
-      err.printf(
-          "warning: riding out a failure takes %d %s nodes in %d failure domains; the list has %d in %d%n",
-          nodesWanted, role.label(), domainsWanted, members.size(), domains);
     }
   }
 }

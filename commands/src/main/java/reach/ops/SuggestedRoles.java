@@ -49,20 +49,12 @@ final class SuggestedRoles {
     for (int i = 0; i < open.size(); i++) {
       roles.put(open.get(i).name(), seated.get(i));
     }
-    return withRoles(listed, roles);
+    return DomainSpares.add(
+        withRoles(listed, roles), open.stream().map(Member::name).collect(Collectors.toSet()));
   }
 
   private static List<Member> withRoles(List<Member> listed, Map<String, List<Role>> roles) {
-    return listed.stream()
-        .map(
-            m ->
-                new Member(
-                    m.name(),
-                    roles.getOrDefault(m.name(), m.roles()),
-                    m.domain(),
-                    m.host(),
-                    m.port()))
-        .toList();
+    return listed.stream().map(m -> m.withRoles(roles.getOrDefault(m.name(), m.roles()))).toList();
   }
 
   private static RoleCounts countsFor(int nodes) {

@@ -1,5 +1,6 @@
 package reach.ops;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -156,6 +157,58 @@ class ConfigureTest {
     assertThat(configure(HOSTS + "b.example catalog").err()).contains("cannot be one");
     assertThat(configure(HOSTS.replace("rack-1", "rack-9")).err()).contains("cannot change");
     assertThat(Outcome.of("up", "--dir", dir()).err()).contains("made by `configure`");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"z\nb\nc", "a:7400\nb\nc", "z catalog\nb\nc", "b\nc"})
+  void aVoterCannotBeRenamedOrRemoved(String edited) throws IOException {
+    configure("a\nb\nc").succeeded();
+
+    assertThat(configure(edited).err()).contains("a is a voter", "put it back");
+    assertThat(ClusterFolder.existing(dir()).blueprint().added()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatLeavesTheListMustStillBeDrained() throws IOException {
+    configure(HOSTS).succeeded();
+
+    assertThat(configure(HOSTS.replace("192.0.2.7", "192.0.2.8")).err())
+        .contains("run `reach drain 192.0.2.7-9000`");
+  }
+
+  @Test
+  void anHttpsClusterCannotBecomePlain() throws IOException {
+    configure(HOSTS).succeeded();
+
+    assertThat(configure(HOSTS, "--plain-http").err()).contains("serves HTTPS");
+  }
+
+  @Test
+  void sevenHostsInThreeRacksAreTheFewestThatGetNoWarning() throws IOException {
+    String six = "a auto 1\nb auto 2\nc auto 3\nd auto 1\ne auto 2\nf auto 3\n";
+
+    assertThat(configure(six).err()).contains("2 nodes that do not vote, so 7").hasLineCount(1);
+    assertThat(configure(six + "g auto 1").err()).isEmpty();
+  }
+
+  @Test
+  void aListThatCannotLoseOneRackIsWarnedOf() throws IOException {
+    String hosts =
+        """
+        a catalog,log,shard,gateway 1
+        b catalog,log,shard,gateway 2
+        c catalog,log,shard 3
+        d catalog,log 1
+        e catalog,shard 1
+        f shard 2
+        g gateway 3
+        """;
+
+    assertThat(configure(hosts).err())
+        .contains(
+            "the loss of 1 would leave 2 of the 5 catalog nodes",
+            "the loss of 1 would leave 2 of the 4 log nodes")
+        .hasLineCount(2);
   }
 
   @ParameterizedTest

@@ -20,6 +20,7 @@ class LocalRolesTest {
       assertThat(Blueprint.count(members, Role.LOG)).isGreaterThanOrEqualTo(4);
       assertThat(Blueprint.count(members, Role.SHARD)).isGreaterThanOrEqualTo(4);
       assertThat(Blueprint.count(members, Role.GATEWAY)).isBetween(2L, 4L);
+      assertThat(Role.values()).allMatch(role -> DomainLoss.worst(members, role).isSurvived());
       assertThat(members).hasSize(nodes).noneMatch(member -> member.roles().isEmpty());
     }
   }

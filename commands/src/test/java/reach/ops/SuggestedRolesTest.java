@@ -1,5 +1,6 @@
 package reach.ops;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -93,6 +94,31 @@ class SuggestedRolesTest {
     for (List<Member> hosts : List.of(racks(3, 3, 2), racks(1, 3, 3), racks(1, 1, 1, 3))) {
       assertThat(perRack(SuggestedRoles.fill(hosts, List.of(), false), Role.CATALOG))
           .allMatch(voters -> voters <= 2);
+    }
+  }
+
+  @Test
+  void everyRoleSurvivesTheLossOfAnyRackThatLeavesThreeHosts() {
+    for (int shape = 0; shape < 9 * 9 * 9 * 3; shape++) {
+      int[] sizes = {1 + shape % 9, 1 + shape / 9 % 9, 1 + shape / 81 % 9, shape / 729};
+      int hosts = IntStream.of(sizes).sum();
+      if (hosts - IntStream.of(sizes).max().orElseThrow() < 3) {
+        continue;
+      }
+      for (boolean dense : List.of(false, true)) {
+        List<Member> members = SuggestedRoles.fill(racks(sizes), List.of(), dense);
+        long voters = Blueprint.count(members, Role.CATALOG);
+        assertThat(voters).isEqualTo(hosts < 5 ? 3 : 5);
+        for (int rack = 0; rack < sizes.length; rack++) {
+          String lost = "rack" + rack;
+          List<Member> left = members.stream().filter(m -> !m.domain().equals(lost)).toList();
+          String what = "%s without %s".formatted(Arrays.toString(sizes), lost);
+          assertThat(Blueprint.count(left, Role.CATALOG)).as(what).isGreaterThan(voters / 2);
+          assertThat(Blueprint.count(left, Role.LOG)).as(what).isGreaterThanOrEqualTo(3);
+          assertThat(Blueprint.count(left, Role.SHARD)).as(what).isGreaterThanOrEqualTo(3);
+          assertThat(Blueprint.count(left, Role.GATEWAY)).as(what).isPositive();
+        }
+      }
     }
   }
 

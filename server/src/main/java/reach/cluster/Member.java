@@ -17,6 +17,10 @@ public record Member(String name, List<Role> roles, String domain, String host, 
     return roles.contains(role);
   }
 
+  public Member withRoles(List<Role> others) {
+    return new Member(name, others, domain, host, port);
+  }
+
   public Address http() {
     return new Address(host, port);
   }
