@@ -1,5 +1,6 @@
 package reach;
 
+import reach.ops.InitCommand;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -61,6 +62,7 @@ import reach.ops.UpCommand;
       UndrainCommand.class,
       ConfigureCommand.class,
       NodeCommand.class,
+      InitCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       PruneCommand.class,

@@ -163,10 +163,12 @@ public final class ConfigureCommand implements Callable<Integer> {
     out.printf(
         "Copy %s in %s to its machine, and run `reach node FOLDER` there.%n",
         existed ? "only each new node's folder" : "each folder", nodes);
-    if (existed && newAuthority) {
+    if (!existed) {
+      out.printf("Then found the cluster, once: `reach init --dir %s`.%n", dir);
+    } else if (newAuthority) {
       out.println(
           "Stop every other node, give each the new files of its secrets/, and start them. Users need the new ca.pem.");
-    } else if (existed && reissueDays != null) {
+    } else if (reissueDays != null) {
       out.println(
           "Give every other node just its new secrets/node.pem and node.key, and restart them one at a time.");
     }

@@ -1,5 +1,6 @@
 package reach.ops;
 
+import java.util.UUID;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -50,16 +51,22 @@ final class Readiness {
     this.pids = pids;
   }
 
-  void await(Duration timeout, PrintWriter progress) throws IOException, InterruptedException {
+  /// @param found whether to send `init` first. Only a folder that was just made is surely new.
+  void await(boolean found, Duration timeout, PrintWriter progress)
+      throws IOException, InterruptedException {
     Deadline deadline = Deadline.after(timeout);
     Deadline report = Deadline.after(REPORT_EVERY);
+    boolean blank = found;
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
         ReachClient client = new ReachClient(blueprint.urls(), folder.token())) {
       while (true) {
         requireAllRunning();
-        List<Member> unready = unreadyNodes(http);
-        Optional<String> obstacle =
-            unready.isEmpty() ? missingCopies(client) : Optional.of(describe(unready));
+        Optional<String> obstacle = blank ? init(client, deadline) : Optional.empty();
+        blank = obstacle.isPresent();
+        List<Member> unready = blank ? List.of() : unreadyNodes(http);
+        if (!blank) {
+          obstacle = unready.isEmpty() ? missingCopies(client) : Optional.of(describe(unready));
+        }
         if (obstacle.isEmpty()) {
           return;
         }
@@ -71,7 +78,7 @@ final class Readiness {
                       timeout.toSeconds(),
                       obstacle.get(),
                       folder.dir().resolve("nodes"),
-                      hint(unready)));
+                      blank ? ". To go on, run `reach init --dir %s`".formatted(folder.dir()) : hint(unready)));
         }
         if (report.passed()) {
           progress.println("Waiting: " + obstacle.get() + hint(unready));
@@ -100,6 +107,23 @@ final class Readiness {
         }
         Thread.sleep(POLL);
       }
+    }
+  }
+
+  /// Says why the cluster could not be founded yet, if it could not.
+  private static Optional<String> init(ReachClient client, Deadline deadline) {
+    try {
+      client.init(deadline.atMost(InitCommand.ATTEMPT).remaining(), UUID.randomUUID().toString());
+      return Optional.empty();
+    } catch (Refusal refusal) {
+      if (refusal.reason().retryable()) {
+        return Optional.of("the cluster is not founded yet (%s)".formatted(refusal.detail()));
+      }
+      // An earlier attempt got through. If a node has an obstacle instead, its probe gives that.
+      if (refusal.reason() == Reason.CONFLICT) {
+        return Optional.empty();
+      }
+      throw refusal;
     }
   }
 

@@ -29,7 +29,9 @@ import reach.manifest.ClusterStatus;
     })
 public final class UpCommand implements Callable<Integer> {
   static final int DEFAULT_PORT = 7400;
-  private static final int DEFAULT_NODES = 6;
+
+  /// Five voters, and two other nodes to notice if the voters' machines go back in time.
+  private static final int DEFAULT_NODES = 7;
 
   @Spec private CommandSpec spec;
 
@@ -41,7 +43,7 @@ public final class UpCommand implements Callable<Integer> {
       paramLabel = "N",
       description =
           "Nodes. From 6 up, any one can fail unnoticed. A larger number adds nodes to an existing"
-              + " cluster. Default: 6.")
+              + " cluster. Default: 7.")
   private @Nullable Integer nodes;
 
   @Option(
@@ -63,12 +65,14 @@ public final class UpCommand implements Callable<Integer> {
     ClusterFolder folder = ClusterFolder.at(dir);
     Blueprint blueprint;
     Map<Member, Long> pids;
+    boolean isNew;
     try (var _ = folder.lock()) {
-      blueprint = ClusterFolder.holdsCluster(dir) ? grown(folder) : founded();
+      isNew = !ClusterFolder.holdsCluster(dir);
+      blueprint = isNew ? founded() : grown(folder);
       pids = LocalCluster.start(folder, blueprint);
     }
     new Readiness(folder, blueprint, pids)
-        .await(Duration.ofSeconds(waitSeconds), spec.commandLine().getErr());
+        .await(/* found= */ isNew, Duration.ofSeconds(waitSeconds), spec.commandLine().getErr());
     spec.commandLine()
         .getOut()
         .printf(

@@ -23,6 +23,7 @@ public record Backend(
     Dictionary dictionary,
     Blocks blocks,
     Backups backups,
+    Founding founding,
     ManifestClient manifest,
     Supplier<Optional<String>> unready,
     Supplier<Optional<String>> obstacle,
@@ -32,6 +33,12 @@ public record Backend(
   @FunctionalInterface
   public interface Backups {
     JobStatus poll(Order order, Deadline deadline);
+  }
+
+  /// As [reach.catalog.recovery.history.FoundingCall#found].
+  @FunctionalInterface
+  public interface Founding {
+    void found(String key, Deadline deadline);
   }
 
   /// As [reach.log.BlockWriter#append].

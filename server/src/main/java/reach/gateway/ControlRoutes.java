@@ -1,5 +1,6 @@
 package reach.gateway;
 
+import reach.runtime.Timing;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -136,6 +137,15 @@ record ControlRoutes(Backend backend, ClusterName cluster) {
       saved = idempotency.settle(refusal);
     }
     return Idempotency.reply(saved, Map.of("revoked", name));
+  }
+
+  Reply init(Exchange exchange) throws IOException {
+    var idempotency = new Idempotency(exchange, backend);
+    idempotency.skipBody();
+    backend
+        .founding()
+        .found(idempotency.keyOrUnique(), exchange.deadline().atMost(Timing.ATTEMPT_TIMEOUT));
+    return Reply.ok(Map.of("founded", true));
   }
 
   Reply drain(Exchange exchange) throws IOException {

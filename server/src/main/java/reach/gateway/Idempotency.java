@@ -1,5 +1,6 @@
 package reach.gateway;
 
+import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.base.Checks.require;
 
@@ -67,6 +68,11 @@ final class Idempotency {
 
   boolean hasKey() {
     return name != null;
+  }
+
+  /// The key, or else one that no other request has.
+  String keyOrUnique() {
+    return name != null ? name : UUID.randomUUID().toString();
   }
 
   /// The same inflated body, which joins the digest as it is read.

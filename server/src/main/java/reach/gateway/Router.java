@@ -24,6 +24,9 @@ import reach.base.Refusal;
 /// The steps that every route shares: take a place in a queue, check the token, answer, and turn a
 /// failure into a problem document.
 final class Router {
+  /// The route that makes a catalog, and so cannot wait for one.
+  static final String INIT = "/v1/init";
+
   private static final Logger LOG = LoggerFactory.getLogger(Router.class);
   private static final Duration[] WAIT_BUCKETS =
       LongStream.of(5, 10, 25, 50, 100, 250, 500, 1000, 2000, 3000, 10_000, 30_000)
@@ -77,7 +80,7 @@ final class Router {
         context -> {
           Timer.Sample sample = Timer.start(meters);
           Supplier<Optional<String>> lostQuorum =
-              right.outlastsQuorum() ? Optional::empty : this::lostQuorum;
+              right.outlastsQuorum() || path.equals(INIT) ? Optional::empty : this::lostQuorum;
           try (var exchange =
               new Exchange(
                   context,
@@ -92,7 +95,7 @@ final class Router {
                         right,
                         deadline,
                         name -> Upload.of(context).setAttribute(AccessLog.TOKEN, name)));
-            if (path.startsWith("/v1/")) {
+            if (path.startsWith("/v1/") && !path.equals(INIT)) {
               backend.obstacle().get().ifPresent(Router::unavailable);
             }
             exchange.send(answer(exchange, guarded));

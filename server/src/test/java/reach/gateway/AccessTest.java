@@ -19,6 +19,7 @@ class AccessTest extends WithGateway {
           "POST /v1/erasures",
           "POST /v1/backups",
           "POST /v1/restores",
+          "POST /v1/init",
           "GET /v1/erasures/{id}",
           "GET /v1/tokens",
           "POST /v1/tokens",

@@ -169,6 +169,9 @@ final class TestGateway implements AutoCloseable, Queries {
             dictionary,
             this::append,
             (order, _) -> backups.apply(order),
+            (_, _) -> {
+              throw new Refusal(Reason.CONFLICT, "already founded");
+            },
             manifest,
             () -> ready.get() ? Optional.empty() : Optional.of("catching up"),
             () -> obstacle,

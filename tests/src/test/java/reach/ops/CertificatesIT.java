@@ -54,6 +54,7 @@ class CertificatesIT {
             .redirectErrorStream(true)
             .redirectOutput(temp.resolve("log").toFile())
             .start();
+    Outcome.of("init", "--dir", dir).succeeded();
     stranger = temp.resolve("stranger");
     Authority.create(node.clusterId()).issue("n0", "127.0.0.1", stranger);
     Files.copy(dir.resolve("ca.pem"), stranger.resolve("ca.pem"), REPLACE_EXISTING);

@@ -27,6 +27,7 @@ class DrainedFoundersIT extends WithCluster {
   @Test
   void aRestartedCatalogDoesNotWaitForDrainedLogNodesEvenWithoutItsRosters() throws Exception {
     found();
+    upAndInit();
     up().succeeded();
     ingest("early");
     for (int node : DRAINED) {

@@ -52,6 +52,7 @@ class HistoryIT extends WithCluster {
     long old = snapshot();
     down();
     SafeFiles.deleteTree(data(0));
+    upAndInit();
     up().succeeded();
     assertThat(snapshot()).isZero();
     ingestOnce("new");

@@ -31,6 +31,7 @@ class NewAuthorityIT extends WithCluster {
                 .collect(Collectors.joining()));
     run("configure", "--hosts", hosts).succeeded();
     start(0, 1);
+    init();
     awaitReady(0);
     awaitReady(1);
     ingest("a");

@@ -36,6 +36,7 @@ class OperatorsIT extends WithCluster {
       for (Path node : nodes) {
         NodeProcesses.start(node);
       }
+      init();
       await().atMost(WAIT).until(() -> run("status").exit() == 0);
       assertThat(run("status").succeeded()).containsPattern("VERSION\\R.* \\d+\\.\\d+\\.\\d+");
       assertThat(nodes.getFirst().resolve(NodeProcesses.LOG_NAME))

@@ -17,6 +17,7 @@ class StrayDisksIT extends WithRollback {
     foundAndStop(4);
     backUp("before", 2);
     empty(0, 1, 2, 3);
+    upAndInit();
     up().succeeded();
     ingest("late");
     down();
@@ -131,6 +132,7 @@ class StrayDisksIT extends WithRollback {
 
   private void startAndAwait(int node) throws Exception {
     start(node);
+    init();
     await().atMost(WAIT).ignoreExceptions().until(() -> get(node, "/readyz").statusCode() == 200);
   }
 

@@ -155,6 +155,17 @@ abstract class WithCluster {
     return launch("up", options);
   }
 
+  /// Founds a cluster whose nodes were started by hand.
+  void init() {
+    run("init").succeeded();
+  }
+
+  /// Starts and founds a blank cluster in a folder that `up` has not just made.
+  void upAndInit() throws Exception {
+    LocalCluster.start(folder(), folder().blueprint());
+    init();
+  }
+
   void down() {
     run("down").succeeded();
   }

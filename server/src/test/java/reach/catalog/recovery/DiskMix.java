@@ -1,5 +1,9 @@
 package reach.catalog.recovery;
 
+import reach.catalog.recovery.history.AwaitedNodes;
+import reach.cluster.Role;
+import reach.cluster.Member;
+import static java.util.stream.Collectors.toMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,9 +16,9 @@ import reach.catalog.recovery.CommitMarks.Summary;
 import reach.catalog.recovery.RecoveryRules.Verdict;
 import reach.catalog.recovery.VoterReport.DiskState;
 
-/// Voters and one other node that all start at once, each on a disk from some moment of the
+/// Voters and one or two other nodes that all start at once, each on a disk from some moment of the
 /// cluster's life. It complements [RecoveryModel], in which all disks are of one line.
-record DiskMix(List<Disk> voters, Disk outsider) {
+record DiskMix(List<Disk> voters, List<Disk> outsiders) {
   private static final LogPosition BATCH = entry(5, 60);
 
   /// Later than every era on any disk, so that it stands for the one that the voters draw.
@@ -78,20 +82,24 @@ record DiskMix(List<Disk> voters, Disk outsider) {
     }
   }
 
-  /// The first voter on an odd disk, and the others on their latest.
-  static DiskMix of(int voters, Disk odd, Disk outsider) {
-    var disks = new ArrayList<>(Collections.nCopies(voters, Disk.LATEST));
-    disks.set(0, odd);
-    return new DiskMix(disks, outsider);
+  DiskMix(List<Disk> voters, Disk... outsiders) {
+    this(voters, List.of(outsiders));
   }
 
-  /// Every mix, but for the order of the voters.
+  /// The first voter on an odd disk, and the others on their latest.
+  static DiskMix of(int voters, Disk odd, Disk... outsiders) {
+    var disks = new ArrayList<>(Collections.nCopies(voters, Disk.LATEST));
+    disks.set(0, odd);
+    return new DiskMix(disks, outsiders);
+  }
+
+  /// Every mix with one other node, but for the order of the voters.
   static Stream<DiskMix> all(int voters) {
     return Stream.of(Disk.values())
         .flatMap(outsider -> choices(voters).map(disks -> new DiskMix(disks, outsider)));
   }
 
-  private static Stream<List<Disk>> choices(int count) {
+  static Stream<List<Disk>> choices(int count) {
     return count == 0
         ? Stream.of(List.of())
         : choices(count - 1)
@@ -103,7 +111,7 @@ record DiskMix(List<Disk> voters, Disk outsider) {
   }
 
   boolean has(Disk disk) {
-    return outsider == disk || voters.contains(disk);
+    return outsiders.contains(disk) || voters.contains(disk);
   }
 
   /// What each voter that runs decides.
@@ -112,19 +120,48 @@ record DiskMix(List<Disk> voters, Disk outsider) {
   }
 
   /// Whether a majority joins, and Raft can then elect a log without the batch, or takes a foreign
-  /// log for the start of the leader's. Voters with no log at all are kept from founding a history
-  /// by other means.
+  /// log for the start of the leader's. Voters with no log at all lose it only by founding a
+  /// history that nobody ordered.
   boolean losesTheBatch() {
     List<Disk> joined =
         present()
             .filter(voter -> verdict(voter) instanceof RecoveryRules.Join)
             .mapToObj(voters::get)
             .toList();
-    if (joined.size() <= voters.size() / 2 || joined.stream().allMatch(Disk.EMPTY::equals)) {
+    if (joined.size() <= voters.size() / 2) {
       return false;
+    }
+    if (joined.stream().allMatch(Disk.EMPTY::equals)) {
+      return founding(/* ordered= */ false) instanceof FoundingRule.Found;
     }
     Disk elected = Collections.max(joined, Comparator.comparing(disk -> disk.log().head()));
     return elected != Disk.LATEST || joined.contains(Disk.REBUILT_ALIKE);
+  }
+
+  /// What the leader of a blank catalog decides.
+  FoundingRule.Verdict founding(boolean ordered) {
+    return FoundingRule.decide(
+        ordered,
+        members().stream().map(Member::name).toList(),
+        marks().witnesses().stream().collect(toMap(Witness::node, Witness::history)));
+  }
+
+  /// As `up` deals them: four log nodes, which include those that do not vote.
+  private List<Member> members() {
+    int nodes = voters.size() + outsiders.size();
+    return IntStream.range(0, nodes)
+        .mapToObj(
+            node -> {
+              var roles = new ArrayList<Role>();
+              if (node < voters.size()) {
+                roles.add(Role.CATALOG);
+              }
+              if (node >= voters.size() || node < 4 - outsiders.size()) {
+                roles.add(Role.LOG);
+              }
+              return new Member("n" + node, roles, "n" + node, "host", node);
+            })
+        .toList();
   }
 
   private Verdict verdict(int voter) {
@@ -144,15 +181,15 @@ record DiskMix(List<Disk> voters, Disk outsider) {
   private Summary marks() {
     var witnesses = new ArrayList<Witness>();
     var silent = new ArrayList<String>();
-    for (int node = 0; node <= voters.size(); node++) {
-      Disk disk = node < voters.size() ? voters.get(node) : outsider;
+    for (int node = 0; node < voters.size() + outsiders.size(); node++) {
+      Disk disk = node < voters.size() ? voters.get(node) : outsiders.get(node - voters.size());
       if (disk == Disk.AWAY) {
         silent.add("n" + node);
       } else {
         witnesses.add(disk.witness("n" + node, node < voters.size()));
       }
     }
-    return new Summary(witnesses, FENCE, List.of(), silent);
+    return new Summary(witnesses, FENCE, AwaitedNodes.among(members(), silent), silent);
   }
 
   private IntStream present() {

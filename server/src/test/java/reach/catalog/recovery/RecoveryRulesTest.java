@@ -1,5 +1,7 @@
 package reach.catalog.recovery;
 
+import java.util.stream.IntStream;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.catalog.recovery.VoterReport.DiskState.BLANK;
 import static reach.catalog.recovery.VoterReport.DiskState.CURRENT;
@@ -15,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.catalog.LogPosition;
 import reach.catalog.recovery.CommitMarks.Summary;
 import reach.catalog.recovery.DiskMix.Disk;
@@ -173,7 +174,7 @@ final class RecoveryRulesTest {
   @Test
   void noMixOfDisksLosesABatchThatTheNodeOutsideTheVotersRemembers() {
     DiskMix.all(5)
-        .filter(mix -> mix.outsider() == Disk.LATEST)
+        .filter(mix -> mix.outsiders().contains(Disk.LATEST))
         .forEach(mix -> assertThat(mix.losesTheBatch()).as("%s", mix).isFalse());
   }
 
@@ -228,7 +229,7 @@ final class RecoveryRulesTest {
   @Test
   void noMixWithADiskThatIsEmptyOrACopyGoesOnWhileANodeIsAway() {
     DiskMix.all(5)
-        // Voters with no log at all join, and then found nothing until the other nodes answer.
+        // Voters with no log at all join, and then found nothing without an order.
         .filter(mix -> !mix.voters().stream().allMatch(Disk.EMPTY::equals))
         .filter(
             mix ->
@@ -247,14 +248,63 @@ final class RecoveryRulesTest {
     assertThat(DiskMix.of(5, Disk.LATEST, Disk.AWAY).verdicts()).hasOnlyElementsOfType(Join.class);
   }
 
-  /// The voters get the very answers of the test above, so no rule can pass both.
+  /// The limit of six nodes: the voters get the very answers of the test above.
   @Test
-  @ExpectedToFail(
-      value =
-          "voters on images of their volumes go on without a batch while the only other node is away",
-      withExceptions = AssertionError.class)
-  void votersOnImagesOfTheirVolumesWaitForTheOnlyOtherNode() {
-    assertThat(new DiskMix(Collections.nCopies(5, Disk.OLD), Disk.AWAY).losesTheBatch()).isFalse();
+  void votersOnImagesOfTheirMachinesCannotWaitForAnOnlyOtherNode() {
+    assertThat(new DiskMix(Collections.nCopies(5, Disk.OLD), Disk.AWAY).losesTheBatch()).isTrue();
+  }
+
+  @Test
+  void votersOnImagesOfTheirMachinesWaitForOneOfTwoOtherNodes() {
+    assertThat(new DiskMix(Collections.nCopies(5, Disk.OLD), Disk.AWAY, Disk.AWAY).verdicts())
+        .containsOnly(new RecoveryRules.Await(List.of("n5", "n6")));
+  }
+
+  @Test
+  void noMixOfSevenNodesLosesABatchThatBothOtherNodesHaveEvenIfTheyAreAway() {
+    for (Disk first : List.of(Disk.LATEST, Disk.AWAY)) {
+      DiskMix.choices(5)
+          .map(voters -> new DiskMix(voters, first, Disk.AWAY))
+          .forEach(mix -> assertThat(mix.losesTheBatch()).as("%s", mix).isFalse());
+    }
+  }
+
+  @Test
+  void sevenNodesRestartWithoutAnyOne() {
+    for (DiskMix mix :
+        List.of(
+            DiskMix.of(5, Disk.AWAY, Disk.LATEST, Disk.LATEST),
+            DiskMix.of(5, Disk.LATEST, Disk.AWAY, Disk.LATEST))) {
+      assertThat(mix.verdicts()).hasOnlyElementsOfType(Join.class);
+    }
+  }
+
+  @Test
+  void aHistoryIsFoundedOnlyOnAnOrderAndOnlyIfEveryDiskIsEmpty() {
+    DiskMix.all(5)
+        .forEach(
+            mix -> {
+              boolean blank = Stream.of(Disk.values()).filter(mix::has).allMatch(Disk.EMPTY::equals);
+              assertThat(mix.founding(/* ordered= */ true) instanceof FoundingRule.Found)
+                  .as("%s", mix)
+                  .isEqualTo(blank);
+              assertThat(mix.founding(/* ordered= */ false))
+                  .isNotInstanceOf(FoundingRule.Found.class);
+            });
+  }
+
+  @Test
+  void anOrderDoesWithoutATenthOfTheNodesButNotAgainstOneThatIsDrained() {
+    List<String> members = IntStream.range(0, 10).mapToObj(node -> "n" + node).toList();
+    var histories = new HashMap<String, String>();
+    members.subList(0, 8).forEach(node -> histories.put(node, ""));
+    assertThat(FoundingRule.decide(true, members, histories))
+        .isEqualTo(new FoundingRule.Silent(List.of("n8", "n9")));
+    histories.put("n8", "");
+    assertThat(FoundingRule.decide(true, members, histories)).isEqualTo(new FoundingRule.Found());
+    histories.put("drained", "earlier");
+    assertThat(FoundingRule.decide(true, members, histories))
+        .isEqualTo(new FoundingRule.Remembered("drained"));
   }
 
   /// Voters, terms and restarts. `-Drecovery.sizes=3,3,3/5,3,1` explores more.

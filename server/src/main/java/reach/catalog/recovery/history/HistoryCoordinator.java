@@ -1,5 +1,6 @@
 package reach.catalog.recovery.history;
 
+import reach.catalog.recovery.FoundingRule;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -25,15 +26,10 @@ import reach.runtime.Loop;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
-/// A voter's part in histories. On the leader it founds the first one, commits [PendingForks], and
+/// A voter's part in histories. On the leader it runs the [Founder], commits [PendingForks], and
 /// tells nodes the current incarnation. On every voter it keeps clients away from a state that is
 /// not of their history.
 public final class HistoryCoordinator implements AutoCloseable {
-
-  /// One founder in this many may be silent, so that a dead machine cannot stop a large cluster
-  /// from forming.
-  private static final int FOUNDERS_PER_SILENT = 10;
-
   private final Host host;
   private final Voter voter;
   private final ManifestMachine machine;
@@ -41,11 +37,9 @@ public final class HistoryCoordinator implements AutoCloseable {
   private final LossRecorder losses;
   private final IncarnationTracker tracker;
   private final DivergenceDetector detector;
+  private final Founder founder;
   private final Broadcast broadcast;
   private final Loop loop;
-
-  /// Until when nodes that were added to an earlier cluster get to introduce themselves.
-  private final Deadline introductions;
 
   private Optional<String> founding = Optional.empty();
   private long knownEra;
@@ -68,7 +62,7 @@ public final class HistoryCoordinator implements AutoCloseable {
     this.losses = losses;
     this.tracker = tracker;
     broadcast = new Broadcast(host);
-    introductions = host.scheduler().after(Timing.WAIT_FOR_ALL);
+    founder = new Founder(host, machine, tracker, this::leads, this::commit);
     loop = new Loop(host.scheduler(), "history-coordinator");
     // What this node heard in an earlier history says nothing of the present one.
     BooleanSupplier servable =
@@ -87,6 +81,7 @@ public final class HistoryCoordinator implements AutoCloseable {
 
   public void start() {
     host.serve(DivergenceDetector.METHOD, DivergenceDetector.Request.class, this::answer);
+    host.serve(FoundingCall.METHOD, FoundingCall.Request.class, founder::answer);
     loop.start(this::step);
   }
 
@@ -140,7 +135,7 @@ public final class HistoryCoordinator implements AutoCloseable {
     }
     founding = Optional.empty();
     if (machine.history().isEmpty() && leads()) {
-      foundIfAllAreBlank();
+      surveyBlankCluster();
     }
     if (!voter.ready()) {
       return Timing.URGENT_PERIOD;
@@ -149,9 +144,7 @@ public final class HistoryCoordinator implements AutoCloseable {
     losses.settle(voter.lineage(), command -> leads() && forks.isEmpty() && commit(command));
     announceEra();
     makeWayIfLeftBehind();
-    return machine.history().isEmpty() && survivor == null
-        ? Timing.URGENT_PERIOD
-        : Timing.UPKEEP_PERIOD;
+    return Timing.UPKEEP_PERIOD;
   }
 
   /// A node cannot work in a new era until it has polled the leader, which it otherwise does
@@ -186,32 +179,12 @@ public final class HistoryCoordinator implements AutoCloseable {
     }
   }
 
-  private void foundIfAllAreBlank() {
-    boolean introduced = introductions.passed();
-    List<Member> members = tracker.membership().active(host.config().founders());
-    var answers = askFollowed(members, IncarnationTracker.FOLLOWED);
-    Optional<String> remembers =
-        answers.entrySet().stream()
-            .filter(node -> !node.getValue().id().isEmpty())
-            .map(Map.Entry::getKey)
-            .min(Comparator.naturalOrder());
-    // The read proves that this voter still leads. Otherwise its successor may have founded the
-    // history that the node remembers.
-    survivor = remembers.filter(_ -> commit(new Command.Read())).orElse(null);
-    if (remembers.isPresent()) {
-      return;
-    }
-    List<String> silent =
-        members.stream().map(Member::name).filter(name -> !answers.containsKey(name)).toList();
-    if (silent.size() > members.size() / FOUNDERS_PER_SILENT) {
-      founding =
-          Optional.of(
-              "a new cluster waits for %d nodes, such as %s, which may hold an earlier one's data. Start them."
-                  .formatted(silent.size(), silent.getFirst()));
-      throw new Refusal(Reason.UNAVAILABLE, founding.get());
-    }
-    if (introduced) {
-      commit(new Command.Found(PendingForks.randomHistoryId(host)));
+  /// Finds what the nodes should tell their operator.
+  private void surveyBlankCluster() {
+    FoundingRule.Verdict verdict = founder.survey(/* ordered= */ false);
+    survivor = verdict instanceof FoundingRule.Remembered(String node) ? node : null;
+    if (verdict instanceof FoundingRule.Silent(List<String> nodes)) {
+      founding = Optional.of(Founder.waitFor(nodes));
     }
   }
 

@@ -47,6 +47,8 @@ public final class IncarnationTracker implements AutoCloseable {
   private static final int SETTLED_MILLIS_PER_NODE = 50;
   private static final int TROUBLED_MILLIS_PER_NODE = 10;
   private static final String SEE = " See docs/catalog.md, \"Histories\".";
+  private static final String BLANK =
+      "the catalog is blank, and waits for an operator. If this is a new cluster, run `reach init --dir D`. If it has held data, restore the voters' disks instead.";
 
   /// @param id empty if the node follows none
   record Followed(String id) {}
@@ -73,6 +75,8 @@ public final class IncarnationTracker implements AutoCloseable {
   /// The newest snapshot in this node's replicas, if at the start that was too new for the next
   /// history.
   private long strandedAt;
+
+  private volatile boolean startedInAHistory;
 
   /// Whether the last reply left out something that this node has seen.
   private boolean excluded;
@@ -109,6 +113,7 @@ public final class IncarnationTracker implements AutoCloseable {
     node.adoptNextHistory(stored);
     node.readSuccession();
     node.follows.list().stream().findFirst().ifPresent(node.followed::complete);
+    node.startedInAHistory = node.followed.isDone();
     host.transport().serve(FOLLOWED, (_, _) -> node.describe());
     host.transport()
         .serve(
@@ -196,6 +201,11 @@ public final class IncarnationTracker implements AutoCloseable {
   /// The id of the history that this node follows, once it has one. Never blocks.
   public Optional<String> history() {
     return Optional.ofNullable(followed.getNow(null));
+  }
+
+  /// Whether the disk already belonged to a history when the node started.
+  boolean startedInAHistory() {
+    return startedInAHistory;
   }
 
   /// Why this node cannot take part until an operator steps in.
@@ -325,11 +335,13 @@ public final class IncarnationTracker implements AutoCloseable {
     }
   }
 
-  private static Optional<String> blankCatalog(Reply reply) {
+  /// A node that follows a history never asks for `init`. The leader will soon name it.
+  private Optional<String> blankCatalog(Reply reply) {
     return Optional.ofNullable(reply.survivor())
         .map(
-            "the catalog has lost its data, and will not start afresh because %s still holds some of the cluster's. Restore the voters' disks, or empty every node's and load the data again."
-                ::formatted);
+            "the catalog has lost its data, and will not start afresh because %s still holds some of the cluster's. Restore the voters' disks, or empty every node's, run `reach init` and load the data again."
+                ::formatted)
+        .or(() -> followed.isDone() ? Optional.empty() : Optional.of(BLANK));
   }
 
   private Optional<String> compare(History current, boolean included, boolean servable)
@@ -367,7 +379,7 @@ public final class IncarnationTracker implements AutoCloseable {
   private void report(Optional<String> cause) {
     Optional<String> message = cause.map(text -> text + SEE);
     if (!message.equals(obstacle)) {
-      message.ifPresent(LOG::error);
+      message.ifPresent(cause.equals(Optional.of(BLANK)) ? LOG::warn : LOG::error);
     }
     obstacle = message;
   }

@@ -8,7 +8,8 @@
 ///   to a new era only if the catalog still holds that commit.
 /// - A batch is acknowledged only once three log nodes have synced a mark that covers it. Voters
 ///   that begin a new era either read one of those marks, or make one of the three refuse it.
-/// - A blank catalog founds no history while a founder or an added node remembers one.
+/// - A blank catalog founds a history only on an operator's order, and never while a node that
+///   answers remembers one.
 /// - A voter accepts a loss only after every voter has durably given up the present history.
 /// - A leader that lacks a commit whose mark it has read serves nobody until it has recorded that.
 /// - A disk moves on to a later history only when its node starts, and only if its replicas hold

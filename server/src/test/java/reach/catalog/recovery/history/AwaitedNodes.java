@@ -1,0 +1,20 @@
+package reach.catalog.recovery.history;
+
+import java.util.List;
+import reach.cluster.Member;
+import reach.cluster.Role;
+
+/// Gives the model of recovery the real rule for whom a new era waits without a limit.
+public final class AwaitedNodes {
+  private AwaitedNodes() {}
+
+  public static List<String> among(List<Member> members, List<String> silent) {
+    return CommitMarkQuery.indispensable(
+            members,
+            members.stream().filter(node -> silent.contains(node.name())).toList(),
+            members.stream().filter(node -> node.has(Role.CATALOG)).toList())
+        .stream()
+        .map(Member::name)
+        .toList();
+  }
+}
