@@ -29,7 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
 ///     ca.key, ca.pem    the certificate authority
 ///     token             the first operator token
 ///     cluster.json      addresses and processes, for clients
-///     nodes/NAME/       node.json, founders.json, jvm.options, secrets/, data/, node.log
+///     nodes/NAME/       node.json, founders.json, jvm.options, secrets/, data/, members/, node.log
 final class ClusterFolder {
   private static final String BLUEPRINT = "blueprint.json";
   private static final String LISTING = "cluster.json";
@@ -39,6 +39,7 @@ final class ClusterFolder {
   private static final int STICKY = 01000;
 
   private static final String SECRETS = "secrets";
+  private static final String MEMBERS = "members";
 
   /// @param stopped whether `down` has ended the processes; their pids stay, as numbers
   private record Listing(List<URI> urls, List<Entry> nodes, boolean stopped) {}
@@ -181,6 +182,7 @@ final class ClusterFolder {
             blueprint.https(),
             DATA,
             SECRETS,
+            MEMBERS,
             blueprint.pinSeconds(),
             blueprint.deadSeconds());
     try {

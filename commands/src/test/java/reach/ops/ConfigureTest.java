@@ -53,6 +53,19 @@ class ConfigureTest {
   }
 
   @Test
+  void aNodeFileOfAnEarlierReleaseKeepsItsMembersBesideItsSecrets() throws IOException {
+    configure(HOSTS).succeeded();
+    Path file = node("a.example").resolve(NodeFile.NAME);
+    String moved = Files.readString(file).replace(": \"secrets\"", ": \"/etc/reach/secrets\"");
+    Files.writeString(file, moved);
+    assertThat(NodeFile.load(node("a.example")).members())
+        .isEqualTo(node("a.example").toRealPath().resolve("members"));
+
+    Files.writeString(file, moved.replaceFirst(".*\"members\".*\n", ""));
+    assertThat(NodeFile.load(node("a.example")).members()).isEqualTo(Path.of("/etc/reach/members"));
+  }
+
+  @Test
   void aGatewaysHeapLeavesRoomForItsNames() throws IOException {
     configure(HOSTS).succeeded();
 

@@ -13,6 +13,7 @@ import reach.sketch.Sharding;
 /// @param https whether gateways serve HTTPS rather than HTTP
 /// @param data the folder that holds all that the node stores
 /// @param secrets the folder with `ca.pem`, `node.pem`, `node.key` (PKCS #8) and `token`
+/// @param members the folder in which a voter keeps what must outlast `data`
 /// @param pinSeconds how long a snapshot can be pinned after the next one was made
 /// @param deadSeconds how long a node may be silent before its data is copied elsewhere
 public record NodeConfig(
@@ -24,11 +25,31 @@ public record NodeConfig(
     boolean https,
     Path data,
     Path secrets,
+    Path members,
     int pinSeconds,
     int deadSeconds) {
 
   public NodeConfig {
     founders = List.copyOf(founders);
+  }
+
+  /// With `members` beside `secrets`.
+  public NodeConfig(
+      String clusterId,
+      Member self,
+      List<Member> founders,
+      Sharding sharding,
+      String bind,
+      boolean https,
+      Path data,
+      Path secrets,
+      int pinSeconds,
+      int deadSeconds) {
+    this(clusterId, self, founders, sharding, bind, https, data, secrets, membersBeside(secrets), pinSeconds, deadSeconds);
+  }
+
+  public static Path membersBeside(Path secrets) {
+    return secrets.resolveSibling("members");
   }
 
   /// Where a gateway keeps names while it runs.

@@ -1,5 +1,6 @@
 package reach.node;
 
+import tools.jackson.databind.node.ObjectNode;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
@@ -13,7 +14,7 @@ import reach.sketch.Sharding;
 /// `node.json`: the settings in a node's folder. [NodeConfig] describes the fields. The founders
 /// are beside it in `founders.json`, since there may be a thousand, and they never change.
 ///
-/// @param data relative to the folder, unless absolute; so is `secrets`
+/// @param data relative to the folder, unless absolute; so are `secrets` and `members`
 public record NodeFile(
     int version,
     String clusterId,
@@ -23,6 +24,7 @@ public record NodeFile(
     boolean https,
     String data,
     String secrets,
+    String members,
     int pinSeconds,
     int deadSeconds) {
   public static final int VERSION = 1;
@@ -43,7 +45,7 @@ public record NodeFile(
         Files.exists(folder.resolve(NAME)),
         "%s is not a node's folder: it has no %s".formatted(folder, NAME));
     Path home = folder.toRealPath();
-    NodeFile file = SettingsFile.read(home.resolve(NAME), VERSION, NodeFile.class);
+    NodeFile file = SettingsFile.read(home.resolve(NAME), VERSION, NodeFile.class, NodeFile::addMembers);
     List<Member> founders =
         SettingsFile.read(home.resolve(FOUNDERS_NAME), VERSION, Founders.class).founders();
     for (Member founder : founders) {
@@ -61,7 +63,16 @@ public record NodeFile(
         file.https,
         home.resolve(file.data),
         home.resolve(file.secrets),
+        home.resolve(file.members),
         file.pinSeconds,
         file.deadSeconds);
+  }
+
+  /// Files from before 0.7.0 do not name the folder.
+  private static void addMembers(ObjectNode file) {
+    if (!file.has("members")) {
+      Path secrets = Path.of(file.path("secrets").asString(""));
+      file.put("members", NodeConfig.membersBeside(secrets).toString());
+    }
   }
 }

@@ -1,5 +1,7 @@
 package reach.node;
 
+import java.util.function.Consumer;
+import tools.jackson.databind.node.ObjectNode;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
@@ -18,6 +20,12 @@ public final class SettingsFile {
 
   /// Refuses a file of another version before looking at its other fields.
   public static <T> T read(Path file, int version, Class<T> type) throws IOException {
+    return read(file, version, type, _ -> {});
+  }
+
+  /// @param complete adds the fields that an earlier release did not write
+  static <T> T read(Path file, int version, Class<T> type, Consumer<ObjectNode> complete)
+      throws IOException {
     try {
       JsonNode tree = Json.MAPPER.readTree(Files.readAllBytes(file));
       JsonNode found = tree.path("version");
@@ -25,6 +33,7 @@ public final class SettingsFile {
           found.isInt() && found.intValue() == version,
           "%s has version %s; this build reads %d"
               .formatted(file, found.isMissingNode() ? "none" : found, version));
+      complete.accept((ObjectNode) tree);
       return Json.MAPPER
           .readerFor(type)
           .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)

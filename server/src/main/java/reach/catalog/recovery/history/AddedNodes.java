@@ -1,11 +1,8 @@
 package reach.catalog.recovery.history;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
@@ -14,15 +11,15 @@ import reach.runtime.Host;
 
 /// How a voter on an empty or old disk knows of the nodes that were added to the founders.
 ///
-/// It keeps a copy of the [Membership] beside its secrets, which outlasts its data folder. And an
+/// It keeps a copy of the [Membership] in its [MembersFolder], which outlasts its data folder. And an
 /// added node that gets no history from the catalog introduces itself to every voter. Safe to share
 /// between threads.
 final class AddedNodes {
-  private static final Logger LOG = LoggerFactory.getLogger(AddedNodes.class);
   private static final String INTRODUCE = "history.introduce";
 
   private final NodeConfig config;
   private final Broadcast broadcast;
+  private final MembersFolder folder;
   private final RecoveryFiles copy;
   private final RecoveryFiles formerCopy;
   private volatile Membership copied;
@@ -36,16 +33,12 @@ final class AddedNodes {
   AddedNodes(Host host) {
     config = host.config();
     broadcast = new Broadcast(host);
-    copy = new RecoveryFiles(folder(config));
+    folder = new MembersFolder(config);
+    copy = folder.files();
     copied = copy.readMembership();
     formerCopy = new RecoveryFiles(copy.folder().resolve("former"));
     former = formerCopy.readMembership();
     host.serve(INTRODUCE, Member.class, this::meet);
-  }
-
-  /// Where a voter keeps what is to outlast its data folder.
-  static Path folder(NodeConfig config) {
-    return config.secrets().resolveSibling("members").resolve(config.clusterId());
   }
 
   Membership known() {
@@ -61,7 +54,7 @@ final class AddedNodes {
     var _ = broadcast.call(config.voters(), INTRODUCE, _ -> config.self(), Map.class);
   }
 
-  /// Brings a voter's copy up to date. It is a further safeguard, so the folder may be read-only.
+  /// Brings a voter's copy up to date.
   void copy(Membership current) {
     boolean same =
         current.joined().equals(copied.joined()) && current.draining().equals(copied.draining());
@@ -77,7 +70,7 @@ final class AddedNodes {
       }
       copy.write(current);
     } catch (IOException e) {
-      LOG.warn("cannot keep a list of the members in {}: {}", copy.folder(), e.toString());
+      throw folder.failed(e);
     }
   }
 

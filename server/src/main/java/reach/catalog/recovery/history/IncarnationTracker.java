@@ -109,6 +109,9 @@ public final class IncarnationTracker implements AutoCloseable {
   /// @param host with `network` as its transport
   public static IncarnationTracker start(
       Host host, IncarnationTransport network, StoredSnapshot stored) throws IOException {
+    if (host.config().self().has(Role.CATALOG)) {
+      new MembersFolder(host.config()).requireUsable();
+    }
     var node = new IncarnationTracker(host, network);
     node.adoptNextHistory(stored);
     node.readSuccession();

@@ -2,8 +2,6 @@ package reach.catalog.recovery.history;
 
 import java.io.IOException;
 import java.time.Duration;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reach.catalog.LogPosition;
 import reach.cluster.NodeConfig;
 import reach.runtime.Timing;
@@ -13,17 +11,15 @@ import reach.runtime.Timing;
 /// whole.
 ///
 /// It only makes a new era wait for every node. It proves no loss, since an operator who restores
-/// every data folder means to go back. It is a further safeguard, so the folder may be read-only.
+/// every data folder means to go back.
 final class OutsideMark {
-  private static final Logger LOG = LoggerFactory.getLogger(OutsideMark.class);
 
-  private final RecoveryFiles files;
+  private final MembersFolder folder;
   private CommitMark written;
-  private boolean warned;
 
   OutsideMark(NodeConfig config) {
-    files = new RecoveryFiles(AddedNodes.folder(config));
-    written = files.readMark();
+    folder = new MembersFolder(config);
+    written = folder.files().readMark();
   }
 
   /// A blank mark says by itself whether it was lost, or given up on purpose.
@@ -36,13 +32,10 @@ final class OutsideMark {
     CommitMark saved = marks.saved();
     if (!marks.mayBeOld() && !saved.equals(written)) {
       try {
-        files.write(saved);
+        folder.files().write(saved);
         written = saved;
       } catch (IOException e) {
-        if (!warned) {
-          LOG.warn("cannot keep a copy of the commit mark in {}: {}", files.folder(), e.toString());
-        }
-        warned = true;
+        throw folder.failed(e);
       }
     }
     return Timing.UPKEEP_PERIOD;
