@@ -187,9 +187,10 @@ final class RaftLogCheck {
   /// Durably moves to `atLeast` if it is later, and returns the term. Ratis must not be running.
   ///
   /// The term and vote have no checksum, and recovery does not rely on them. The voters are fixed,
-  /// so Ratis's unchecked copy of them is not needed either.
+  /// so Ratis's unchecked copies of them are not needed either. It would not start on a damaged one.
   long raiseTerm(long atLeast) throws IOException {
     Files.deleteIfExists(current.resolve("raft-meta.conf"));
+    Files.deleteIfExists(current.resolve("raft-meta.bootstrap"));
     Path file = current.resolve("raft-meta");
     Matcher stored = TERM.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
     long term =

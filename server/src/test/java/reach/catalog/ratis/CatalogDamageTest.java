@@ -74,6 +74,10 @@ final class CatalogDamageTest {
               () -> flip(voters.file(victim, "checkpoint"), "w1"),
               () -> flip(voters.file(victim, "names"), "RNAM"),
               () -> flip(voters.files(victim, "raft-meta").getFirst(), "term="),
+              () -> {
+                Path meta = voters.files(victim, "raft-meta").getFirst();
+                Files.writeString(meta.resolveSibling("raft-meta.bootstrap"), "no list of voters");
+              },
               () -> Files.delete(voters.file(victim, "checkpoint")),
               () -> voters.wipe(victim));
       for (Damage damage : damages) {
