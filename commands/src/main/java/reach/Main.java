@@ -1,6 +1,5 @@
 package reach;
 
-import reach.ops.InitCommand;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -28,6 +27,7 @@ import reach.ops.ConfigureCommand;
 import reach.ops.DemoCommand;
 import reach.ops.DownCommand;
 import reach.ops.DrainCommand;
+import reach.ops.InitCommand;
 import reach.ops.NodeCommand;
 import reach.ops.PruneCommand;
 import reach.ops.RestoreCommand;

@@ -67,7 +67,8 @@ public final class DemoCommand implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(folder)));
       pids = LocalCluster.start(folder, blueprint);
     }
-    new Readiness(folder, blueprint, pids).await(/* found= */ true, PATIENCE, spec.commandLine().getErr());
+    new Readiness(folder, blueprint, pids)
+        .await(/* found= */ true, PATIENCE, spec.commandLine().getErr());
 
     try (ReachClient client = new ReachClient(blueprint.urls(), folder.token())) {
       Generator data = Generator.of(Shape.CLASSIC_WIDE, 1, PAIRS);

@@ -74,7 +74,7 @@ final class DomainSpares {
         .filter(host -> !host.domain().equals(loss.domain()))
         .min(
             comparing((Member host) -> nodes.getOrDefault(host.domain(), 0L))
-                .thenComparing(host -> host.roles().size())
+                .thenComparingInt(host -> host.roles().size())
                 .thenComparing(host -> host.has(Role.GATEWAY)));
   }
 

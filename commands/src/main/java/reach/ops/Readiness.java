@@ -1,6 +1,5 @@
 package reach.ops;
 
-import java.util.UUID;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -78,7 +77,9 @@ final class Readiness {
                       timeout.toSeconds(),
                       obstacle.get(),
                       folder.dir().resolve("nodes"),
-                      blank ? ". To go on, run `reach init --dir %s`".formatted(folder.dir()) : hint(unready)));
+                      blank
+                          ? ". To go on, run `reach init --dir %s`".formatted(folder.dir())
+                          : hint(unready)));
         }
         if (report.passed()) {
           progress.println("Waiting: " + obstacle.get() + hint(unready));
@@ -113,7 +114,8 @@ final class Readiness {
   /// Says why the cluster could not be founded yet, if it could not.
   private static Optional<String> init(ReachClient client, Deadline deadline) {
     try {
-      client.init(deadline.atMost(InitCommand.ATTEMPT).remaining(), UUID.randomUUID().toString());
+      client.poll(
+          "/v1/init", Map.of(), byte[].class, deadline.atMost(InitCommand.ATTEMPT).remaining());
       return Optional.empty();
     } catch (Refusal refusal) {
       if (refusal.reason().retryable()) {

@@ -45,7 +45,18 @@ public record NodeConfig(
       Path secrets,
       int pinSeconds,
       int deadSeconds) {
-    this(clusterId, self, founders, sharding, bind, https, data, secrets, membersBeside(secrets), pinSeconds, deadSeconds);
+    this(
+        clusterId,
+        self,
+        founders,
+        sharding,
+        bind,
+        https,
+        data,
+        secrets,
+        membersBeside(secrets),
+        pinSeconds,
+        deadSeconds);
   }
 
   public static Path membersBeside(Path secrets) {

@@ -1,6 +1,5 @@
 package reach.gateway;
 
-import reach.runtime.Timing;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -19,6 +18,7 @@ import reach.log.Saved;
 import reach.manifest.Administration;
 import reach.manifest.ManifestReader;
 import reach.manifest.Token;
+import reach.runtime.Timing;
 import reach.sketch.SketchSpec;
 
 /// Serves the endpoints that the catalog answers: snapshots, specs, tokens and nodes.

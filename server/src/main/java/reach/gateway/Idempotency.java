@@ -1,6 +1,5 @@
 package reach.gateway;
 
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.base.Checks.require;
 
@@ -15,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

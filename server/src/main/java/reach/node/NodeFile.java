@@ -1,6 +1,5 @@
 package reach.node;
 
-import tools.jackson.databind.node.ObjectNode;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.List;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.sketch.Sharding;
+import tools.jackson.databind.node.ObjectNode;
 
 /// `node.json`: the settings in a node's folder. [NodeConfig] describes the fields. The founders
 /// are beside it in `founders.json`, since there may be a thousand, and they never change.
@@ -45,7 +45,8 @@ public record NodeFile(
         Files.exists(folder.resolve(NAME)),
         "%s is not a node's folder: it has no %s".formatted(folder, NAME));
     Path home = folder.toRealPath();
-    NodeFile file = SettingsFile.read(home.resolve(NAME), VERSION, NodeFile.class, NodeFile::addMembers);
+    NodeFile file =
+        SettingsFile.read(home.resolve(NAME), VERSION, NodeFile.class, NodeFile::addMembers);
     List<Member> founders =
         SettingsFile.read(home.resolve(FOUNDERS_NAME), VERSION, Founders.class).founders();
     for (Member founder : founders) {

@@ -1,18 +1,18 @@
 package reach.node;
 
-import java.util.function.Consumer;
-import tools.jackson.databind.node.ObjectNode;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /// JSON files that an operator may read and edit. Each has a `version`, and needs every field.
 public final class SettingsFile {

@@ -44,7 +44,6 @@ class MembersFolderIT extends WithCluster {
   private void nameMembersFolder(String folder) throws IOException {
     Path file = node(0).resolve(NodeFile.NAME);
     Files.writeString(
-        file,
-        Files.readString(file).replaceFirst("(\"members\" : \")[^\"]*", "$1" + folder));
+        file, Files.readString(file).replaceFirst("(\"members\" : \")[^\"]*", "$1" + folder));
   }
 }

@@ -187,7 +187,8 @@ final class RaftLogCheck {
   /// Durably moves to `atLeast` if it is later, and returns the term. Ratis must not be running.
   ///
   /// The term and vote have no checksum, and recovery does not rely on them. The voters are fixed,
-  /// so Ratis's unchecked copies of them are not needed either. It would not start on a damaged one.
+  /// so Ratis's unchecked copies of them are not needed either. It would not start on a damaged
+  /// one.
   long raiseTerm(long atLeast) throws IOException {
     Files.deleteIfExists(current.resolve("raft-meta.conf"));
     Files.deleteIfExists(current.resolve("raft-meta.bootstrap"));

@@ -59,7 +59,8 @@ final class CatalogFaultTest {
 
   /// The others' log then begins just after its own, so it needs entries and no checkpoint.
   @Test
-  void aLeaderThatDiedJustAfterACheckpointRejoinsOnceTheOthersHavePurgedUpToIt() throws IOException {
+  void aLeaderThatDiedJustAfterACheckpointRejoinsOnceTheOthersHavePurgedUpToIt()
+      throws IOException {
     try (Voters voters = new Voters(root, 3)) {
       voters.write(5);
       voters.assertRepaired(voters.all());

@@ -1,9 +1,7 @@
 package reach.catalog.recovery;
 
-import reach.catalog.recovery.history.AwaitedNodes;
-import reach.cluster.Role;
-import reach.cluster.Member;
 import static java.util.stream.Collectors.toMap;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,6 +13,9 @@ import reach.catalog.LogPosition;
 import reach.catalog.recovery.CommitMarks.Summary;
 import reach.catalog.recovery.RecoveryRules.Verdict;
 import reach.catalog.recovery.VoterReport.DiskState;
+import reach.catalog.recovery.history.AwaitedNodes;
+import reach.cluster.Member;
+import reach.cluster.Role;
 
 /// Voters and one or two other nodes that all start at once, each on a disk from some moment of the
 /// cluster's life. It complements [RecoveryModel], in which all disks are of one line.

@@ -1,7 +1,5 @@
 package reach.catalog.recovery;
 
-import java.util.stream.IntStream;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.catalog.recovery.VoterReport.DiskState.BLANK;
 import static reach.catalog.recovery.VoterReport.DiskState.CURRENT;
@@ -9,8 +7,10 @@ import static reach.catalog.recovery.VoterReport.DiskState.DAMAGED;
 import static reach.catalog.recovery.VoterReport.DiskState.WHOLE;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -284,7 +284,8 @@ final class RecoveryRulesTest {
     DiskMix.all(5)
         .forEach(
             mix -> {
-              boolean blank = Stream.of(Disk.values()).filter(mix::has).allMatch(Disk.EMPTY::equals);
+              boolean blank =
+                  Stream.of(Disk.values()).filter(mix::has).allMatch(Disk.EMPTY::equals);
               assertThat(mix.founding(/* ordered= */ true) instanceof FoundingRule.Found)
                   .as("%s", mix)
                   .isEqualTo(blank);

@@ -11,9 +11,9 @@ import reach.runtime.Host;
 
 /// How a voter on an empty or old disk knows of the nodes that were added to the founders.
 ///
-/// It keeps a copy of the [Membership] in its [MembersFolder], which outlasts its data folder. And an
-/// added node that gets no history from the catalog introduces itself to every voter. Safe to share
-/// between threads.
+/// It keeps a copy of the [Membership] in its [MembersFolder], which outlasts its data folder. And
+/// an added node that gets no history from the catalog introduces itself to every voter. Safe to
+/// share between threads.
 final class AddedNodes {
   private static final String INTRODUCE = "history.introduce";
 

@@ -1,17 +1,15 @@
 package reach.catalog.recovery.history;
 
-import reach.catalog.recovery.FoundingRule;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.catalog.recovery.FoundingRule;
 import reach.catalog.voter.Voter;
 import reach.cluster.Member;
 import reach.manifest.Command;

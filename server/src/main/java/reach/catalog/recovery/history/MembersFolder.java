@@ -11,7 +11,8 @@ import reach.base.Checks;
 import reach.cluster.NodeConfig;
 
 /// Where a voter keeps what is to outlast its data folder: [AddedNodes] and its [OutsideMark]. A
-/// stale copy would let an old data folder pass for the latest, so no voter runs without writing it.
+/// stale copy would let an old data folder pass for the latest, so no voter runs without writing
+/// it.
 record MembersFolder(NodeConfig config) {
   RecoveryFiles files() {
     return new RecoveryFiles(config.members().resolve(config.clusterId()));
