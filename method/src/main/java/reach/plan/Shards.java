@@ -1,15 +1,27 @@
 package reach.plan;
 
 import java.util.List;
+import java.util.function.Consumer;
 import reach.question.Question;
 import reach.question.Reply;
+import reach.question.Tally;
 
 /// Every shard group, at one snapshot.
 public interface Shards {
+  /// [#addUp] holds no more replies than this at a time.
+  int TALLIES_AT_ONCE = 6;
+
   int groups();
 
   /// One round: exactly one reply from each group, or a refusal.
   List<Reply> ask(List<Question> questions);
+
+  /// One round that passes on tallies whose sum is the answer, however many groups there are.
+  ///
+  /// @param background whether it is part of a long job, which other queries must not wait for
+  default void addUp(Question question, boolean background, Consumer<Tally> receiver) {
+    ask(List.of(question)).forEach(reply -> receiver.accept(reply.tallies().getFirst()));
+  }
 
   /// What the rounds so far have taken.
   Usage usage();

@@ -5,18 +5,28 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import reach.wire.WireReader;
 
-/// A [Request] on its way to a shard node: a little-endian group number, then the request's bytes.
+/// A [Request] on its way to a shard node: a little-endian group number, a byte for `background`,
+/// and then the request's bytes.
+///
+/// @param background whether it is part of a long job, which other queries must not wait for
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-public record GroupCall(int group, byte[] request) {
+public record GroupCall(int group, boolean background, byte[] request) {
   public static final String METHOD = "shard.query";
 
+  private static final int HEADER_BYTES = Integer.BYTES + 1;
+
+  public GroupCall(int group, byte[] request) {
+    this(group, /* background= */ false, request);
+  }
+
   public byte[] toBytes() {
-    var message = ByteBuffer.allocate(Integer.BYTES + request.length);
-    return message.order(ByteOrder.LITTLE_ENDIAN).putInt(group).put(request).array();
+    var message = ByteBuffer.allocate(HEADER_BYTES + request.length).order(ByteOrder.LITTLE_ENDIAN);
+    return message.putInt(group).put((byte) (background ? 1 : 0)).put(request).array();
   }
 
   public static GroupCall read(byte[] message) {
-    int group = new WireReader(message).readInt();
-    return new GroupCall(group, Arrays.copyOfRange(message, Integer.BYTES, message.length));
+    WireReader in = new WireReader(message);
+    return new GroupCall(
+        in.readInt(), in.readBoolean(), Arrays.copyOfRange(message, HEADER_BYTES, message.length));
   }
 }

@@ -12,7 +12,7 @@ import reach.wire.WireWriter;
 
 /// One round's questions about one snapshot.
 public record Request(long snapshot, List<Question> questions) {
-  static final int VERSION = 5;
+  static final int VERSION = 6;
 
   /// A request on the wire: a format version, the snapshot, its [#affinityOf], each question's
   /// listed households, and then the rest of the questions. So [RequestSplitter] can cut the lists

@@ -18,6 +18,9 @@ import reach.runtime.Workers;
 ///
 /// Every query waits for its snapshot to be applied, so a replica that queries starve soon serves
 /// none. The second lane therefore waits for any applying to end before it starts a query.
+///
+/// The rounds of long jobs say what they are. They take turns on one thread of their own, which
+/// also waits for applying.
 final class QueryLanes {
   private static final Duration OVERTAKE_AFTER = Duration.ofMillis(10);
   private static final int OVERTAKERS = 2;
@@ -26,6 +29,7 @@ final class QueryLanes {
   private final Scheduler scheduler;
   private final Workers first;
   private final Workers second;
+  private final Workers background;
   private final AtomicInteger applying = new AtomicInteger();
   private final Signal applied = new Signal();
 
@@ -34,6 +38,7 @@ final class QueryLanes {
     first = new Workers(scheduler, "shard-query", threads, MAX_QUEUED);
     // A node with few cores still needs several queries under way while they wait for its disk.
     second = new Workers(scheduler, "shard-overtake", OVERTAKERS, MAX_QUEUED);
+    background = new Workers(scheduler, "shard-background", 1, MAX_QUEUED);
   }
 
   /// Runs a replica's applying on this thread, ahead of the second lane.
@@ -64,6 +69,16 @@ final class QueryLanes {
             once.run();
           });
     }
+    return scheduler.get(answer, deadline, "a shard's answer");
+  }
+
+  byte[] runInBackground(Callable<byte[]> query, Deadline deadline) {
+    var answer = new CompletableFuture<byte[]>();
+    background.execute(
+        () -> {
+          awaitApplying(answer, deadline);
+          Workers.complete(answer, query, deadline, "a shard's answer");
+        });
     return scheduler.get(answer, deadline, "a shard's answer");
   }
 

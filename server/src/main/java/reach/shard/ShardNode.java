@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -150,7 +151,8 @@ public final class ShardNode implements AutoCloseable {
     long start = host.scheduler().clock().nanos();
     replica.awaitApplied(replica.store().use(store -> store.snapshotOf(request)), deadline);
     catchUp.record(host.scheduler().clock().nanos() - start, TimeUnit.NANOSECONDS);
-    return lanes.run(() -> replica.store().use(store -> store.answer(request, deadline)), deadline);
+    Callable<byte[]> query = () -> replica.store().use(store -> store.answer(request, deadline));
+    return call.background() ? lanes.runInBackground(query, deadline) : lanes.run(query, deadline);
   }
 
   /// Files that can read a snapshot, and the segments' sizes and the erased households at it.

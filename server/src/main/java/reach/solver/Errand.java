@@ -12,6 +12,7 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Section;
+import reach.plan.Shards;
 import reach.question.Reply;
 import reach.question.Request;
 import reach.question.RequestSplitter;
@@ -27,10 +28,12 @@ final class Errand {
     ANSWERS,
     /// One tally from each group, of which only the total matters. They may be slow to count, and
     /// too large to hold from all groups at once.
-    SUMS
+    SUMS,
+    /// Sums for a long job. Shards count them apart from other queries.
+    BACKGROUND_SUMS
   }
 
-  static final int BULK_WINDOW = 6;
+  static final int BULK_WINDOW = Shards.TALLIES_AT_ONCE;
 
   /// A hub's deadline passes early if its caller gives up, which fails none of its own calls.
   private static final Duration DEADLINE_POLL = Duration.ofMillis(250);
@@ -72,7 +75,7 @@ final class Errand {
       List<Section> sections,
       Function<Section, CompletableFuture<byte[]>> start,
       BiConsumer<Section, CompletableFuture<byte[]>> finish) {
-    int window = kind == Kind.SUMS ? BULK_WINDOW : sections.size();
+    int window = kind == Kind.ANSWERS ? sections.size() : BULK_WINDOW;
     Deque<CompletableFuture<byte[]>> calls = new ArrayDeque<>();
     try {
       int started = 0;

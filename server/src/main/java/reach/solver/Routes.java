@@ -38,6 +38,10 @@ public final class Routes {
 
   private static final int BULK_WEIGHT = 10;
 
+  /// Such a call waits its turn behind others like it, so it is not slow until 10 s have passed. A
+  /// silent replica is still left at once.
+  private static final int BACKGROUND_WEIGHT = 100;
+
   final Sharding sharding;
   final ManifestReader manifest;
   final Transport transport;
@@ -158,7 +162,7 @@ public final class Routes {
 
   private Gather.Caller groupCaller(Errand.Kind kind, IntFunction<List<Address>> replicas) {
     return (group, request, deadline) -> {
-      byte[] message = new GroupCall(group, request).toBytes();
+      byte[] message = new GroupCall(group, kind == Errand.Kind.BACKGROUND_SUMS, request).toBytes();
       return hedger.callReplica(
           () -> replicas.apply(group),
           GroupCall.METHOD,
@@ -174,7 +178,11 @@ public final class Routes {
   }
 
   private static int weightOf(Errand.Kind kind) {
-    return kind == Errand.Kind.SUMS ? BULK_WEIGHT : 1;
+    return switch (kind) {
+      case ANSWERS -> 1;
+      case SUMS -> BULK_WEIGHT;
+      case BACKGROUND_SUMS -> BACKGROUND_WEIGHT;
+    };
   }
 
   private static List<Address> addresses(List<Member> nodes) {

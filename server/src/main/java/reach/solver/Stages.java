@@ -3,10 +3,12 @@ package reach.solver;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import reach.plan.Shards;
 import reach.plan.WorkLimit;
 import reach.question.Question;
 import reach.question.Reply;
+import reach.question.Tally;
 
 /// Shows operators where one query's wait goes. For one thread at a time.
 final class Stages {
@@ -40,6 +42,14 @@ final class Stages {
         List<Reply> replies = shards.ask(questions);
         ended("shards");
         return replies;
+      }
+
+      @Override
+      public void addUp(Question question, boolean background, Consumer<Tally> receiver) {
+        ended("solving");
+        limit.checkpoint();
+        shards.addUp(question, background, receiver);
+        ended("shards");
       }
     };
   }

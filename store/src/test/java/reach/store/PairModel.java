@@ -198,6 +198,13 @@ public final class PairModel {
       rows(sampled(audience, arc, snapshot), new Segments.Ranked(segments), snapshot)
           .values()
           .forEach(row -> row.forEach(label -> tally.merge(label, 1, Integer::sum)));
+    } else if (question instanceof Question.Shares(var audience, var draft, var others, var arc)) {
+      int[] racers = IntStream.concat(Arrays.stream(draft), Arrays.stream(others)).toArray();
+      var rows = rows(sampled(audience, arc, snapshot), new Segments.Ranked(racers), snapshot);
+      for (var row : rows.values()) {
+        int step = row.stream().reduce(draft.length, Math::min);
+        row.forEach(place -> tally.merge(step * racers.length + place, 1, Integer::sum));
+      }
     } else if (question instanceof Question.Count count) {
       IntUnaryOperator labelOf = labelling(count.segments());
       for (Map.Entry<Household, Set<Integer>> entry : rowsAt(snapshot).entrySet()) {

@@ -207,16 +207,28 @@ public final class Scenario {
     Arc inside =
         counted.turned(skipped).withLength(random.nextLong(counted.length() - skipped + 1));
     Arc following = counted.turned(counted.length()).withLength(arc().length());
+    Question inArc = rows(audience, inside, picks);
+    Question listed = rows(audience, arc().withLength(0), picks);
+    Question columns = columns(audience, inside);
+    int[] others = some(2 * segments);
     return new Question[] {
       new Question.Count(audience, new Segments.Ranked(picks), counted),
       new Question.Count(audience, new Segments.Ranked(picks), following),
       new Question.Count(audience, new Segments.Ranked(picks), inside),
-      rows(audience, inside, picks),
-      rows(audience, arc().withLength(0), picks),
-      columns(audience, inside),
-      new Question.Lengths(audience, some(2 * segments), inside),
-      new Question.Count(audience.without(picks), new Segments.All(), counted)
+      inArc,
+      listed,
+      columns,
+      new Question.Lengths(audience, others, inside),
+      new Question.Count(audience.without(picks), new Segments.All(), counted),
+      shares(audience, picks, others, counted),
+      shares(audience.without(Arrays.copyOf(picks, picks.length / 2)), picks, others, following),
+      shares(audience.without(picks), new int[0], others, counted)
     };
+  }
+
+  private static Question shares(Audience audience, int[] draft, int[] others, Arc arc) {
+    IntStream apart = IntStream.of(others).filter(s -> IntStream.of(draft).noneMatch(d -> d == s));
+    return new Question.Shares(audience, draft, apart.sorted().toArray(), arc);
   }
 
   /// The same count on two arcs that meet, often exactly at a household.

@@ -21,6 +21,7 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.question.Audience;
 import reach.question.Question;
+import reach.question.Reply;
 import reach.question.Request;
 import reach.question.Segments;
 import reach.sketch.Arc;
@@ -122,6 +123,23 @@ class AnswersTest {
         model.check(answers::answer, at, review);
         model.check(answers::answer, at, scenario.question(0, at));
       }
+    }
+  }
+
+  /// A page of a census has so many segments that the shard reads rows, and looks them up by rank.
+  @Test
+  void sharesOfAWholePageOfSegmentsMatchTheModel() throws IOException {
+    PairModel model = new Scenario(6, 60, 100_000).changingModel(8, 2_000);
+    int[] page = IntStream.range(70, 90_000).filter(segment -> segment % 3 > 0).toArray();
+    var shares = new Question.Shares(Audience.EVERYONE, new int[0], page, Arc.whole(1));
+    try (Store store = LsmStore.open(dir, "test/0")) {
+      model.feed(store, 5);
+      store.flush();
+      model.feed(store, 3);
+      model.check(store, 4, shares);
+      model.check(store, 8, shares);
+      byte[] request = new Request(8, List.of(shares)).toBytes();
+      assertThat(Reply.read(store.answer(request)).tallies().getFirst().total()).isGreaterThan(100);
     }
   }
 
