@@ -36,6 +36,11 @@ final class Memory {
     limit.checkpoint();
   }
 
+  /// Gives back all but the pool's sets.
+  void dropSamples() {
+    Arrays.stream(Use.values()).filter(use -> use != Use.POOL).forEach(use -> hold(use, 0));
+  }
+
   /// Replaces what is held for one purpose. It may end a query that is no longer wanted.
   @SuppressWarnings("EnumOrdinal") // Only an index into this object's own array.
   void hold(Use use, long bytes) {

@@ -96,6 +96,11 @@ final class Sample {
     return households;
   }
 
+  /// Whether [#households] is a count.
+  boolean isCounted() {
+    return counted;
+  }
+
   /// How many households it has, or more.
   double householdsAtMost() {
     double bound = context.problem.targetBound() * rate();

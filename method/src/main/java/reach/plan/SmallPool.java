@@ -78,6 +78,8 @@ final class SmallPool {
     Problem problem = context.problem;
     Shortlist list = Shortlist.read(sample, segments, Long.MAX_VALUE);
     baseline.observe(list);
-    return new Plan(list, problem.slots(), list.greedy(problem.slots(), problem.byName()));
+    Plan plan = new Plan(list, problem.slots(), list.greedy(problem.slots(), problem.byName()));
+    SampledCeiling.note(context, plan);
+    return plan;
   }
 }

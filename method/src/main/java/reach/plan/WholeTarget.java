@@ -132,9 +132,7 @@ final class WholeTarget {
               && (double) (target.held.pairs() + target.cappedPairs)
                   <= promisedPairs(context, target.held.households());
       Optional<Outcome> outcome = uncap ? Optional.empty() : target.pick();
-      if (target.capped == 0) {
-        outcome.ifPresent(context.ceiling::noteGreedy);
-      }
+      outcome.ifPresent(plan -> context.ceiling.noteGreedy(plan, target.capped));
       if (outcome.isPresent() || cap == Budgets.MAX_ROW) {
         return outcome;
       }

@@ -126,9 +126,12 @@ final class GrowingCluster implements ManifestReader, AutoCloseable {
     Request request = Request.read(bytes);
     List<Tally> tallies = new ArrayList<>();
     for (Question question : request.questions()) {
-      int snapshots = (int) (request.snapshot() - ((Question.Growth) question).since());
-      counts.incrementAndGet();
-      tallies.add(sums(group, snapshots));
+      if (question instanceof Question.Growth growth) {
+        counts.incrementAndGet();
+        tallies.add(sums(group, (int) (request.snapshot() - growth.since())));
+      } else {
+        tallies.add(call.background() ? sums(group, 1) : Tally.EMPTY);
+      }
     }
     long digest = Request.digestOf(bytes);
     return new Reply("test/" + group, request.snapshot(), digest, 0, List.of(), tallies).toBytes();

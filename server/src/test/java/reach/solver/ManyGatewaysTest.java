@@ -6,6 +6,7 @@ import static reach.solver.GrowingCluster.GROUPS;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,7 +21,11 @@ import reach.cluster.Address;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.names.FixedNames;
+import reach.question.Audience;
+import reach.question.Question;
+import reach.question.Tally;
 import reach.rpc.Refusals;
+import reach.sketch.Arc;
 
 /// Hubs, relays and copied tables, with 18 gateways that follow the sizes of 81 groups, in 9
 /// sections.
@@ -183,6 +188,21 @@ class ManyGatewaysTest {
       cluster.shardNodes().forEach(to -> cluster.network.cut(from.rpc(), to.rpc()));
     }
     expectACountThroughHubs();
+  }
+
+  /// The stand-in groups count shares only in the background.
+  @Test
+  void hubsAddUpSharesAndKeepThemInTheBackground() {
+    var shares =
+        new Question.Shares(Audience.EVERYONE, new int[] {3}, new int[] {4, 5}, Arc.whole(1));
+    List<Tally> tallies = new ArrayList<>();
+    Routes routes = cluster.routesOf(cluster.gateways().getFirst());
+    routes.gather(1, Deadline.after(PATIENTLY)).addUp(shares, true, tallies::add);
+
+    List<Integer> sums = new ArrayList<>();
+    Tally.sum(tallies).forEach((_, count) -> sums.add(count));
+    assertThat(sums).isEqualTo(cluster.trueSizes());
+    assertThat(tallies).filteredOn(tally -> tally.limit() > 0).hasSize(9);
   }
 
   /// The steps are gone, so the one gateway that is left has to count.

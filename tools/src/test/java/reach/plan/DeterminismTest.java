@@ -40,7 +40,8 @@ class DeterminismTest {
           plan(100).allOf("s/0"),
           plan(60).from("s/1").allOf("s/2"),
           plan(500).anyOf("s/5", "s/6").noneOf("s/1"),
-          plan(20).noneOf("s/0", "s/1"));
+          plan(20).noneOf("s/0", "s/1"),
+          plan(200).noneOf("s/0").proved());
   private static final List<Budgets> BUDGETS =
       List.of(Ask.SMALL_BUDGETS, Budgets.of(SketchSpec.DEFAULT));
 
@@ -87,7 +88,8 @@ class DeterminismTest {
             plan(300).anyOf("s/38").noneOf("s/0", "s/1", "s/2"),
             plan(300)
                 .excluding(IntStream.range(0, 40).mapToObj(i -> "s/" + i).toArray(String[]::new)),
-            plan(300).barring("s/3", "s/4").noneOf("s/0", "s/1"));
+            plan(300).barring("s/3", "s/4").noneOf("s/0", "s/1"),
+            plan(60).allOf("s/20").proved());
     compareShardings(pairs, random);
   }
 
@@ -187,6 +189,8 @@ class DeterminismTest {
                   answer.segments(),
                   answer.reachLow(),
                   answer.reachHigh(),
+                  answer.qualityFloor(),
+                  answer.proved(),
                   answer.sketch().sampledHouseholds(),
                   answer.sketch().pairs()));
         }

@@ -25,6 +25,9 @@ class RandomCatalogTest {
         PlanAnswer answer = lab.plan(request, Ask.seeded(seed), Ask.SMALL_BUDGETS);
         Lab.Score score = lab.score(request, answer);
         assertThat(score.quality()).as("quality of catalog %d", seed).isGreaterThan(0.95);
+        assertThat(answer.qualityFloor())
+            .as("floor of catalog %d", seed)
+            .isBetween(0.0, score.quality());
         assertThat(score.error()).as("error of catalog %d", seed).isBetween(-0.02, 0.02);
         sampled += answer.sketch().sampledHouseholds() < lab.targetHouseholds(request) / 2 ? 1 : 0;
       }

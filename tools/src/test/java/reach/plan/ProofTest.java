@@ -1,0 +1,118 @@
+package reach.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static reach.plan.SetSystem.some;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reach.api.PlanAnswer;
+import reach.api.PlanRequest;
+import reach.base.Reason;
+import reach.study.Lab;
+
+/// What `quality_floor` and `proved` claim is true, and `prove` always gets a proof.
+class ProofTest {
+  private static final int CATALOGS = Integer.getInteger("catalogs", 30);
+
+  @TempDir Path dir;
+
+  @Test
+  void claimsHoldAgainstTheBestPlanAndExactGreedy() throws IOException {
+    int unproved = 0;
+    int sampledAndClose = 0;
+    for (long seed = 0; seed < CATALOGS; seed++) {
+      TinyCatalog catalog = new TinyCatalog(seed);
+      try (Lab lab = new Lab(catalog.source, dir.resolve("catalog-" + seed))) {
+        for (int question = 0; question < 8; question++) {
+          PlanRequest request = catalog.ask(4).request();
+          long best = catalog.bestReach(request);
+          PlanAnswer usual = lab.plan(request, Ask.seeded(seed), TinyCatalog.BUDGETS);
+          PlanAnswer proved = lab.plan(request.withProof(), Ask.seeded(seed), TinyCatalog.BUDGETS);
+          String where = "catalog %d, %s".formatted(seed, request);
+          expectTrueClaims(lab.score(request, usual), best, where);
+          expectTrueClaims(lab.score(request, proved), best, where);
+          assertThat(proved.proved()).as(where).isTrue();
+          unproved += usual.proved() ? 0 : 1;
+          boolean sampled = usual.sketch().sampledHouseholds() < lab.targetHouseholds(request) / 2;
+          sampledAndClose += sampled && usual.qualityFloor() > 0.8 ? 1 : 0;
+        }
+      }
+    }
+    assertThat(unproved).as("plans that took a race to prove").isGreaterThan(CATALOGS);
+    assertThat(sampledAndClose).as("sampled plans with a high floor").isGreaterThan(CATALOGS / 2);
+  }
+
+  private static void expectTrueClaims(Lab.Score score, long best, String where) {
+    PlanAnswer answer = score.answer();
+    assertThat(best).as(where).isGreaterThanOrEqualTo(score.greedyReach());
+    assertThat(answer.qualityFloor())
+        .as(where)
+        .isBetween(answer.proved() ? 0.6 : 0, best == 0 ? 1 : (double) score.trueReach() / best);
+    assertThat(score.quality()).as(where).isGreaterThanOrEqualTo(answer.proved() ? 0.95 : 0);
+  }
+
+  @Test
+  void plansWithNoBetterChoiceHaveAFloorOfOne() throws IOException {
+    SetSystem data = new SetSystem();
+    int[] all = data.fresh(900_000);
+    data.add("s/a", Arrays.copyOf(all, 700_000)).add("s/b", some(all, 600_000, new Random(1)));
+    data.add("s/c", Arrays.copyOfRange(all, 600_000, 900_000)).add("apart", data.fresh(5));
+    try (Lab lab = new Lab(data.source(), dir)) {
+      for (Ask ask :
+          new Ask[] {
+            Ask.plan(1),
+            Ask.plan(2).including("s/b", "s/c"),
+            Ask.plan(9).among("s/a", "s/c"),
+            Ask.plan(2).allOf("apart"),
+            Ask.plan(2).from("nothing/").compared()
+          }) {
+        PlanAnswer answer = lab.plan(ask.request(), Ask.seeded(0));
+        assertThat(answer.qualityFloor()).as("%s", ask.request()).isEqualTo(1);
+        assertThat(answer.proved()).isTrue();
+      }
+    }
+  }
+
+  /// The sizes add up to far more than the plan's reach, and so does the target's.
+  @Test
+  void heldColumnsRaiseTheFloorOfASampledPlan() throws IOException {
+    SetSystem data = new SetSystem();
+    data.add("others", data.fresh(400_000));
+    for (int family = 0; family < 4; family++) {
+      int[] households = data.fresh(60_000);
+      for (int copy = 0; copy < 4; copy++) {
+        data.add("s/%d/%d".formatted(family, copy), households, data.fresh(1 + copy));
+      }
+    }
+    try (Lab lab = new Lab(data.source(), dir)) {
+      PlanAnswer answer = lab.plan(Ask.plan(12).from("s/").request(), Ask.seeded(0));
+      assertThat(answer.sketch().sampledHouseholds()).isLessThan(320_000);
+      assertThat(answer.qualityFloor()).isGreaterThan(0.9);
+    }
+  }
+
+  @Test
+  void aPlanThatOutgrowsItsSamplesIsStillProved() throws IOException {
+    SetSystem data = new SetSystem();
+    Random random = new Random(1);
+    int[] all = data.fresh(60_000);
+    data.add("half", some(all, 40_000, random));
+    for (int i = 0; i < 800; i++) {
+      data.add("s/" + i, some(all, 150, random));
+    }
+    var cramped = new Budgets(400, 4, 16, 600, 300_000, 500, 60_000, 10, 40);
+    PlanRequest request = Ask.plan(100).allOf("half").request();
+    try (Lab lab = new Lab(data.source(), dir)) {
+      assertThatThrownBy(() -> lab.plan(request, Ask.seeded(0), cramped))
+          .hasFieldOrPropertyWithValue("reason", Reason.TOO_LARGE);
+      PlanAnswer answer = lab.plan(request.withProof(), Ask.seeded(0), cramped);
+      assertThat(answer.proved()).isTrue();
+      assertThat(lab.score(request, answer).quality()).isGreaterThanOrEqualTo(0.95);
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package reach.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
+import reach.api.PlanRequest;
+import reach.bench.exact.ExactGreedy;
+import reach.bench.exact.PairIndex;
+import reach.change.PairBatch;
+import reach.generate.PairSource;
+import reach.question.Segments;
+import reach.sketch.Arc;
+import reach.sketch.Household;
+import reach.sketch.Sharding;
+import reach.study.OneProcess;
+import reach.study.SourceNames;
+
+/// Runs races by themselves, against a plan that is too poor to end them.
+class RaceTest {
+  private static final int CATALOGS = Integer.getInteger("catalogs", 20);
+
+  @TempDir Path dir;
+
+  @Test
+  void aRaceTakesExactGreedysPicksInTheirOrder() throws IOException {
+    for (long seed = 0; seed < CATALOGS; seed++) {
+      TinyCatalog catalog = new TinyCatalog(seed);
+      ExactGreedy exact = new ExactGreedy(new PairIndex(catalog.source));
+      try (OneProcess product = load(catalog.source, dir.resolve("catalog-" + seed))) {
+        for (int question = 0; question < 4; question++) {
+          PlanRequest request = catalog.ask(150).request();
+          var race = new Raced(request, new SourceNames(catalog.source), TinyCatalog.BUDGETS);
+          Outcome outcome = product.answer(race, Ask.seeded(seed)).outcome();
+          ExactGreedy.Plan greedy = exact.plan(request);
+          assertThat(outcome.picks())
+              .as("catalog %d, %s", seed, request)
+              .isEqualTo(greedy.picks().toIntArray());
+          assertThat(outcome.counts().reach()).isEqualTo(greedy.reach());
+        }
+      }
+    }
+  }
+
+  /// Each chain's segments overlap only each other, and thousands tie at every step.
+  @Test
+  void stepsThatDoNotOverlapAreSettledTogether() throws IOException {
+    SetSystem data = new SetSystem();
+    for (int chain = 0; chain < 3_000; chain++) {
+      int[] households = data.fresh(14);
+      for (int link = 0; link < 4; link++) {
+        int from = 3 * ((link + chain) % 4);
+        data.add("s/%d/%d".formatted(link, chain), Arrays.copyOfRange(households, from, from + 5));
+      }
+    }
+    PairSource source = data.source();
+    PlanRequest request = Ask.plan(10_000).request();
+    try (OneProcess product = load(source, dir)) {
+      var race = new Raced(request, new SourceNames(source), Budgets.of(Ask.seeded(0)));
+      Raced.Result result = product.answer(race, Ask.seeded(0));
+      assertThat(result.outcome().picks())
+          .isEqualTo(new ExactGreedy(new PairIndex(source)).plan(request).picks().toIntArray());
+      assertThat(result.rounds()).isLessThan(60);
+    }
+  }
+
+  private static OneProcess load(PairSource source, Path dir) throws IOException {
+    PairBatch batch = new PairBatch();
+    IntArrayList row = new IntArrayList();
+    for (int number = 0; number < source.households(); number++) {
+      Household household = Household.of("h" + number);
+      source.segmentsOf(number, row);
+      row.forEach(segment -> batch.add(household, segment));
+    }
+    OneProcess product = new OneProcess(dir, new Sharding(3, 3));
+    product.add(List.of(batch));
+    return product;
+  }
+
+  private record Raced(PlanRequest request, Names names, Budgets budgets)
+      implements Query<Raced.Result> {
+    record Result(Outcome outcome, int rounds) {}
+
+    @Override
+    public RoaringBitmap segments() {
+      return RoaringBitmap.bitmapOfRange(0, names.size());
+    }
+
+    @Override
+    public Job<Result> survey(SizeTable sizes) {
+      int[] include = new Named(request.include(), names).numbers();
+      RoaringBitmap pool =
+          RoaringBitmap.andNot(names.withPrefixes(List.of("s/")), RoaringBitmap.bitmapOf(include));
+      NamedTarget target = new NamedTarget(request.target(), names);
+      var problem =
+          new Problem(
+              request.k(),
+              include,
+              IntStream.of(include).map(sizes::sizeOf).toArray(),
+              new Candidates(sizes, sizes.present(pool), request.k(), budgets, names::compare),
+              target.audience(sizes),
+              sizes.population(),
+              target.maxHouseholds(sizes),
+              target.guessHouseholds(sizes),
+              names::compare);
+      return setting -> run(problem, setting);
+    }
+
+    private Result run(Problem problem, Setting setting) {
+      Memory memory = new Memory(setting.limit());
+      Source source = new Source(setting.shards(), memory, budgets.pageWeight());
+      Arc circle = Arc.whole(setting.spec().seed());
+      var counter = new ReachCounter(source, problem.audience(), circle);
+      Counts included = counter.exactly(new Segments.Ranked(problem.include()));
+      Outcome outcome =
+          Race.toTheEnd(new Context(problem, budgets, source, memory, circle), counter)
+              .against(new Outcome(problem.include(), included, 0, 0), 1);
+      return new Result(outcome, setting.shards().usage().rounds());
+    }
+  }
+}
