@@ -40,6 +40,6 @@ A leading `_` or `.` means "no data" to Spark, and nothing to a writer that name
 - A table is known by the names that its writers really use. `base_1/` counts only if Hive or Impala named the file in it.
 - A manifest is a file that lists parts, in any JSON or one a line. Skipping every manifest but Redshift's was simpler, and would have lost the check for a missing part.
 - A `.json` file is data if it begins with rows that have the ID columns. One object alone may be `{"segment": "string", "household": "string"}`, so it needs a numbered name.
-- A JSON row with no list could have its segments under a misspelled name. It adds nothing only if its file has lists, and its arrays also appear beside one. A part in which every list is null is therefore still refused.
+- A JSON row with no list could have its segments under a misspelled name. It adds nothing only if its file or the largest part beside it has lists, and its arrays also appear beside one.
 
 Hadoop's LZ4 and Parquet's JSON type had one reading all along. The latter shares `JsonCell` with JSON Lines.

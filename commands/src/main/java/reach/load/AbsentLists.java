@@ -8,7 +8,7 @@ import java.util.Set;
 
 /// Judges the rows of JSON Lines that have a household and no field for segments. Writers leave out
 /// a list that is null, and such a row adds nothing. But its segments may also be under another
-/// name, so other rows must show that the input has lists, and that its arrays are not those.
+/// name, so other rows must show that the export has lists, and that its arrays are not those.
 final class AbsentLists {
   private record Row(long line, List<String> names) {}
 
@@ -55,9 +55,13 @@ final class AbsentLists {
     }
   }
 
+  boolean hasDoubts() {
+    return !inDoubt.isEmpty();
+  }
+
   /// Refuses the first row that is still in doubt.
   void settle() {
-    if (!inDoubt.isEmpty()) {
+    if (hasDoubts()) {
       Row row = inDoubt.values().iterator().next();
       sink.atLine(row.line);
       var _ = schema.require(row.names); // It throws, as they name no segments.

@@ -48,7 +48,6 @@ enum FileKind {
   private static final Pattern MARKER = Pattern.compile("(?is).*\\.(done|ok|ready|success|ctl)");
 
   private static final int LONGEST_MARKER = 256;
-  private static final int SAMPLE_BYTES = 64 * 1024;
 
   private static final Pattern CELL_BREAK = Pattern.compile("[,\t;|\r\n]");
   private static final Pattern JSON_NAME = Pattern.compile("\"([^\"]*)\"\\s*:");
@@ -67,7 +66,7 @@ enum FileKind {
     }
     var input = new Input.Stored(file.toString(), file, Files.size(file), true);
     try (InputStream in = input.open()) {
-      return ofContent(name, in.readNBytes(SAMPLE_BYTES), new Schema(input, options));
+      return ofContent(name, in.readNBytes(Format.START_BYTES), new Schema(input, options));
     }
   }
 
@@ -83,7 +82,8 @@ enum FileKind {
     if (name.matches("(?is).*\\.json") && Format.of(start) == Format.JSON_LINES) {
       // One object alone may describe the columns, unless the file is numbered as a part is.
       int fewestRows = name.matches("(?s).*\\d.*") && !isDescription ? 1 : 2;
-      if (JsonRows.startsWithRows(start, schema, fewestRows)) {
+      var json = JsonRows.Start.of(start);
+      if (json.rows() >= fewestRows && schema.namesIds(json.names())) {
         return DATA;
       }
     }

@@ -8,6 +8,7 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -118,6 +119,18 @@ final class Folder {
           }
         });
     return parts;
+  }
+
+  /// The largest file beside a part whose name differs only in its numbers. It may be that part.
+  static Input largestPartLike(Input.Stored part) throws IOException {
+    try (Stream<Path> beside = Files.list(part.path().toAbsolutePath().resolveSibling("."))) {
+      Path largest =
+          beside
+              .filter(file -> series(file).equals(series(part.path())) && Files.isRegularFile(file))
+              .max(Comparator.comparingLong(file -> file.toFile().length()))
+              .orElse(part.path());
+      return new Input.Stored(largest.toString(), largest, Files.size(largest), true);
+    }
   }
 
   /// The same for files whose names differ only in their numbers.

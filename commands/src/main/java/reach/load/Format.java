@@ -32,6 +32,9 @@ enum Format {
 
   static final int MAGIC_BYTES = 264;
 
+  /// Enough to show a file's columns.
+  static final int START_BYTES = 64 * 1024;
+
   /// Zstandard's largest window, which `zstd --long=31` uses. Only what is filled takes memory.
   private static final int LOG_OF_LONGEST_WINDOW = 31;
 
@@ -78,6 +81,13 @@ enum Format {
     return input;
   }
 
+  static byte[] unpackedStart(Input input) throws IOException {
+    try (Peeked in = Peeked.at(input.open(), input);
+        InputStream bytes = in.format == GZIP || in.format == ZSTD ? in.unpacked() : in.bytes) {
+      return bytes.readNBytes(START_BYTES);
+    }
+  }
+
   private static void readUnpacked(Input input, Peeked in, Schema schema, RowSink sink)
       throws IOException {
     switch (in.format) {
@@ -88,7 +98,7 @@ enum Format {
           text.require();
         }
       }
-      case JSON_LINES -> JsonRows.read(in.bytes, input.sampleBytes(), schema, sink);
+      case JSON_LINES -> JsonRows.read(in.bytes, input, schema, sink);
       case EMPTY -> {
         if (!(input instanceof Input.Stored stored && stored.inFolder())) {
           throw new BadInput("it is empty");

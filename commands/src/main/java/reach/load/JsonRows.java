@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,7 +39,10 @@ final class JsonRows {
   private final JsonParser parser;
   private final Schema schema;
   private final RowSink sink;
+
+  /// How far to read a pipe for a row with a list, if the first have none.
   private final int sampleBytes;
+
   private final SegmentLists lists;
   private final AbsentLists absentLists;
   private final Map<List<String>, Shape> shapes = new HashMap<>();
@@ -55,13 +58,14 @@ final class JsonRows {
     lists = new SegmentLists(schema.options(), sink.listSigns());
   }
 
-  /// @param sampleBytes how far to read for a row with a list, if the first have none
-  static void read(InputStream in, int sampleBytes, Schema schema, RowSink sink)
-      throws IOException {
+  static void read(InputStream in, Input input, Schema schema, RowSink sink) throws IOException {
     try (JsonParser parser = Json.MAPPER.createParser(in)) {
-      var rows = new JsonRows(parser, sampleBytes, schema, sink);
+      var rows = new JsonRows(parser, input.sampleBytes(), schema, sink);
       while (parser.nextToken() != null) {
         rows.readRow();
+      }
+      if (rows.absentLists.hasDoubts()) {
+        rows.learnFromLargestPart(input);
       }
       rows.absentLists.finish();
     } catch (JacksonIOException e) {
@@ -75,22 +79,34 @@ final class JsonRows {
     }
   }
 
-  /// Whether these bytes begin with so many objects, which between them have the ID columns.
-  static boolean startsWithRows(byte[] start, Schema schema, int fewest) {
-    Set<String> names = new HashSet<>();
-    int rows = 0;
-    try (JsonParser parser = Json.MAPPER.createParser(start)) {
-      while (parser.nextToken() == JsonToken.START_OBJECT) {
-        rows++;
-        while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
-          names.add(parser.currentName());
-          var _ = JsonCell.read(parser);
-        }
+  /// Every list of a small part may be null.
+  private void learnFromLargestPart(Input input) throws IOException {
+    if (input instanceof Input.Stored part && part.inFolder()) {
+      List<String> fields = Start.of(Format.unpackedStart(Folder.largestPartLike(part))).names;
+      if (schema.find(fields).filter(IdColumns::listed).isPresent()) {
+        absentLists.present(fields);
       }
-    } catch (JacksonException _) {
-      // The bytes may end inside a row. Reading the whole file finds any real fault.
     }
-    return rows >= fewest && schema.namesIds(List.copyOf(names));
+  }
+
+  /// The objects that some bytes begin with, and the names of all their fields.
+  record Start(int rows, List<String> names) {
+    static Start of(byte[] start) {
+      Set<String> names = new LinkedHashSet<>();
+      int rows = 0;
+      try (JsonParser parser = Json.MAPPER.createParser(start)) {
+        while (parser.nextToken() == JsonToken.START_OBJECT) {
+          rows++;
+          while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
+            names.add(parser.currentName());
+            var _ = JsonCell.read(parser);
+          }
+        }
+      } catch (JacksonException _) {
+        // The bytes may end inside a row. Reading the whole file finds any real fault.
+      }
+      return new Start(rows, List.copyOf(names));
+    }
   }
 
   private void readRow() {

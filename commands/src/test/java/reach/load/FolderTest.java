@@ -122,6 +122,15 @@ class FolderTest {
   }
 
   @Test
+  void everyListOfAPartMayBeNullIfItsExportHasLists() throws IOException {
+    write("audience-0.json", "{\"household\": \"h1\", \"day\": 7}\n");
+    write("audience-1.json", "{\"household\": \"h2\", \"segments\": [\"a\"]}\n");
+    assertThat(Loaded.files(folder).saved()).containsExactly("a>h2");
+    write("audience-1.json", json("h2"));
+    assertThat(Loaded.files(folder).refusal()).contains("audience-0.json, line 1: it has");
+  }
+
+  @Test
   void oneObjectThatMayDescribeTheColumnsIsNoPair() throws IOException {
     write("pairs.csv", HEADER + "a,h1\n");
     write("types.json", json("string"));
