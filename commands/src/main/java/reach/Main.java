@@ -25,6 +25,7 @@ import reach.ops.BackupCommand;
 import reach.ops.CheckCommand;
 import reach.ops.ConfigureCommand;
 import reach.ops.DemoCommand;
+import reach.ops.DigestsCommand;
 import reach.ops.DownCommand;
 import reach.ops.DrainCommand;
 import reach.ops.InitCommand;
@@ -58,6 +59,7 @@ import reach.ops.UpCommand;
       StatusCommand.class,
       TokenCommand.class,
       RolloutCommand.class,
+      DigestsCommand.class,
       DrainCommand.class,
       UndrainCommand.class,
       ConfigureCommand.class,

@@ -6,14 +6,11 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Locale;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// Finds IDs that a file format or a tool has probably changed. IDs are compared byte for byte, so
 /// such an ID would split one household in two or merge many, for good.
-///
-/// One instance checks one batch or one load, and may be shared by threads.
 public final class IdRules {
   /// What may have happened to an ID. The first that matches is reported.
   public enum Artifact {
@@ -56,9 +53,7 @@ public final class IdRules {
     RULE_LINE("looks like a line drawn under a header", ":?-[-+]+:?|==+"),
     /// [IdRules#inHousehold] finds it, since a segment may be named so.
     CHECKSUM_LINE(
-        "is a whole line of a program such as sha256sum, and not its digest alone", "(?!)"),
-    /// [IdRules#inHousehold] finds it, since no one ID need show it.
-    MIXED_CASE("is a digest or UUID in mixed case, or in another case than earlier ones", "(?!)");
+        "is a whole line of a program such as sha256sum, and not its digest alone", "(?!)");
 
     private final String description;
     private final Pattern pattern;
@@ -95,12 +90,6 @@ public final class IdRules {
   private static final byte NOT_HEXADECIMAL = 4;
   private static final byte[] HEXADECIMAL_CASE = hexadecimalCases();
 
-  /// The case of the first digest among the households, or 0 until there is one.
-  private volatile int digestCase;
-
-  /// Those of the digests that have passed; see [DigestCases#bits].
-  private final AtomicLong digests = new AtomicLong();
-
   private final boolean allowsPadding;
 
   public IdRules() {
@@ -119,33 +108,14 @@ public final class IdRules {
     return found == Artifact.PADDING && allowsPadding ? null : found;
   }
 
-  /// The same for a household's ID. Hashed emails and device IDs must also keep to one case.
+  /// The same for a household's ID.
   public @Nullable Artifact inHousehold(byte[] bytes, int from, int length) {
-    int letterCase = digestCase(bytes, from, length);
-    if (letterCase == 0) {
-      return isChecksumLine(bytes, from, length)
-          ? Artifact.CHECKSUM_LINE
-          : inSegment(bytes, from, length);
+    if (digestCase(bytes, from, length) != 0) {
+      return null;
     }
-    if (letterCase == DigestCases.BOTH || (letterCase != digestCase && !isFirstCase(letterCase))) {
-      return Artifact.MIXED_CASE;
-    }
-    long bits = DigestCases.bitsOf(length, letterCase);
-    if ((digests.get() & bits) == 0) {
-      digests.updateAndGet(known -> known | bits);
-    }
-    return null;
-  }
-
-  /// How the digests and UUIDs were written that have passed [#inHousehold].
-  public DigestCases digestCases() {
-    return new DigestCases(digests.get());
-  }
-
-  /// The [DigestCases#bits] of one household, which are 0 unless it is a digest or UUID.
-  public static long caseBits(byte[] bytes, int from, int length) {
-    int letterCase = digestCase(bytes, from, length);
-    return letterCase == 0 ? 0 : DigestCases.bitsOf(length, letterCase);
+    return isChecksumLine(bytes, from, length)
+        ? Artifact.CHECKSUM_LINE
+        : inSegment(bytes, from, length);
   }
 
   /// A digest or UUID in lower case, and any other ID as it is.
@@ -184,15 +154,9 @@ public final class IdRules {
     return null;
   }
 
-  private synchronized boolean isFirstCase(int letterCase) {
-    if (digestCase == 0) {
-      digestCase = letterCase;
-    }
-    return digestCase == letterCase;
-  }
-
-  /// The cases of the letters in a digest or UUID. It is 0 for any other ID.
-  private static int digestCase(byte[] bytes, int from, int length) {
+  /// The cases of the letters in a digest or UUID, as in [DigestCases#at]. It is 0 for any other
+  /// ID, such as a decimal number.
+  public static int digestCase(byte[] bytes, int from, int length) {
     if (length < DigestCases.SHORTEST) {
       return 0;
     }

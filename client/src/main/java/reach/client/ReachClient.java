@@ -17,6 +17,8 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import reach.api.AllowedSegment;
 import reach.api.BatchOption;
+import reach.api.DigestCase;
+import reach.api.DigestSettings;
 import reach.api.Erasure;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
@@ -213,6 +215,19 @@ public final class ReachClient implements AutoCloseable {
   /// Whether no disk of the cluster holds the pairs of this erasure, or of an earlier one.
   public boolean isPurged(String erasure) {
     return get("/v1/erasures/" + encode(erasure), Purge.class).purged();
+  }
+
+  /// The cluster's lengths of digest or UUID, and the case of each.
+  public DigestSettings digests() {
+    return get("/v1/digests", DigestSettings.class);
+  }
+
+  /// Allows digests of a length, and sets their case to `LOWER`, `UPPER` or `AS_WRITTEN`.
+  ///
+  /// @param force whether to change a case that is in use, which is otherwise refused as `CONFLICT`
+  public void setDigestCase(int length, DigestCase letterCase, boolean force) {
+    var body = Map.of("length", length, "case", letterCase, "force", force);
+    change("POST", "/v1/digests", body, DigestSettings.Length.class);
   }
 
   private <T> T change(String method, String path, @Nullable Object body, Class<T> type) {

@@ -55,10 +55,10 @@ class IdRulesTest {
   }
 
   @Test
-  void digestsKeepToTheCaseOfTheFirst() {
+  void digestsPassInAnyCaseAndOnlyTheyAreFolded() {
     String upper = DIGEST.toUpperCase(Locale.ROOT);
     assertAll(null, upper, "1".repeat(32), "abc", upper);
-    assertAll(Artifact.MIXED_CASE, DIGEST, "123e4567-e89b-12d3-a456-426614174000");
+    assertAll(null, DIGEST, "aB".repeat(16), "123e4567-e89b-12d3-a456-426614174000");
     assertThat(Stream.of(upper, "ABC").map(IdRules::foldDigest)).containsExactly(DIGEST, "ABC");
   }
 

@@ -92,8 +92,6 @@ final class Ids {
     String remedy =
         switch (artifact) {
           case PADDING -> "--trim removes them, and --no-trim keeps them";
-          case MIXED_CASE ->
-              "--fold-case puts them all in lower case, and --verbatim-ids keeps them apart";
           case SPREADSHEET_VALUE ->
               "export the column as text, or pass --verbatim-ids if the ID is meant";
           case ESCAPE -> "export with quotes instead, or pass --verbatim-ids if the ID is meant";

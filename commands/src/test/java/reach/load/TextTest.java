@@ -157,10 +157,11 @@ class TextTest {
   }
 
   @Test
-  void digestsInBothCasesAreRefusedOrFolded() {
+  void digestsInBothCasesAreLeftToTheGatewayOrFolded() {
     String digest = "ab".repeat(16);
     String text = "segment,household\nA," + "AB".repeat(16) + "\nB," + digest + "\nC,Bob\n";
-    assertThat(Loaded.text(text).refusal()).contains("line 3", "--fold-case");
+    assertThat(Loaded.text(text).saved())
+        .containsExactly("A>" + "AB".repeat(16), "B>" + digest, "C>Bob");
     assertThat(Loaded.text(text, "--fold-case").saved())
         .containsExactly("A>" + digest, "B>" + digest, "C>Bob");
   }

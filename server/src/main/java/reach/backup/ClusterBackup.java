@@ -25,7 +25,6 @@ import reach.archive.ListName;
 import reach.archive.Location;
 import reach.archive.SavedNames;
 import reach.archive.Succession;
-import reach.base.DigestCases;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
@@ -132,8 +131,6 @@ final class ClusterBackup {
     // Another cluster may have been backed up meanwhile.
     var end = new Succession(archive, cluster);
     ManifestReader.ActiveSpec active = head.specAt(snapshot);
-    var question = new Command.MatchCases(DigestCases.NONE.bits(), false);
-    long cases = ask(question);
     long pairs = saved.stream().mapToLong(Backup.Group::pairs).sum();
     String restoredFrom = restore == null ? "" : restore.backup();
     var backup =
@@ -147,7 +144,8 @@ final class ClusterBackup {
             saved,
             end.formerClusters(),
             takeOver ? List.of() : end.unreplaced(pairs, restoredFrom, abandoned),
-            new DigestCases(cases));
+            null,
+            job.insist(node.manifest()::digests));
     if (!takeOver) {
       end.requireNotSuperseded();
       end.requireFilled(pairs, restoredFrom, abandoned);

@@ -83,7 +83,7 @@ final class ClusterRestore {
         }
         Set<String> taken = later.forEach(newer -> addErasures(newer, restore.origin()));
         submit(() -> new Command.AdvanceRestore(restore.origin(), note(taken)));
-        settleCases();
+        submit(() -> new Command.RestoreDigests(restore.origin(), backup.digests()));
         submit(() -> new Command.FinishRestore(restore.origin()));
         LOG.info("Restored {} from {}", backupId, location.place());
       }
@@ -100,19 +100,6 @@ final class ClusterRestore {
 
   private static int note(Set<String> erasures) {
     return Restore.erasuresNote(erasures.hashCode());
-  }
-
-  /// A batch or a restore that failed at its last step may have settled another case. The pairs
-  /// matter more, so that does not stop the restore.
-  private void settleCases() {
-    try {
-      submit(() -> new Command.MatchCases(backup.digestCases().bits(), true));
-    } catch (Refusal refusal) {
-      if (refusal.reason() != Reason.MALFORMED) {
-        throw refusal;
-      }
-      LOG.warn("This cluster takes digests in another case than those of {}", backupId);
-    }
   }
 
   private Restore begin() {

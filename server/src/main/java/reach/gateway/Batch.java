@@ -31,7 +31,7 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
   private final Dictionary dictionary;
   private final Runnable checkOpColumn;
   private final LongConsumer charge;
-  private final DigestSample digests;
+  private final DigestFolder digests;
   private final PairBatch pairs;
   private final NameList windowNames = new NameList();
   private final NameList waitingNames = new NameList();
@@ -50,7 +50,7 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
       int expectedRows,
       LongConsumer charge,
       Runnable checkOpColumn,
-      DigestSample digests) {
+      DigestFolder digests) {
     this.digests = digests;
     this.checkOpColumn = checkOpColumn;
     this.dictionary = dictionary;
@@ -75,8 +75,8 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
     if (!windowNames.endsWith(bytes, segment, segmentLength)) {
       windowNames.add(bytes, segment, segmentLength);
     }
+    digests.fold(bytes, household, householdLength, removes);
     Household fingerprint = Household.of(bytes, household, householdLength);
-    digests.add(bytes, household, householdLength, removes);
     if (removes) {
       hasRemovals = true;
       pairs.remove(fingerprint, windowNames.size() - 1);

@@ -42,7 +42,7 @@ final class BatchCsv {
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /// Takes each row's IDs, which are valid only during the call.
+  /// Takes each row's IDs, which are valid only during the call. It may change their bytes.
   @FunctionalInterface
   interface Sink {
     void row(

@@ -80,7 +80,7 @@ record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
     for (int at = 0; at < ids.size(); at++) {
       byte[] bytes = ids.get(at).getBytes(UTF_8);
       Artifact artifact = rules.inHousehold(bytes, 0, bytes.length);
-      if (artifact != null && artifact != Artifact.MIXED_CASE) {
+      if (artifact != null) {
         throw new Refusal(
             Reason.MALFORMED,
             "households[%d]: %s; if it was loaded like that, add verbatim_ids=true to the request"

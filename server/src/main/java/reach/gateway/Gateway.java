@@ -147,6 +147,9 @@ public final class Gateway implements AutoCloseable {
     router.add(DELETE, "/v1/tokens/{name}", OPERATE, queue, control::revokeToken);
     router.add(POST, "/v1/nodes/{name}/drain", OPERATE, queue, control::drain);
     router.add(DELETE, "/v1/nodes/{name}/drain", OPERATE, queue, control::undrain);
+    var digests = new DigestRoutes(backend);
+    router.add(GET, "/v1/digests", READ, queue, digests::show);
+    router.add(POST, "/v1/digests", OPERATE, queue, digests::set);
     var backups = new BackupRoutes(backend.backups());
     router.add(POST, "/v1/backups", OPERATE, queue, backups::backUp);
     router.add(POST, "/v1/restores", OPERATE, queue, backups::restore);

@@ -12,14 +12,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import reach.admission.AdmissionQueue;
 import reach.api.BatchOption;
+import reach.api.DigestSettings;
 import reach.api.Headers;
 import reach.base.Deadline;
-import reach.base.DigestCases;
 import reach.base.IdRules;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -31,6 +32,7 @@ import reach.gateway.KeptBatches.Sliced;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
+import reach.manifest.DigestUse;
 import reach.manifest.LoadContents;
 import reach.sketch.Sharding;
 
@@ -62,7 +64,6 @@ final class Ingest {
   private final Backend backend;
   private final Sharding sharding;
   private final ChangeIds loads;
-  private final CaseGuard cases;
   private final ClusterName cluster;
   private final KeptBatches kept = new KeptBatches();
   private final Path scratch;
@@ -72,6 +73,9 @@ final class Ingest {
   private final Semaphore parsers =
       new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4), true);
 
+  /// As last read. The catalog refuses a batch that was folded by outdated ones.
+  private volatile DigestSettings digestSettings = DigestSettings.NEW;
+
   record Receipt(long snapshot, int pairs) {}
 
   Ingest(NodeConfig config, Backend backend, ClusterName cluster, MeterRegistry meters) {
@@ -79,7 +83,6 @@ final class Ingest {
     this.cluster = cluster;
     sharding = config.sharding();
     loads = ChangeIds.ofLoads(cluster);
-    cases = new CaseGuard(backend, cluster);
     scratch = config.scratch();
     acknowledged = meters.counter("reach.ingest.pairs");
   }
@@ -141,8 +144,9 @@ final class Ingest {
               : idempotency.append(batch.parts(), request, deadline),
           batch.rows());
     } catch (Refusal refusal) {
-      if (refusal.reason() == Reason.MALFORMED) {
-        cases.refused(request.digests(), exchange.deadline());
+      if (refusal.reason() == Reason.STALE) {
+        // These list no length, so the next batch of digests reads the cluster's.
+        digestSettings = DigestSettings.NEW;
       }
       return refusal.reason() == Reason.OVERTAKEN
           ? Problem.of(refusal).toReply().with(Headers.KEPT, kept.keep(batch, cluster.get()))
@@ -170,10 +174,12 @@ final class Ingest {
               idempotency.hasKey(),
               "a batch with an op column needs an Idempotency-Key header, such as a random UUID, so that a retry cannot undo a later change");
         };
-    DigestSample sample = cases.newSample();
+    var digests =
+        new DigestFolder(
+            rules == null, digestSettings, () -> turn.aside(() -> readDigestSettings(exchange)));
     try (var batch =
         new Batch(
-            backend.dictionary(), scratch, expectedRows, turn::charge, checkOpColumn, sample)) {
+            backend.dictionary(), scratch, expectedRows, turn::charge, checkOpColumn, digests)) {
       var guard = new SwapGuard(backend.dictionary().names(), batch);
       try {
         rows.set(
@@ -188,8 +194,7 @@ final class Ingest {
       if (!manySegments) {
         guard.check(() -> backend.dictionary().sync(deadline));
       }
-      DigestCases checked = rules == null ? DigestCases.NONE : rules.digestCases();
-      ChangeRequest.Digests digests = cases.check(checked, sample, deadline);
+      DigestUse use = digests.finish();
       PairBatch pairs = batch.finish(deadline);
       Sliced sliced =
           load == LIVE
@@ -198,8 +203,14 @@ final class Ingest {
                   idempotency.request(null, batch.kinds()),
                   rows.get())
               : staged(pairs, load, idempotency, rows.get());
-      return new Sliced(sliced.parts(), sliced.request().with(digests), rows.get());
+      return new Sliced(sliced.parts(), sliced.request().with(use), rows.get());
     }
+  }
+
+  private DigestSettings readDigestSettings(Exchange exchange) {
+    DigestSettings read = backend.manifest().digests(exchange.deadline());
+    digestSettings = read;
+    return read;
   }
 
   /// Reads the raw query, because Javalin drops a parameter that it cannot decode, and the batch
@@ -225,7 +236,7 @@ final class Ingest {
   }
 
   /// One upload's use of the parsers' cores. It holds one only while it has something to parse, and
-  /// never while it waits for its client or for memory.
+  /// never while it waits for its client, for memory or for the catalog.
   private final class Turn {
     private final AdmissionQueue.Reservation reservation;
     private boolean held;
@@ -236,13 +247,22 @@ final class Ingest {
 
     void charge(long bytes) {
       if (!reservation.holds(bytes)) {
-        boolean parsing = held;
-        give();
-        reservation.growTo(bytes + bytes / 8);
-        if (parsing) {
-          take();
-        }
+        aside(
+            () -> {
+              reservation.growTo(bytes + bytes / 8);
+              return bytes;
+            });
       }
+    }
+
+    <T> T aside(Supplier<T> wait) {
+      boolean parsing = held;
+      give();
+      T result = wait.get();
+      if (parsing) {
+        take();
+      }
+      return result;
     }
 
     InputStream over(InputStream wire) {

@@ -10,6 +10,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reach.api.DigestCase;
+import reach.api.DigestSettings;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -58,6 +60,18 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
               submitAndMark(new Command.ActivateSpec(number, spec), deadline).number(),
               spec);
         });
+  }
+
+  /// Allows a length of digest, and sets its case.
+  ///
+  /// @param force whether households that are stored may get other fingerprints
+  public void setDigestCase(DigestSettings.Length setting, boolean force, Deadline deadline) {
+    DigestCase replacing = force ? manifest.digests(deadline).caseOf(setting.length()) : null;
+    submitAndMark(new Command.SetDigestCase(setting, replacing), deadline);
+    LOG.info(
+        "Set the case of digests of length {} to {}",
+        setting.length(),
+        setting.letterCase().label());
   }
 
   public List<Token> tokens(Deadline deadline) {
@@ -120,8 +134,12 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
 
   /// Every node refuses the token within a second of the commit; see [Authenticator].
   public void revokeToken(String name, Deadline deadline) {
-    Optional<Token> token =
-        tokens(deadline).stream().filter(candidate -> candidate.name().equals(name)).findAny();
+    Optional<Token> token = findToken(name, deadline);
+    if (token.isEmpty()) {
+      // A held request could still make it, until it is barred.
+      manifest.submit(new Command.BarSettings(), deadline);
+      token = findToken(name, deadline);
+    }
     if (token.isEmpty()) {
       mark("no token has that name, but its revocation may not be safe yet. Repeat it", deadline);
       throw new Refusal(Reason.NOT_FOUND, "there is no token named " + name);
@@ -129,6 +147,10 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
     submit(new Command.RevokeToken(token.get()), deadline);
     mark(UNMARKED, deadline);
     LOG.info("Revoked the token {}", name);
+  }
+
+  private Optional<Token> findToken(String name, Deadline deadline) {
+    return tokens(deadline).stream().filter(token -> token.name().equals(name)).findAny();
   }
 
   /// Starts moving all data off a node. [#status] tells when it is drained.
@@ -149,6 +171,12 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
 
   /// Lets a drained node hold data again.
   public void undrain(String node, Deadline deadline) {
+    manifest.head(deadline);
+    if (manifest.layout().member(node).isEmpty()) {
+      // A held request could still drain it, once it has joined.
+      manifest.submit(new Command.BarSettings(), deadline);
+      mark(UNMARKED, deadline);
+    }
     manifest.retrying(
         deadline,
         Reason.STALE,

@@ -1,7 +1,11 @@
 package reach.manifest;
 
+import static reach.base.Checks.require;
+
 import java.util.Map;
 import java.util.TreeMap;
+import reach.api.DigestCase;
+import reach.api.DigestSettings;
 import reach.base.DigestCases;
 import reach.base.Refusal;
 import reach.manifest.ChangeRequest.CloseLoad;
@@ -11,36 +15,49 @@ import reach.manifest.ChangeRequest.Stage;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
-/// The case in which the cluster holds digests and UUIDs of each length. The first change to add
-/// any settles it, as it commits. A load's batches settle nothing until the load commits. A case
-/// that was a [Command.GuessCase] can be corrected once.
+/// What release 0.6.0 inferred of the case of digests. Its commands replay to the same verdicts
+/// here, and the [DigestTable] begins from the result. Every `long` is [DigestCases#bits].
+///
+/// The first change to add a length settled its case, and a load did so as it committed. A case
+/// that was a [Command.GuessCase] could be corrected once.
 final class CaseTable {
-  private DigestCases settled = DigestCases.NONE;
+  private static final long EACH_LENGTH = 0x5555_5555_5555_5555L;
+
+  private long settled;
   private final TreeMap<Long, Digests> staged = new TreeMap<>();
 
-  /// For the bits of each length's guessed case, the snapshot from before it.
+  /// For each length's guessed case, the snapshot from before it.
   private final TreeMap<Long, Long> guesses = new TreeMap<>();
 
-  DigestCases settled() {
-    return settled;
+  /// A guess is not trusted, and nor is the case of a load that has yet to commit.
+  DigestSettings asSettings(DigestCase otherLengths) {
+    long doubtful = guesses.keySet().stream().reduce(0L, (all, one) -> all | (one & settled));
+    for (Digests load : staged.values()) {
+      doubtful |= load.added().bits() & ~lengthsOf(settled);
+    }
+    var settings = DigestSettings.inherited(new DigestCases(settled), otherLengths);
+    for (int length : new DigestCases(doubtful).lengths()) {
+      settings = settings.with(length, DigestCase.UNKNOWN);
+    }
+    return settings;
   }
 
-  /// Refuses another case than the cluster's, unless that was a guess.
-  void settle(DigestCases cases) {
-    var guessed = new DigestCases(guesses.keySet().stream().reduce(0L, (all, one) -> all | one));
-    settled = settled.without(guessed.only(cases)).with(cases);
+  /// See [Command.MatchCases].
+  void settle(long cases) {
+    long guessed = guesses.keySet().stream().reduce(0L, (all, one) -> all | one);
+    settled = matched(settled & ~lengthsOf(guessed & lengthsOf(cases)), cases);
     dropGuesses(cases);
   }
 
-  void guess(DigestCases one, long snapshot) {
-    if (!settled.hasLengthsOf(one)) {
+  void guess(long one, long snapshot) {
+    if ((one & ~lengthsOf(settled)) != 0) {
       dropGuesses(one);
-      guesses.put(one.bits(), snapshot);
+      guesses.put(one, snapshot);
     }
   }
 
-  private void dropGuesses(DigestCases lengths) {
-    guesses.keySet().removeIf(bits -> lengths.hasLengthsOf(new DigestCases(bits)));
+  private void dropGuesses(long cases) {
+    guesses.keySet().removeIf(guess -> (guess & ~lengthsOf(cases)) == 0);
   }
 
   /// They are stored apart from the rest, among the checkpoint's fields.
@@ -57,7 +74,7 @@ final class CaseTable {
 
   Verdict judge(ChangeRequest request) {
     try {
-      var _ = settled.with(digestsOf(request).checked());
+      var _ = matched(settled, digestsOf(request).checked().bits());
       return Verdict.NEW;
     } catch (Refusal refusal) {
       return Verdict.refuse(refusal.reason(), refusal.detail());
@@ -76,24 +93,48 @@ final class CaseTable {
     if (request.effect() instanceof CloseLoad closing) {
       staged.remove(closing.load());
     }
-    settled = settled.orElse(digests.added());
-    // Digests that are kept apart on purpose would pass for earlier ones.
-    dropGuesses(digests.added().without(digests.added().agreeingWith(settled)));
+    long added = digests.added().bits();
+    settled = extended(settled, added);
+    // Adding the other case on purpose made a guess final.
+    dropGuesses(added & lengthsOf((added ^ settled) & lengthsOf(settled)));
   }
 
   /// Those of the request, and of the load that it joins or commits.
   private Digests digestsOf(ChangeRequest request) {
     Digests own = request.digests() == null ? Digests.NONE : request.digests();
     return switch (request.effect()) {
-      case Stage(long load, _) -> staged.getOrDefault(load, Digests.NONE).with(own);
+      case Stage(long load, _) -> {
+        Digests earlier = staged.getOrDefault(load, Digests.NONE);
+        yield new Digests(
+            new DigestCases(matched(earlier.checked().bits(), own.checked().bits())),
+            new DigestCases(extended(earlier.added().bits(), own.added().bits())));
+      }
       case CloseLoad(long load, Fate fate) when fate == Fate.COMMITTED ->
           staged.getOrDefault(load, Digests.NONE);
       case null, default -> own;
     };
   }
 
+  /// As [#extended], but it refuses a length that is known in another case.
+  private static long matched(long known, long later) {
+    require(
+        ((known ^ later) & lengthsOf(known) & lengthsOf(later)) == 0,
+        "the load has digests or UUIDs in another case than the cluster's; abandon it, and load again");
+    return extended(known, later);
+  }
+
+  /// Adds the lengths that are new, unless they have both cases.
+  private static long extended(long known, long later) {
+    return known | (later & ~lengthsOf(later & later >>> 1 & EACH_LENGTH) & ~lengthsOf(known));
+  }
+
+  /// Both bits of each length that has a case.
+  private static long lengthsOf(long cases) {
+    return ((cases | cases >>> 1) & EACH_LENGTH) * DigestCases.BOTH;
+  }
+
   void write(WireWriter out) {
-    out.writeLong(settled.bits());
+    out.writeLong(settled);
     out.writeVarint(staged.size());
     staged.forEach(
         (load, digests) -> {
@@ -105,7 +146,7 @@ final class CaseTable {
 
   static CaseTable read(WireReader in) {
     var table = new CaseTable();
-    table.settled = new DigestCases(in.readLong());
+    table.settled = in.readLong();
     for (int left = in.readCount(3 * Long.BYTES); left > 0; left--) {
       table.staged.put(
           in.readLong(),

@@ -14,7 +14,8 @@ import reach.base.DigestCases;
 /// @param kinds what it does that another change could undo. Absent before release 0.6.0.
 /// @param noAddsSince a mark of the [FenceTable]. The request is `STALE` if pairs were added since.
 /// @param waitedAt a mark at which its gateway had it already, since it was waiting for a [Turn]
-/// @param digests absent if none of its households is one
+/// @param digests what release 0.6.0 stored in place of `digestUse`
+/// @param digestUse absent if none of its households is a digest or UUID
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ChangeRequest(
     @Nullable IdempotencyKey key,
@@ -23,7 +24,8 @@ public record ChangeRequest(
     @Nullable Fence fence,
     @Nullable Long noAddsSince,
     @Nullable Long waitedAt,
-    @Nullable Digests digests) {
+    @Nullable Digests digests,
+    @Nullable DigestUse digestUse) {
   /// A request with no key that changes only pairs.
   public static final ChangeRequest PLAIN = new ChangeRequest(null, null);
 
@@ -38,26 +40,22 @@ public record ChangeRequest(
       @Nullable List<Kind> kinds,
       @Nullable Fence fence,
       @Nullable Long noAddsSince) {
-    this(key, effect, kinds, fence, noAddsSince, null, null);
+    this(key, effect, kinds, fence, noAddsSince, null, null, null);
   }
 
-  /// The cases of a change's digests and UUIDs.
+  /// The cases of a change's digests and UUIDs, for the [CaseTable].
   ///
   /// @param checked of those that must be in the cluster's case
   /// @param added of those that it adds, which settle the case of a new length
   public record Digests(DigestCases checked, DigestCases added) {
     static final Digests NONE = new Digests(DigestCases.NONE, DigestCases.NONE);
-
-    Digests with(Digests later) {
-      return new Digests(checked.with(later.checked), added.orElse(later.added));
-    }
   }
 
   /// A way to change the cluster whose order matters.
   public enum Kind {
     ADDS,
     REMOVES,
-    /// Changes the spec, a token or a drain.
+    /// Changes the spec, a token, a drain or the case of digests.
     SETS;
 
     Kind undoes() {
@@ -70,21 +68,22 @@ public record ChangeRequest(
   }
 
   public ChangeRequest unlessAddedSince(long mark) {
-    return new ChangeRequest(key, effect, kinds, fence, mark, waitedAt, digests);
+    return new ChangeRequest(key, effect, kinds, fence, mark, waitedAt, digests, digestUse);
   }
 
   public ChangeRequest behind(@Nullable Fence renewed) {
-    return new ChangeRequest(key, effect, kinds, renewed, noAddsSince, waitedAt, digests);
+    return new ChangeRequest(
+        key, effect, kinds, renewed, noAddsSince, waitedAt, digests, digestUse);
   }
 
   public ChangeRequest waitingSince(long mark) {
-    return new ChangeRequest(key, effect, kinds, fence, noAddsSince, mark, digests);
+    return new ChangeRequest(key, effect, kinds, fence, noAddsSince, mark, digests, digestUse);
   }
 
-  public ChangeRequest with(Digests cases) {
-    return cases.equals(Digests.NONE)
+  public ChangeRequest with(DigestUse use) {
+    return use.equals(DigestUse.NONE)
         ? this
-        : new ChangeRequest(key, effect, kinds, fence, noAddsSince, waitedAt, cases);
+        : new ChangeRequest(key, effect, kinds, fence, noAddsSince, waitedAt, digests, use);
   }
 
   /// What a request changes in the manifest.

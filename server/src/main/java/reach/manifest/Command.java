@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reach.api.DigestCase;
+import reach.api.DigestSettings;
 import reach.base.Reason;
 import reach.cluster.Member;
 import reach.sketch.SketchSpec;
@@ -56,6 +58,13 @@ public sealed interface Command {
   /// has that verdict.
   record Refuse(IdempotencyKey key, Reason reason) implements Command {}
 
+  /// Bars the fenced changes of settings that are on their way, as a change of one would.
+  record BarSettings() implements Command {}
+
+  /// Keeps a figure beside a key whose request has succeeded, unless it has one, so that every copy
+  /// of the request gets the same answer. The outcome's number is the figure that stands.
+  record NoteFigure(IdempotencyKey key, long figure) implements Command {}
+
   /// Records that no disk holds pairs that were erased at or before a snapshot, unless a boot or a
   /// placement has changed since `epoch`.
   record MarkPurged(long epoch, long through) implements Command {}
@@ -63,17 +72,29 @@ public sealed interface Command {
   /// Changes nothing. The outcome's number is the snapshot through which erasures are purged.
   record ReadPurged() implements Command {}
 
-  /// Refuses digests in another case than the cluster's. The outcome's number has the cluster's.
+  /// Changes nothing. The outcome has the settings of digests.
+  record ReadDigests() implements Command {}
+
+  /// Allows a length of digest, and sets its case. It is refused if stored households could get
+  /// other fingerprints, unless the present case is `replacing`. So a late repeat undoes nothing.
+  record SetDigestCase(
+      DigestSettings.Length setting,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCase replacing)
+      implements Command {}
+
+  /// Gives the restore under way its backup's settings of digests.
+  record RestoreDigests(long origin, DigestSettings settings) implements Command {}
+
+  /// Release 0.6.0 stored it; see [CaseTable].
   ///
-  /// @param bits see [reach.base.DigestCases]
-  /// @param adds whether they are known to be stored so, which settles the case of a new length,
-  ///   and of one that was a [GuessCase]
+  /// @param adds whether digests are stored in these cases, which settles a new length or a
+  ///   [GuessCase]. Otherwise it only read.
   record MatchCases(long bits, boolean adds) implements Command {}
 
-  /// Gives the snapshot from before this case of one length was guessed, or 0 if it is no guess.
+  /// Release 0.6.0 stored it; see [CaseTable].
   ///
-  /// @param guesses whether a batch is about to settle it, though none of its households is stored.
-  ///   That is a guess only if the cluster may hold digests whose case was never noted.
+  /// @param guesses whether a batch was about to settle this case, though none of its households
+  ///   was stored. Otherwise it only read.
   record GuessCase(long bits, boolean guesses) implements Command {}
 
   /// Makes a snapshot with no new pairs, from which on the spec governs.
@@ -161,6 +182,14 @@ public sealed interface Command {
 
   /// Changes nothing. The outcome's number is 1 if that snapshot's backup is remembered, or else 0.
   record FindBackup(long snapshot) implements Command {}
+
+  /// Remembers the folders and mounts that backups go to, so that any gateway can tell when one has
+  /// gone.
+  record NoteBackupFolders(List<String> noted, List<String> forgotten) implements Command {}
+
+  /// Changes nothing. The outcome's number is one more than the index of the first candidate that
+  /// is remembered, or 0 if none is.
+  record FindBackupFolder(List<String> candidates) implements Command {}
 
   /// Notes that all the pairs of one of the backup's groups are committed.
   record AdvanceRestore(long origin, int group) implements Command {}

@@ -18,7 +18,8 @@ public record Envelope(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer rules,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ChangeRequest request,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long copy) {
-  private static final int RULES = 2;
+  /// Release 0.6.0 sent 2.
+  private static final int RULES = 3;
 
   public Envelope(long viewVersion, Command command) {
     this(viewVersion, command, RULES, null);
@@ -36,5 +37,10 @@ public record Envelope(
   /// Whether release 0.6.0 or a later one sent it.
   boolean strict() {
     return rules != null;
+  }
+
+  /// Whether release 0.7.0 or a later one sent it.
+  boolean isSince070() {
+    return rules != null && rules >= 3;
   }
 }

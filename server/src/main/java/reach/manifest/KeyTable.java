@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,8 @@ import reach.wire.WireWriter;
 /// In a checkpoint it is a count, and for each key three 8-byte hashes, and then as varints how
 /// much its snapshot, its time and its mark exceed those of the key before, and its ending. Then
 /// comes the mark of the newest forgotten key. Releases before 0.6.0 wrote no marks or endings.
+/// Last is a count of figures, each as its key's two hashes and itself, in 8 bytes each. Releases
+/// before 0.7.0 wrote none.
 final class KeyTable {
   /// They take 58 MB of a checkpoint, which must fit in one message.
   static final int MAX_KEYS = 2_000_000;
@@ -74,6 +78,9 @@ final class KeyTable {
   /// Many hash tables, because commands would wait 0.2 s for a single one to grow.
   private final List<ObjectOpenCustomHashSet<Entry>> byName =
       Stream.generate(() -> new ObjectOpenCustomHashSet<>(new ByName())).limit(TABLES).toList();
+
+  /// By name, for the few keys that have one; see [Command.NoteFigure].
+  private final TreeMap<UUID, Long> figures = new TreeMap<>();
 
   private long forgottenThrough;
 
@@ -141,6 +148,14 @@ final class KeyTable {
     add(new Entry(refusalOf(key), at, 2 * REMEMBERED.indexOf(reason) + 1));
   }
 
+  /// Returns the key's first figure. One that is not remembered keeps none.
+  long note(IdempotencyKey key, long figure) {
+    Entry first = find(key);
+    return first == null || first.digest() != key.digest()
+        ? figure
+        : figures.computeIfAbsent(key.name(), _ -> figure);
+  }
+
   private void add(Entry entry) {
     invariant(tableOf(entry.high()).add(entry), "a key would take effect twice");
     entries.addLast(entry);
@@ -158,6 +173,7 @@ final class KeyTable {
   private void removeOldest() {
     Entry oldest = entries.removeFirst();
     tableOf(oldest.high()).remove(oldest);
+    figures.remove(new UUID(oldest.high(), oldest.low()));
     forgottenThrough = oldest.mark();
   }
 
@@ -169,9 +185,17 @@ final class KeyTable {
   Consumer<WireWriter> capture() {
     var copy = new ArrayList<>(entries);
     long forgotten = forgottenThrough;
+    var noted = new TreeMap<>(figures);
     return out -> {
       write(copy, out);
       out.writeVarint(forgotten);
+      out.writeVarint(noted.size());
+      noted.forEach(
+          (name, figure) -> {
+            out.writeLong(name.getMostSignificantBits());
+            out.writeLong(name.getLeastSignificantBits());
+            out.writeLong(figure);
+          });
     };
   }
 
@@ -195,7 +219,8 @@ final class KeyTable {
   }
 
   /// @param hasEndings false for what releases before 0.6.0 wrote
-  static KeyTable read(WireReader in, boolean hasEndings) {
+  /// @param hasFigures false for what releases before 0.7.0 wrote
+  static KeyTable read(WireReader in, boolean hasEndings, boolean hasFigures) {
     var table = new KeyTable();
     int count = in.readCount(MIN_WIRE_BYTES);
     table.byName.forEach(part -> part.ensureCapacity(count / TABLES));
@@ -211,6 +236,9 @@ final class KeyTable {
       table.add(new Entry(key, new Moment(snapshot, timeMillis, mark), ending));
     }
     table.forgottenThrough = hasEndings ? in.readVarint() : 0;
+    for (int left = hasFigures ? in.readCount(3 * Long.BYTES) : 0; left > 0; left--) {
+      table.figures.put(new UUID(in.readLong(), in.readLong()), in.readLong());
+    }
     return table;
   }
 }

@@ -21,9 +21,9 @@ import reach.wire.WireWriter;
 ///     4        CRC32C of the body, plus the version from version 3 on
 ///
 /// Version 1, which release 0.3.0 wrote, lacks the request tables. Version 2, of 0.4.0 and 0.5.0,
-/// lacks the fences, the digests' cases and the keys' endings.
+/// lacks the fences, the digests' cases and the keys' endings. Version 3, of 0.6.0, lacks the settings of digests and the keys' figures.
 record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int VERSION_WITHOUT_FENCES = 2;
   private static final int VERSION_WITHOUT_REQUESTS = 1;
 
@@ -40,8 +40,9 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long unusedThrough,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable TreeMap<Long, Long> guessedCases,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Long> backedUp,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY)
-          @Nullable TreeMap<String, Long> householdLimits) {}
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable TreeMap<String, Long> householdLimits,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<String> backupFolders,
+      DigestTable.@Nullable Stored digests) {}
 
   /// Returns what encodes the log and the tables as they are now, whatever changes meanwhile.
   Supplier<byte[]> capture() {
@@ -78,7 +79,7 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
             body, Objects.requireNonNullElse(fields.numbering(), BlockLog.Numbering.PLAIN)),
         version == VERSION_WITHOUT_REQUESTS
             ? new RequestTables()
-            : RequestTables.read(body, version > VERSION_WITHOUT_FENCES));
+            : RequestTables.read(body, version > VERSION_WITHOUT_FENCES, fields.digests()));
   }
 
   private static int checksum(byte[] body, int version) {

@@ -5,12 +5,14 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import reach.api.DigestSettings;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -104,6 +106,19 @@ public final class ManifestClient implements ManifestReader {
   /// A linearizable read of the mark by which fences tell time.
   public long fenceMark(Deadline deadline) {
     return retrying(deadline, Reason.UNAVAILABLE, () -> fenceMark.get(deadline));
+  }
+
+  /// A linearizable read of the settings of digests.
+  public DigestSettings digests(Deadline deadline) {
+    return Objects.requireNonNull(submit(new Command.ReadDigests(), deadline).digests());
+  }
+
+  /// Keeps a figure of a successful request's answer beside its key, and returns the first that any
+  /// copy of the request has noted.
+  public long note(IdempotencyKey key, long figure, Deadline deadline) {
+    long first = submit(new Command.NoteFigure(key, figure), deadline).number();
+    markCommits(deadline);
+    return first;
   }
 
   public Queued queue(Command.Waiter waiter, Deadline deadline) {

@@ -5,6 +5,7 @@ import static reach.base.Checks.invariant;
 import static reach.base.Checks.require;
 
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +17,8 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reach.base.DigestCases;
+import reach.api.DigestCase;
+import reach.api.DigestSettings;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.StateMachine;
@@ -47,8 +49,16 @@ public final class ManifestMachine implements StateMachine {
   }
 
   /// What a command gives, beside the state after it.
-  private record Result(long number, List<Verdict> verdicts, @Nullable LoadContents load) {
+  private record Result(
+      long number,
+      List<Verdict> verdicts,
+      @Nullable LoadContents load,
+      @Nullable DigestSettings digests) {
     static final Result NONE = of(0);
+
+    Result(long number, List<Verdict> verdicts, @Nullable LoadContents load) {
+      this(number, verdicts, load, null);
+    }
 
     static Result of(long number) {
       return new Result(number, List.of(), null);
@@ -57,6 +67,8 @@ public final class ManifestMachine implements StateMachine {
 
   /// Eleven years of hourly ones, in a few megabytes. A forgotten one passes for a roll-back.
   private static final int REMEMBERED_BACKUPS = 100_000;
+
+  private static final int REMEMBERED_FOLDERS = 1_000;
 
   private final Watermark committed = new Watermark(0);
   private Layout layout;
@@ -69,6 +81,9 @@ public final class ManifestMachine implements StateMachine {
   private long epoch;
   private long unusedThrough;
   private TreeSet<Long> backedUp = new TreeSet<>();
+
+  /// The one that was noted last comes last.
+  private LinkedHashSet<String> backupFolders = new LinkedHashSet<>();
 
   /// That of the command in hand.
   private long era;
@@ -94,6 +109,7 @@ public final class ManifestMachine implements StateMachine {
   public boolean isRead(byte[] command) {
     Envelope envelope = decode(command);
     return (envelope.command() instanceof Command.Read
+            || envelope.command() instanceof Command.ReadDigests
             || envelope.command() instanceof Command.FindSlot)
         && envelope.request() == null;
   }
@@ -141,10 +157,10 @@ public final class ManifestMachine implements StateMachine {
     long viewBefore = layout.view().version();
     try {
       ChangeRequest asked = envelope.request();
-      Result result =
-          asked == null
-              ? apply(envelope.command(), envelope.strict())
-              : applyOnce(envelope.command(), asked);
+      Result result = asked == null ? applyAlone(envelope) : applyOnce(envelope, asked);
+      if (!envelope.isSince070()) {
+        inheritDigests();
+      }
       invariant(
           progress().includes(before) && layout.view().version() >= viewBefore,
           "a command took the manifest back");
@@ -157,6 +173,19 @@ public final class ManifestMachine implements StateMachine {
           "a refused command changed the manifest");
       return outcome(refusal.reason(), refusal.detail(), Result.NONE, envelope.viewVersion());
     }
+  }
+
+  /// Keeps the settings of digests in step with what an earlier release has stored. Voters replay
+  /// its commands from different checkpoints, so they follow from the state alone.
+  private void inheritDigests() {
+    // Only a cluster that has unused numbers has noted the case of digests from its first change.
+    DigestCase ofOthers = unusedThrough > 0 ? DigestCase.ONLY_LOWER : DigestCase.UNKNOWN;
+    requests.digests().adopt(requests.cases().asSettings(isEmpty() ? DigestCase.LOWER : ofOthers));
+  }
+
+  /// Each spec after the first made one snapshot. Any snapshot beyond those came from a change.
+  private boolean isEmpty() {
+    return log.snapshot() - log.skipped() < newestSpec().number();
   }
 
   private void checkInvariants() {
@@ -186,6 +215,7 @@ public final class ManifestMachine implements StateMachine {
             result.number(),
             result.verdicts(),
             result.load(),
+            result.digests(),
             progress(),
             timeline.specs(),
             unusedThrough,
@@ -194,26 +224,27 @@ public final class ManifestMachine implements StateMachine {
 
   /// Changes a setting for a client. A copy of a request that has succeeded is refused here, and
   /// learns of that success when it settles its refusal.
-  private Result applyOnce(Command command, ChangeRequest asked) {
+  private Result applyOnce(Envelope envelope, ChangeRequest asked) {
     long number =
-        switch (command) {
+        switch (envelope.command()) {
           case Command.ActivateSpec activate -> activate.number();
           case Command.AddToken add -> add.viewVersion() + 1;
-          case Command.RevokeToken _, Command.SetDraining _ -> 1;
+          case Command.RevokeToken _, Command.SetDraining _, Command.SetDigestCase _ -> 1;
           default -> 0;
         };
     require(number > 0 && number < 1 << 30 && asked.effect() == null, "this is no setting");
     if (requests.judge(List.of(asked), timeline.timeMillis(), true).getFirst().orRefuse() > 0) {
       throw new Refusal(Reason.CONFLICT, "this request has taken effect already");
     }
-    Result result = apply(command, true);
+    Result result = applyAlone(envelope);
     requests.addSetting(asked, (int) number, log.snapshot(), timeline.timeMillis());
     return result;
   }
 
-  /// @param strict see [Envelope#strict]
-  private Result apply(Command command, boolean strict) {
-    switch (command) {
+  /// Applies the command, and leaves aside the request that it may serve.
+  private Result applyAlone(Envelope envelope) {
+    boolean strict = envelope.strict();
+    switch (envelope.command()) {
       case Command.Read() -> {
         return Result.of(requests.fences().mark());
       }
@@ -223,6 +254,10 @@ public final class ManifestMachine implements StateMachine {
       case Command.Refuse(IdempotencyKey key, Reason reason) -> {
         Verdict earlier = requests.refuse(key, reason, log.snapshot(), timeline.timeMillis());
         return new Result(0, List.of(earlier), null);
+      }
+      case Command.BarSettings() -> requests.barSettings();
+      case Command.NoteFigure(IdempotencyKey key, long figure) -> {
+        return Result.of(requests.keys().note(key, figure));
       }
       case Command.Commit(Block block, var asked, var writtenOn, var writtenIn) -> {
         // A node counts as drained once no committed block names it, and may then have been
@@ -245,21 +280,26 @@ public final class ManifestMachine implements StateMachine {
         require(through <= log.snapshot(), "cannot purge past the newest snapshot");
         requests.erasures().markPurged(through);
       }
+      case Command.ReadDigests() -> {
+        return new Result(0, List.of(), null, requests.digests().settings());
+      }
+      case Command.SetDigestCase(var setting, var replacing) ->
+          requests.digests().set(setting.length(), setting.letterCase(), replacing);
+      case Command.RestoreDigests(long origin, DigestSettings settings) -> {
+        var _ = restoreAt(origin);
+        requests.digests().adopt(settings);
+      }
       case Command.MatchCases(long bits, boolean adds) -> {
-        var cases = new DigestCases(bits);
         if (adds) {
-          requests.cases().settle(cases);
+          requests.cases().settle(bits);
         }
-        var _ = requests.cases().settled().with(cases);
-        return Result.of(requests.cases().settled().bits());
       }
       case Command.GuessCase(long bits, boolean guesses) -> {
         // Only a cluster that an earlier release began, or that was restored, has no unused
         // numbers.
         if (guesses && log.snapshot() > 0 && unusedThrough == 0) {
-          requests.cases().guess(new DigestCases(bits), log.snapshot());
+          requests.cases().guess(bits, log.snapshot());
         }
-        return Result.of(requests.cases().guesses().getOrDefault(bits, 0L));
       }
       case Command.ReadPurged() -> {
         return Result.of(requests.erasures().purgedThrough());
@@ -306,7 +346,18 @@ public final class ManifestMachine implements StateMachine {
       case Command.FindBackup(long snapshot) -> {
         return Result.of(backedUp.contains(snapshot) ? 1 : 0);
       }
-      case Command.BeginRestore begin -> beginRestore(begin, strict);
+      case Command.NoteBackupFolders(var noted, var forgotten) -> {
+        forgotten.forEach(backupFolders::remove);
+        noted.forEach(backupFolders::addLast);
+        while (backupFolders.size() > REMEMBERED_FOLDERS) {
+          backupFolders.removeFirst();
+        }
+      }
+      case Command.FindBackupFolder(var candidates) -> {
+        return Result.of(
+            1 + candidates.stream().map(backupFolders::contains).toList().indexOf(true));
+      }
+      case Command.BeginRestore begin -> beginRestore(begin, envelope);
       case Command.AdvanceRestore(long origin, int group) ->
           change(layout.view().withRestore(restoreAt(origin).withLoaded(group)));
       case Command.FinishRestore(long origin) -> {
@@ -399,7 +450,7 @@ public final class ManifestMachine implements StateMachine {
     return log.appendEmpty(strict ? era : 0);
   }
 
-  private void beginRestore(Command.BeginRestore begin, boolean strict) {
+  private void beginRestore(Command.BeginRestore begin, Envelope envelope) {
     Restore known = layout.view().restore();
     boolean underWay = known != null && !known.whole();
     if (known != null
@@ -407,22 +458,22 @@ public final class ManifestMachine implements StateMachine {
         && (underWay || known.wholeAt() == log.snapshot())) {
       return;
     }
-    // Each spec after the first made one snapshot. Any snapshot beyond those came from a change.
-    if (!underWay && log.snapshot() - log.skipped() >= newestSpec().number()) {
+    if (!underWay && !isEmpty()) {
       throw new Refusal(
           Reason.CONFLICT, "the cluster is not empty; a backup is restored into a new one");
     }
     if (begin.viewVersion() != layout.view().version()) {
       throw new Refusal(Reason.STALE, "another restore may have begun");
     }
-    Restore restore = Restore.begun(begin.backup(), Math.max(begin.snapshot(), log.snapshot()));
+    long floor = envelope.isSince070() ? Restore.floorFor(begin.snapshot()) : begin.snapshot();
+    Restore restore = Restore.begun(begin.backup(), Math.max(floor, log.snapshot()));
     long origin = restore.origin();
     log.restartAt(origin);
     // The backup's cluster may have used them.
     unusedThrough = 0;
     timeline = timeline.from(origin, new ActiveSpec(begin.specNumber(), origin, begin.spec()));
     change(layout.view().withRestore(restore));
-    skip(strict, era);
+    skip(envelope.strict(), era);
   }
 
   /// A loss that is news renames the cluster, and ends every pin, also those that name no cluster.
@@ -556,7 +607,9 @@ public final class ManifestMachine implements StateMachine {
             unusedThrough == 0 ? null : unusedThrough,
             new TreeMap<>(requests.cases().guesses()),
             List.copyOf(backedUp),
-            new TreeMap<>(householdLimits));
+            new TreeMap<>(householdLimits),
+            List.copyOf(backupFolders),
+            requests.digests().stored());
     return new ManifestCheckpoint(fields, log, requests).capture();
   }
 
@@ -578,6 +631,11 @@ public final class ManifestMachine implements StateMachine {
     history = saved.fields().history();
     unusedThrough = Objects.requireNonNullElse(saved.fields().unusedThrough(), 0L);
     backedUp = new TreeSet<>(Objects.requireNonNullElse(saved.fields().backedUp(), List.of()));
+    backupFolders =
+        new LinkedHashSet<>(Objects.requireNonNullElse(saved.fields().backupFolders(), List.of()));
+    if (saved.fields().digests() == null) {
+      inheritDigests();
+    }
     checkInvariants();
   }
 }

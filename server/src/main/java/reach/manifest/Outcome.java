@@ -1,7 +1,9 @@
 package reach.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reach.api.DigestSettings;
 import reach.base.Reason;
 import reach.manifest.ManifestReader.ActiveSpec;
 
@@ -11,6 +13,7 @@ import reach.manifest.ManifestReader.ActiveSpec;
 /// @param number the snapshot of a commit or a spec, or a boot's number; 0 for a rejected block
 /// @param verdicts for each request of a block that was rejected, or of a [Command.Judge]
 /// @param load what a [Command.Judge] found in its load
+/// @param digests what a [Command.ReadDigests] found
 /// @param unusedThrough see [ManifestReader.Head]
 /// @param view present when the sender's is older
 public record Outcome(
@@ -19,6 +22,7 @@ public record Outcome(
     long number,
     List<Verdict> verdicts,
     @Nullable LoadContents load,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestSettings digests,
     Progress progress,
     List<ActiveSpec> specs,
     long unusedThrough,

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.manifest.ChangeRequest.Stage;
 import reach.wire.WireReader;
@@ -14,9 +15,20 @@ import reach.wire.WireWriter;
 
 /// What the manifest keeps of the requests in its blocks, by which it judges the next ones.
 record RequestTables(
-    KeyTable keys, LoadTable loads, ErasureTable erasures, FenceTable fences, CaseTable cases) {
+    KeyTable keys,
+    LoadTable loads,
+    ErasureTable erasures,
+    FenceTable fences,
+    CaseTable cases,
+    DigestTable digests) {
   RequestTables() {
-    this(new KeyTable(), new LoadTable(), new ErasureTable(), new FenceTable(), new CaseTable());
+    this(
+        new KeyTable(),
+        new LoadTable(),
+        new ErasureTable(),
+        new FenceTable(),
+        new CaseTable(),
+        new DigestTable());
   }
 
   /// A verdict for each request of one block. It changes nothing.
@@ -47,7 +59,8 @@ record RequestTables(
             sumsStages ? loads.copyFor(stages) : loads,
             erasures,
             fences.copy(),
-            cases.copy());
+            cases.copy(),
+            digests.copy());
     var verdicts = new ArrayList<Verdict>();
     for (ChangeRequest request : requests) {
       Verdict verdict = soFar.judgeAlone(request, names.size(), nowMillis);
@@ -55,6 +68,7 @@ record RequestTables(
       if (verdict.equals(Verdict.NEW)) {
         soFar.fences.add(request);
         soFar.cases.add(request);
+        soFar.digests.add(request);
         if (sumsStages && request.effect() instanceof Stage stage) {
           soFar.loads.stage(stage, nowMillis);
         }
@@ -91,7 +105,10 @@ record RequestTables(
     if (verdict.equals(Verdict.NEW)) {
       verdict = judgeEffect(request, nowMillis);
     }
-    return verdict.equals(Verdict.NEW) ? cases.judge(request) : verdict;
+    if (verdict.equals(Verdict.NEW)) {
+      verdict = cases.judge(request);
+    }
+    return verdict.equals(Verdict.NEW) ? digests.judge(request) : verdict;
   }
 
   private Verdict judgeEffect(ChangeRequest request, long nowMillis) {
@@ -108,6 +125,7 @@ record RequestTables(
   void add(ChangeRequest request, long snapshot, long nowMillis) {
     fences.add(request);
     cases.add(request);
+    digests.add(request);
     if (request.key() != null) {
       keys.add(request.key(), moment(snapshot, nowMillis));
     }
@@ -145,6 +163,11 @@ record RequestTables(
     return earlier;
   }
 
+  /// See [Command.BarSettings].
+  void barSettings() {
+    fences.add(new ChangeRequest(null, null, List.of(ChangeRequest.Kind.SETS), null, null));
+  }
+
   void advanceTime(long nowMillis) {
     keys.advanceTime(nowMillis);
     fences.advanceTime(nowMillis);
@@ -165,12 +188,15 @@ record RequestTables(
   }
 
   /// @param hasFences false for what releases before 0.6.0 wrote
-  static RequestTables read(WireReader in, boolean hasFences) {
+  /// @param digests from the checkpoint's fields, where releases before 0.7.0 wrote none
+  static RequestTables read(
+      WireReader in, boolean hasFences, DigestTable.@Nullable Stored digests) {
     return new RequestTables(
-        KeyTable.read(in, hasFences),
+        KeyTable.read(in, hasFences, digests != null),
         LoadTable.read(in),
         ErasureTable.read(in),
         hasFences ? FenceTable.read(in) : new FenceTable(),
-        hasFences ? CaseTable.read(in) : new CaseTable());
+        hasFences ? CaseTable.read(in) : new CaseTable(),
+        digests == null ? new DigestTable() : DigestTable.of(digests));
   }
 }

@@ -10,9 +10,9 @@ import reach.base.Refusal;
 
 /// A restore from a backup, under way or finished.
 ///
-/// It moves the log on to an *origin*: a multiple of 2^40 that is later than the backup's snapshot.
-/// So no number of the old cluster is used again, and its pins are refused as expired. A cluster is
-/// empty at an origin, just as it is at snapshot 0, which is the first.
+/// It moves the log on to an *origin*: a multiple of 2^40 that is later than the backup's snapshot,
+/// unless that is past 2^52. So the old cluster's pins are refused as expired. A cluster is empty
+/// at an origin, just as it is at snapshot 0, which is the first.
 ///
 /// @param backup describes the backup, and tells it from others
 /// @param loadedGroups the backup's groups whose pairs are all committed, and then [#COUNTED] and
@@ -27,12 +27,20 @@ public record Restore(String backup, long origin, List<Integer> loadedGroups, lo
   /// Origins stay below 2^53, past which JavaScript cannot hold a snapshot's number.
   private static final long MAX_SNAPSHOT = (1L << 53) - ORIGIN_SPACING;
 
+  /// A line of restores would use up the numbers, so one of a backup past this starts low again.
+  private static final long WRAP_SNAPSHOT = 1L << 52;
+
   public Restore {
     loadedGroups = List.copyOf(loadedGroups);
   }
 
   public static boolean isOrigin(long snapshot) {
     return snapshot % ORIGIN_SPACING == 0;
+  }
+
+  /// The snapshot that the restore of a backup must come after.
+  static long floorFor(long backupSnapshot) {
+    return backupSnapshot < WRAP_SNAPSHOT ? backupSnapshot : 0;
   }
 
   static Restore begun(String backup, long afterSnapshot) {

@@ -15,6 +15,7 @@ class AccessTest extends WithGateway {
   private static final List<String> OPERATORS_ONLY =
       List.of(
           "POST /v1/sketch-specs",
+          "POST /v1/digests",
           "POST /v1/deletions",
           "POST /v1/erasures",
           "POST /v1/backups",

@@ -8,17 +8,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import reach.api.DigestSettings;
 import reach.base.Deadline;
-import reach.base.DigestCases;
 import reach.base.IdRules;
 import reach.names.Dictionary;
 import reach.names.MemoryCatalog;
 import reach.sketch.Sharding;
 
 /// Times one thread from CSV bytes to slices. Its arguments are the number of segments to draw from
-/// and the number of consecutive rows that share a household. The first pass meets new names.
+/// and the number of consecutive rows that share a household. A third, `lower` or `upper`, makes
+/// the households SHA-256 digests in that case. The first pass meets new names.
 final class IngestBenchmark {
   private static final int BATCHES = 100;
   private static final int ROWS = 100_000;
@@ -26,7 +28,9 @@ final class IngestBenchmark {
   private IngestBenchmark() {}
 
   static void main(String[] args) throws IOException {
-    List<byte[]> batches = batches(Integer.parseInt(args[0]), Integer.parseInt(args[1]));
+    List<byte[]> batches =
+        batches(
+            Integer.parseInt(args[0]), Integer.parseInt(args[1]), args.length > 2 ? args[2] : "");
     Path dir = Files.createTempDirectory("ingest");
     try (var dictionary = Dictionary.open(dir, new MemoryCatalog())) {
       for (int pass = 0; pass < 5; pass++) {
@@ -43,7 +47,7 @@ final class IngestBenchmark {
                   0,
                   _ -> {},
                   () -> {},
-                  new DigestSample(DigestCases.NONE, DigestCases.NONE))) {
+                  new DigestFolder(false, DigestSettings.NEW, () -> DigestSettings.NEW))) {
             BatchCsv.read(
                 new ByteArrayInputStream(csv),
                 new IdRules(),
@@ -60,7 +64,8 @@ final class IngestBenchmark {
     Files.delete(dir);
   }
 
-  private static List<byte[]> batches(int segments, int degree) {
+  private static List<byte[]> batches(int segments, int degree, String letterCase) {
+    HexFormat hex = letterCase.equals("upper") ? HexFormat.of().withUpperCase() : HexFormat.of();
     var random = new Random(1);
     List<byte[]> batches = new ArrayList<>();
     for (int batch = 0; batch < BATCHES; batch++) {
@@ -68,7 +73,9 @@ final class IngestBenchmark {
       for (int row = batch * ROWS; row < (batch + 1) * ROWS; row++) {
         int segment = random.nextInt(segments);
         csv.append("vendor" + segment % 199 + "/topic" + segment % 53 + "/" + segment);
-        csv.append(",hh" + (100_000_000 + row / degree) + "\n");
+        long household = 100_000_000 + row / degree;
+        String digest = hex.toHexDigits(household * 0x9e3779b97f4a7c15L).repeat(4);
+        csv.append("," + (letterCase.isEmpty() ? "hh" + household : digest) + "\n");
       }
       batches.add(csv.toString().getBytes(UTF_8));
     }

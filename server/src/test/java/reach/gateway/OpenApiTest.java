@@ -40,6 +40,7 @@ class OpenApiTest extends WithGateway {
     assertDescribes(schema("PlanRequest"), Questions.PLAN);
     assertDescribes(schema("ReachRequest"), Questions.REACH);
     assertDescribes(schema("SpecChange"), ControlRoutes.SPEC);
+    assertDescribes(schema("DigestChange"), DigestRoutes.SETTING);
     assertDescribes(schema("TokenRequest"), ControlRoutes.TOKEN);
     assertDescribes(schema("LoadRequest"), LoadRoutes.OPENING);
     assertDescribes(schema("Deletion"), DeletionRoute.DELETION);

@@ -71,7 +71,12 @@ final class CommandFuzzTest {
     List<JsonNode> commands = new ArrayList<>();
     for (String file :
         List.of(
-            "commands-v1.jsonl", "requests-v2.jsonl", "requests-v3.jsonl", "history-v1.jsonl")) {
+            "commands-v1.jsonl",
+            "requests-v2.jsonl",
+            "requests-v3.jsonl",
+            "history-v1.jsonl",
+            "cases-v3.jsonl",
+            "requests-v4.jsonl")) {
       Files.readAllLines(GOLDEN.resolve(file))
           .forEach(line -> commands.add(Json.MAPPER.readTree(line)));
     }

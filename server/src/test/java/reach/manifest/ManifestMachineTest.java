@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import reach.api.DigestCase;
+import reach.api.DigestSettings;
 import reach.base.BrokenInvariant;
 import reach.base.Json;
 import reach.base.Reason;
@@ -185,8 +187,8 @@ class ManifestMachineTest {
     }
   }
 
-  private static byte[] goldenCheckpoint() throws IOException {
-    return HexFormat.of().parseHex(golden("checkpoint-v1.hex").replace("\n", ""));
+  private static byte[] goldenCheckpoint(String name) throws IOException {
+    return HexFormat.of().parseHex(golden("checkpoint-" + name + ".hex").replace("\n", ""));
   }
 
   private void replay(String file) throws IOException {
@@ -223,16 +225,43 @@ class ManifestMachineTest {
   void storedCommandsReplayToTheGoldenCheckpoint() throws IOException {
     replay("commands-v1.jsonl");
     var restored = fresh();
-    restored.restore(goldenCheckpoint());
+    restored.restore(goldenCheckpoint("v1"));
     assertThat(restored.state()).usingRecursiveComparison().isEqualTo(machine.state());
     replay("requests-v2.jsonl");
-    restored.restore(HexFormat.of().parseHex(golden("checkpoint-v2.hex").replace("\n", "")));
+    restored.restore(goldenCheckpoint("v2"));
     assertThat(restored.save()).isEqualTo(machine.save());
     replay("requests-v3.jsonl");
-    assertThat(HexFormat.of().formatHex(machine.save()))
-        .isEqualTo(golden("checkpoint-v3.hex").replace("\n", ""));
-    restored.restore(machine.save());
+    restored.restore(goldenCheckpoint("v3"));
     assertThat(restored.save()).isEqualTo(machine.save());
+  }
+
+  /// Release 0.6.0 made the checkpoint from this log. Length 32 is settled and then sent in the
+  /// other case, 36 guessed, 40 guessed and made final, 56 sent in both cases, 64 guessed and
+  /// corrected, 96 guessed by a batch that never came, and 128 staged in an open load.
+  @Test
+  void theCasesThatAnEarlierReleaseInferredReplayToItsCheckpoint() throws IOException {
+    replay("cases-v3.jsonl");
+    var restored = fresh();
+    restored.restore(goldenCheckpoint("cases-v3"));
+
+    assertThat(restored.save()).isEqualTo(machine.save());
+    assertThat(apply(new Command.ReadDigests()).digests())
+        .isEqualTo(
+            new DigestSettings(List.of(), DigestCase.UNKNOWN)
+                .with(32, DigestCase.ONLY_LOWER)
+                .with(36, DigestCase.UNKNOWN)
+                .with(40, DigestCase.ONLY_LOWER)
+                .with(64, DigestCase.ONLY_UPPER)
+                .with(128, DigestCase.UNKNOWN));
+  }
+
+  @Test
+  void thePresentCommandsAndCheckpointKeepTheirFormat() throws IOException {
+    replay("cases-v3.jsonl");
+    replay("requests-v4.jsonl");
+    assertThat(machine.save()).isEqualTo(goldenCheckpoint("v4"));
+    machine.restore(goldenCheckpoint("v4"));
+    assertThat(machine.save()).isEqualTo(goldenCheckpoint("v4"));
   }
 
   @Test
@@ -247,7 +276,7 @@ class ManifestMachineTest {
 
   @Test
   void damageToAnyByteOfACheckpointIsRefused() throws IOException {
-    byte[] sound = goldenCheckpoint();
+    byte[] sound = goldenCheckpoint("v1");
     for (int at = 0; at < sound.length; at++) {
       byte[] damaged = sound.clone();
       damaged[at] ^= 1;

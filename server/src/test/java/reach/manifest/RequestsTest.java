@@ -79,6 +79,30 @@ class RequestsTest {
   }
 
   @Test
+  void aKeyKeepsItsFirstFigureForAsLongAsItIsRemembered() {
+    var key = new IdempotencyKey(1, 0, 1);
+    apply(block(keyed(1, 1)));
+    assertThat(apply(new Command.NoteFigure(key, -1)).number()).isEqualTo(-1);
+    assertThat(apply(new Command.NoteFigure(key, 7)).number()).isEqualTo(-1);
+
+    pass(Duration.ofMillis(KeyTable.USUAL_MILLIS + 1));
+    assertThat(apply(new Command.NoteFigure(key, 7)).number()).isEqualTo(7);
+    apply(block(keyed(1, 1)));
+    assertThat(apply(new Command.NoteFigure(key, 8)).number()).isEqualTo(8);
+  }
+
+  @Test
+  void theNewestThousandFoldersOfBackupsAreRemembered() {
+    List<String> thousand = LongStream.range(0, 1_000).mapToObj(n -> "/" + n).toList();
+    apply(new Command.NoteBackupFolders(thousand, List.of()));
+    apply(new Command.NoteBackupFolders(List.of("/0", "/new", "/newer"), List.of("/5")));
+
+    assertThat(apply(new Command.FindBackupFolder(List.of("/1", "/5"))).number()).isZero();
+    assertThat(apply(new Command.FindBackupFolder(List.of("/1", "/0", "/2"))).number())
+        .isEqualTo(2);
+  }
+
+  @Test
   void aBlockWithOneKeyTwiceIsRefused() {
     assertThat(apply(block(keyed(1, 1), keyed(1, 2))).refused()).isEqualTo(Reason.MALFORMED);
   }

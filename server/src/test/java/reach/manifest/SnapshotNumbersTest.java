@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.runtime.Versioned;
 import reach.sketch.SketchSpec;
 
@@ -30,25 +29,27 @@ class SnapshotNumbersTest {
   }
 
   @Test
-  void manyGenerationsOfRestoresStayWithinWhatJavaScriptHolds() {
-    expectRestoresInALine(800);
+  void thousandsOfRestoresInALineStayWithinWhatJavaScriptHolds() {
+    long snapshot = 1;
+    for (int generation = 0; generation < 2_000; generation++) {
+      long restored = restore(founded("new-" + generation), snapshot);
+      long least = snapshot < 1L << 52 ? snapshot + 1 : 1;
+      assertThat(restored).as("generation %d", generation).isBetween(least, (1L << 53) - 1);
+      snapshot = restored + 1;
+    }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each restore uses up some of the numbers below 2^53",
-      withExceptions = AssertionError.class)
-  void soDoThousands() {
-    expectRestoresInALine(2_000);
+  void aBackupWhoseNumbersHaveRunOutIsRestoredAtALowOne() {
+    assertThat(restore(founded("new"), (1L << 53) - 1)).isLessThan(1L << 45);
   }
 
-  private void expectRestoresInALine(int generations) {
-    long snapshot = 1;
-    for (int generation = 0; generation < generations; generation++) {
-      long restored = restore(founded("new-" + generation), snapshot);
-      assertThat(restored).as("generation %d", generation).isBetween(snapshot + 1, (1L << 53) - 1);
-      snapshot = restored + 1;
-    }
+  @Test
+  void aHighRestoreOfAnEarlierReleaseReplaysToTheNumberThatItGave() {
+    ManifestMachine machine = founded("new");
+    var begin = new Command.BeginRestore(0, "a", 1L << 52, 3, SPEC);
+    machine.apply(Versioned.write(new Envelope(0, begin, 2, null)));
+    assertThat(machine.progress().snapshot()).isGreaterThan(1L << 52);
   }
 
   @Test

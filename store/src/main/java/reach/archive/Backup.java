@@ -3,10 +3,14 @@ package reach.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import reach.api.DigestCase;
+import reach.api.DigestSettings;
 import reach.base.DigestCases;
 import reach.base.Json;
 import reach.sketch.SketchSpec;
@@ -19,6 +23,7 @@ import reach.sketch.SketchSpec;
 /// @param segmentNames the pages of [SavedNames], in order
 /// @param formerClusters the other clusters that used the place before this backup
 /// @param unreplaced the paths of other clusters' lists that a prune must keep beside this one
+/// @param digestCases what version 2 has in place of `digests`
 public record Backup(
     int format,
     String cluster,
@@ -29,17 +34,22 @@ public record Backup(
     List<Group> groups,
     List<String> formerClusters,
     List<String> unreplaced,
-    DigestCases digestCases) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCases digestCases,
+    DigestSettings digests) {
   /// The version of this record and of all that it names, apart from the stores' own files. Version
   /// 1 has no generations, no pages of erasures, nothing of other clusters and no cases of digests.
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   private static final int CHECKSUM_LINE = 65;
 
   public Backup {
     formerClusters = requireNonNullElse(formerClusters, List.of());
     unreplaced = requireNonNullElse(unreplaced, List.of());
-    digestCases = requireNonNullElse(digestCases, DigestCases.NONE);
+    digests =
+        requireNonNullElse(
+            digests,
+            DigestSettings.inherited(
+                requireNonNullElse(digestCases, DigestCases.NONE), DigestCase.UNKNOWN));
   }
 
   /// One shard group's part.

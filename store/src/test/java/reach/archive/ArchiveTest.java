@@ -91,8 +91,8 @@ class ArchiveTest {
     archive.finish(backup("a", 2), Generation.join(archive), 0);
     Files.write(newestList(), backup("a", 1).toBytes());
     assertThatThrownBy(() -> archive.find(null)).hasMessageContaining("the list of snapshot 1");
-    Files.write(newestList(), Backup.sealed("{\"format\":3,\"more\":0}".getBytes(UTF_8)));
-    assertThatThrownBy(() -> archive.find(null)).hasMessageContaining("format version 3");
+    Files.write(newestList(), Backup.sealed("{\"format\":4,\"more\":0}".getBytes(UTF_8)));
+    assertThatThrownBy(() -> archive.find(null)).hasMessageContaining("format version 4");
   }
 
   @Test

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import reach.base.DigestCases;
+import reach.api.DigestSettings;
 import reach.sketch.SketchSpec;
 
 /// Backups that follow each other in one place, of one cluster or several.
@@ -45,7 +45,8 @@ class SuccessionTest {
             List.of(new Backup.Group("n0", store, pairs, 0, List.of())),
             new Succession(archive, cluster).formerClusters(),
             new Succession(archive, cluster).unreplaced(pairs, restoredFrom, abandoned),
-            DigestCases.NONE),
+            null,
+            DigestSettings.NEW),
         generation,
         abandoned);
   }

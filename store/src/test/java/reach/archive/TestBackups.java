@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import reach.base.DigestCases;
+import reach.api.DigestSettings;
 import reach.base.Refusal;
 import reach.sketch.SketchSpec;
 
@@ -71,7 +71,8 @@ final class TestBackups {
         groups,
         List.of(),
         List.of(),
-        DigestCases.NONE);
+        null,
+        DigestSettings.NEW);
   }
 
   static void backUp(Archive archive, long snapshot, String... contents) {

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import reach.base.DigestCases;
+import reach.api.DigestSettings;
 import reach.sketch.SketchSpec;
 import software.amazon.awssdk.core.sync.RequestBody;
 
@@ -48,7 +48,8 @@ class S3PlaceIT {
         List.of(),
         List.of(),
         List.of(),
-        DigestCases.NONE);
+        null,
+        DigestSettings.NEW);
   }
 
   @Test

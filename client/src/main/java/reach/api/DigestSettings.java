@@ -1,0 +1,58 @@
+package reach.api;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import reach.base.DigestCases;
+
+/// A cluster's lengths of digest or UUID, and the case of each. The catalog and backups store it
+/// under these names.
+///
+/// @param lengths those that were added, or that an operator has allowed, shortest first
+/// @param otherLengths the case of any other, which it keeps once it is listed
+public record DigestSettings(List<Length> lengths, DigestCase otherLengths) {
+  /// Those of a new cluster.
+  public static final DigestSettings NEW = new DigestSettings(List.of(), DigestCase.LOWER);
+
+  /// @param length in characters, as [DigestCases#rounded] gives it
+  public record Length(int length, @JsonProperty("case") DigestCase letterCase) {}
+
+  public DigestSettings {
+    lengths = List.copyOf(lengths);
+  }
+
+  /// The settings for digests that an earlier release stored. They are never folded unasked, since
+  /// it may also have stored a feed in the other case.
+  ///
+  /// @param settled the cases that it was sure of
+  public static DigestSettings inherited(DigestCases settled, DigestCase otherLengths) {
+    var settings = new DigestSettings(List.of(), otherLengths);
+    for (int length : settled.lengths()) {
+      boolean isLower = settled.at(length) == DigestCases.LOWER;
+      settings = settings.with(length, isLower ? DigestCase.ONLY_LOWER : DigestCase.ONLY_UPPER);
+    }
+    return settings;
+  }
+
+  public boolean lists(int length) {
+    return lengths.stream().anyMatch(listed -> listed.length == length);
+  }
+
+  public DigestCase caseOf(int length) {
+    return lengths.stream()
+        .filter(listed -> listed.length == length)
+        .map(Length::letterCase)
+        .findAny()
+        .orElse(otherLengths);
+  }
+
+  public DigestSettings with(int length, DigestCase letterCase) {
+    Stream<Length> others = lengths.stream().filter(listed -> listed.length != length);
+    return new DigestSettings(
+        Stream.concat(others, Stream.of(new Length(length, letterCase)))
+            .sorted(Comparator.comparingInt(Length::length))
+            .toList(),
+        otherLengths);
+  }
+}

@@ -1,0 +1,108 @@
+package reach.gateway;
+
+import java.util.function.Supplier;
+import reach.api.DigestCase;
+import reach.api.DigestSettings;
+import reach.base.DigestCases;
+import reach.base.IdRules;
+import reach.manifest.DigestUse;
+
+/// Puts one batch's digests and UUIDs in the cluster's case, and notes what it did, so that the
+/// catalog can refuse the batch if the settings have changed meanwhile. Not thread-safe.
+final class DigestFolder {
+  private final boolean verbatim;
+  private final Supplier<DigestSettings> readSettings;
+  private DigestSettings settings;
+  private boolean settingsAreFresh;
+
+  /// By length and then by the case as written: one more than the case to fold to, so 1 to keep an
+  /// ID as it is, and 0 until the first such ID.
+  private final byte[] targets = new byte[2 * Long.SIZE];
+
+  private long kept;
+  private long folded;
+  private long added;
+
+  /// @param lastRead the settings as this gateway last read them
+  /// @param readSettings asks the catalog. That is needed only for a digest of a length that
+  ///   `lastRead` does not list, or one that it refuses.
+  DigestFolder(boolean verbatim, DigestSettings lastRead, Supplier<DigestSettings> readSettings) {
+    this.verbatim = verbatim;
+    this.readSettings = readSettings;
+    settings = lastRead;
+  }
+
+  /// Changes a household's ID in place, if it is a digest or UUID in another case.
+  void fold(byte[] bytes, int from, int length, boolean removes) {
+    int written = IdRules.digestCase(bytes, from, length);
+    if (written == 0) {
+      return;
+    }
+    int shift = DigestCases.shiftOf(length);
+    int kind = 2 * shift + written;
+    if (targets[kind] == 0) {
+      targets[kind] = (byte) (1 + choose(DigestCases.rounded(length), written));
+    }
+    if (targets[kind] > 1) {
+      putInCase(targets[kind] - 1, bytes, from, from + length);
+    }
+    if (!removes && (added >>> shift & 1) == 0 && showsItsLength(bytes, from, length)) {
+      added |= 1L << shift;
+    }
+  }
+
+  /// Refuses a batch that the catalog would, before its segments use up names.
+  DigestUse finish() {
+    var use = new DigestUse(new DigestCases(kept), new DigestCases(folded), new DigestCases(added));
+    var _ = use.judge(settings).orRefuse();
+    return use;
+  }
+
+  /// The case into which such IDs are folded, or 0 if they are hashed as written.
+  private int choose(int length, int written) {
+    if (!settingsAreFresh && (!settings.lists(length) || refuses(length, written))) {
+      settings = readSettings.get();
+      settingsAreFresh = true;
+    }
+    if (verbatim) {
+      return 0;
+    }
+    int target = DigestUse.foldedBy(settings.caseOf(length));
+    if (target == 0 || target == written) {
+      kept |= (long) written << DigestCases.shiftOf(length);
+      return 0;
+    }
+    folded |= (long) target << DigestCases.shiftOf(length);
+    return target;
+  }
+
+  private boolean refuses(int length, int written) {
+    DigestCase setting = settings.caseOf(length);
+    return !verbatim
+        && DigestUse.foldedBy(setting) == 0
+        && (written & ~DigestUse.keptBy(setting)) != 0;
+  }
+
+  /// False for an ID that is only about as long as a hash, or has dashes, such as a UUID with a
+  /// suffix. It must not pass for the cluster's first kind of hash, or for a second.
+  private static boolean showsItsLength(byte[] bytes, int from, int length) {
+    int rounded = DigestCases.rounded(length);
+    if (!DigestUse.isHashLength(rounded)) {
+      return true;
+    }
+    for (int at = from; at < from + length; at++) {
+      if (bytes[at] == '-') {
+        return false;
+      }
+    }
+    return length == rounded;
+  }
+
+  /// Of a digest's characters only the letters have bit 6, and only capitals lack bit 5.
+  private static void putInCase(int target, byte[] bytes, int from, int to) {
+    int capitals = target == DigestCases.UPPER ? 0x40 : 0;
+    for (int at = from; at < to; at++) {
+      bytes[at] = (byte) ((bytes[at] | 0x20) ^ ((bytes[at] & capitals) >> 1));
+    }
+  }
+}

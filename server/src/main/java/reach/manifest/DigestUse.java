@@ -1,0 +1,107 @@
+package reach.manifest;
+
+import static java.util.stream.Collectors.joining;
+import static reach.base.DigestCases.BOTH;
+import static reach.base.DigestCases.LOWER;
+import static reach.base.DigestCases.UPPER;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import reach.api.DigestCase;
+import reach.api.DigestSettings;
+import reach.base.DigestCases;
+import reach.base.Reason;
+
+/// What a gateway did with the digests and UUIDs of a batch, or of a whole load. It tells whether
+/// the settings at the commit would have given the same fingerprints. The names are a stored
+/// format.
+///
+/// @param kept the cases of those that were hashed as written, apart from a verbatim batch's
+/// @param folded the cases into which the others were put
+/// @param added the lengths of those that are added
+public record DigestUse(DigestCases kept, DigestCases folded, DigestCases added) {
+  static final DigestUse NONE = new DigestUse(DigestCases.NONE, DigestCases.NONE, DigestCases.NONE);
+
+  /// Those of MD5, SHA-1 and the four sizes of SHA-2 and SHA-3. One email has a digest of each. IDs
+  /// of other lengths, such as UUIDs, are not different hashes of the same thing.
+  private static final Set<Integer> HASH_LENGTHS = Set.of(32, 40, 56, 64, 96, 128);
+
+  public static boolean isHashLength(int length) {
+    return HASH_LENGTHS.contains(length);
+  }
+
+  /// The cases in which a setting takes digests without changing them.
+  public static int keptBy(DigestCase setting) {
+    return switch (setting) {
+      case LOWER, ONLY_LOWER -> LOWER;
+      case UPPER, ONLY_UPPER -> UPPER;
+      case AS_WRITTEN -> BOTH;
+      case UNKNOWN -> 0;
+    };
+  }
+
+  /// The case into which it puts the others, or 0 if it refuses them.
+  public static int foldedBy(DigestCase setting) {
+    return setting == DigestCase.LOWER || setting == DigestCase.UPPER ? keptBy(setting) : 0;
+  }
+
+  DigestUse union(DigestUse other) {
+    return new DigestUse(
+        kept.union(other.kept), folded.union(other.folded), added.union(other.added));
+  }
+
+  /// Refuses as `MALFORMED` what only an operator can allow, and as `STALE` what was hashed under
+  /// other settings.
+  public Verdict judge(DigestSettings settings) {
+    for (int length : kept.union(folded).lengths()) {
+      DigestCase setting = settings.caseOf(length);
+      boolean keptOthers = (kept.at(length) & ~keptBy(setting)) != 0;
+      if (keptOthers && foldedBy(setting) == 0) {
+        return Verdict.refuse(Reason.MALFORMED, describeUnsettled(length, setting));
+      }
+      if (keptOthers || (folded.at(length) & ~foldedBy(setting)) != 0) {
+        return Verdict.refuse(
+            Reason.STALE, "the case of the cluster's digests has just been set; send this again");
+      }
+    }
+    return judgeLengths(settings);
+  }
+
+  /// A cluster that does not know what an earlier release stored cannot tell that a length is new.
+  private Verdict judgeLengths(DigestSettings settings) {
+    List<Integer> hashes =
+        Stream.concat(
+                settings.lengths().stream().map(DigestSettings.Length::length),
+                added.lengths().stream())
+            .filter(DigestUse::isHashLength)
+            .distinct()
+            .toList();
+    if (hashes.size() < 2
+        || settings.lists(hashes.getLast())
+        || settings.otherLengths() == DigestCase.UNKNOWN) {
+      return Verdict.NEW;
+    }
+    String others =
+        hashes.subList(0, hashes.size() - 1).stream()
+            .map(String::valueOf)
+            .collect(joining(" and "));
+    return Verdict.refuse(
+        Reason.MALFORMED,
+        ("this would put digests of %1$d characters beside ones of %2$s, and a household that is hashed in two ways counts twice;"
+                + " hash every source in one way, or if they share no households, have an operator run `reach digests --length %1$d --case lower`")
+            .formatted(hashes.getLast(), others));
+  }
+
+  private static String describeUnsettled(int length, DigestCase setting) {
+    String command = "`reach digests --length " + length + " --case ";
+    if (setting == DigestCase.UNKNOWN) {
+      return ("the cluster does not know the case in which an earlier release stored digests or UUIDs of %d characters;"
+              + " have an operator run %slower` if all were sent in lower case or none was sent, `--case upper` if all were in upper, or `--case as_written` if feeds differ")
+          .formatted(length, command);
+    }
+    return ("the households are digests or UUIDs of %d characters in another case than the cluster's, which is %s;"
+            + " have an operator run %s%2$s` to fold them, or `--case as_written` if a feed is already stored in another case")
+        .formatted(length, setting == DigestCase.ONLY_LOWER ? "lower" : "upper", command);
+  }
+}
