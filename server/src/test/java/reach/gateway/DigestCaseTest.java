@@ -51,8 +51,10 @@ class DigestCaseTest extends WithGateway {
 
   @Test
   void rowsForOnePairKeepTheirOrderHoweverItsDigestIsSpelled() {
-    String csv = "segment,household,op\ns,%s,add\ns,%s,add\ns,\"%s\",remove\n";
-    json(server.send(keyed("/v1/batches", csv.formatted(DIGEST, MIXED, upper(DIGEST)))), 200);
+    String csv =
+        "segment,household,op\ns,%s,add\ns,%s,add\ns,\"%s\",remove\n"
+            .formatted(DIGEST, MIXED, upper(DIGEST));
+    json(server.send(keyed("/v1/batches", csv)), 200);
     assertThat(server.saved())
         .containsExactly(Pair.of("s", DIGEST), Pair.of("s", DIGEST), Pair.of("-s", DIGEST));
   }

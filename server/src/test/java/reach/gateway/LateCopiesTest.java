@@ -23,15 +23,19 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import reach.api.ChangeLimits;
 import reach.api.Fence;
 import reach.base.Deadline;
 import reach.change.Change;
 import reach.client.ReachClient;
+import reach.cluster.Member;
+import reach.cluster.Role;
+import reach.gateway.TestGateway.Pair;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
+import reach.manifest.Token;
 import reach.names.NameList;
 import reach.runtime.Versioned;
 
@@ -52,6 +56,7 @@ class LateCopiesTest extends WithGateway {
     ISSUE,
     REVOKE,
     DRAIN,
+    SET_CASE,
     UNDRAIN,
     // The order of these does not matter, so they need no fence.
     ERASE,
@@ -119,6 +124,10 @@ class LateCopiesTest extends WithGateway {
             });
       }
       case DRAIN -> new Case(keyed("POST", "/v1/nodes/n4/drain", ""), undrain);
+      case SET_CASE ->
+          new Case(
+              keyed("POST", "/v1/digests", "{'length': 64, 'case': 'upper', 'force': true}"),
+              making("POST", "/v1/digests", "{'length': 64, 'case': 'lower', 'force': true}"));
       case UNDRAIN -> {
         drain.run();
         yield new Case(keyed("DELETE", "/v1/nodes/n4/drain", ""), drain);
@@ -231,10 +240,12 @@ class LateCopiesTest extends WithGateway {
     json(server.send(batch.POST(BodyPublishers.ofString(PAIRS))), 200);
   }
 
-  @Test
-  void aRevocationThatFindsNoTokenBarsOneThatIsHeldUp() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevocationThatFindsNoTokenBarsOneThatIsHeldUp(boolean hasKey) {
     HttpRequest.Builder held = fenced(keyed("POST", "/v1/tokens", TOKEN));
-    problem(server.send(keyed("DELETE", "/v1/tokens/feed", "")), 404);
+    String path = "/v1/tokens/feed";
+    problem(server.send(hasKey ? keyed("DELETE", path, "") : server.request(path).DELETE()), 404);
 
     problem(sendChangingNothing(held), 412);
   }
@@ -249,6 +260,31 @@ class LateCopiesTest extends WithGateway {
 
     assertThat(server.send(revoke).headers().firstValue("Idempotent-Replayed")).hasValue("true");
     assertThat(server.machine.layout().view().tokens()).hasSize(1);
+  }
+
+  @Test
+  void aRevocationTakesATokenThatIsMadeJustAfterItHasFoundNone() {
+    var held = new Command.AddToken(0, new Token("feed", Token.Role.PRODUCER, "01"));
+    var commands = new AtomicInteger();
+    server.beforeCommand =
+        () -> {
+          if (commands.incrementAndGet() == 2) {
+            server.machine.apply(Versioned.write(new Envelope(0, held)));
+          }
+        };
+
+    json(server.send(keyed("DELETE", "/v1/tokens/feed", "")), 200);
+    assertThat(server.machine.layout().view().tokens()).isEmpty();
+  }
+
+  @Test
+  void anUndrainThatFindsNoNodeBarsADrainThatIsHeldUp() {
+    HttpRequest.Builder held = fenced(keyed("POST", "/v1/nodes/n9/drain", ""));
+    problem(server.send(server.request("/v1/nodes/n9/drain").DELETE()), 404);
+    var node = new Member("n9", List.of(Role.SHARD), "n9", "127.0.0.1", 90);
+    server.machine.apply(Versioned.write(new Envelope(0, new Command.Boot(node, null))));
+
+    problem(sendChangingNothing(held), 412);
   }
 
   @Test
@@ -285,15 +321,16 @@ class LateCopiesTest extends WithGateway {
     assertThat(server.machine.progress().snapshot()).isZero();
   }
 
+  /// A limit: it has the same bytes as a new request.
   @Test
-  @ExpectedToFail(
-      value = "a change with no fence that a proxy holds undoes a later one",
-      withExceptions = AssertionError.class)
-  void aHeldAddWithNoFenceUndoesNothing() {
+  void aHeldAddWithNoFenceTakesEffectWhenItArrivesAndSoUndoesALaterRemoval() {
     Case staged = stage(Kind.ADD);
     staged.later.run();
+    int before = server.saved().size();
+    assertThat(server.saved().getLast()).isEqualTo(Pair.of("-a/1", "h"));
 
-    sendChangingNothing(staged.change);
+    json(server.send(staged.change), 200);
+    assertThat(server.saved().stream().skip(before)).contains(Pair.of("a/1", "h"));
   }
 
   @Test
