@@ -1,6 +1,7 @@
 package reach.generate;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,9 @@ final class Audiences {
 
   /// The share of all households in one of them. Each member holds half.
   private static final double PLATEAU_SHARE = 0.04;
+
+  /// In the gentle shape, a family's size falls with this power of its interest's rank.
+  private static final double GENTLE_SLOPE = 0.1;
 
   private final Shape shape;
   private final Profiles profiles;
@@ -96,10 +100,13 @@ final class Audiences {
 
   /// Gives each interest one family, and a share of the rest in keeping with its breadth.
   private List<Design> share(List<Population> interests, int room) {
-    double total = interests.stream().mapToDouble(Population::share).sum();
+    double slope = shape == Shape.GENTLE ? GENTLE_SLOPE : 0;
+    double[] weights = new double[interests.size()];
+    Arrays.setAll(weights, rank -> interests.get(rank).share() * StrictMath.pow(rank + 1, slope));
+    double total = Arrays.stream(weights).sum();
     List<Design> layers = new ArrayList<>();
     for (Population interest : interests) {
-      int count = 1 + (int) ((room - interests.size()) * interest.share() / total);
+      int count = 1 + (int) ((room - interests.size()) * weights[layers.size()] / total);
       boolean regional = layers.size() % REGIONAL_PERIOD == 1;
       int areas = regional ? Math.clamp(count / LEAST_FAMILIES_IN_AREA, 1, REGIONAL_AREAS) : 1;
       layers.add(new Design(interest, areas, sizes(count / areas), variants()));
@@ -109,10 +116,15 @@ final class Audiences {
 
   private Sizes sizes(int count) {
     return sizesByCount.computeIfAbsent(
-        count, _ -> shape == Shape.SMALL ? Sizes.equal(count, 1, 0.2) : Sizes.zipf(count, JITTER));
+        count, _ -> isEven() ? Sizes.equal(count, 1, 0.2) : Sizes.zipf(count, JITTER));
   }
 
   private Variants variants() {
-    return shape == Shape.SMALL ? Variants.HALVES : Variants.RESOLD;
+    return isEven() ? Variants.HALVES : Variants.RESOLD;
+  }
+
+  /// Whether an interest's segments are all of about one size.
+  private boolean isEven() {
+    return shape == Shape.SMALL || shape == Shape.GENTLE;
   }
 }

@@ -19,6 +19,9 @@ public final class LayeredGenerator extends Generator {
 
   private static final int MOST_SHRINKING = 32;
 
+  /// A category needs a family for each of its layers.
+  private static final int FEWEST_ROWS = 15;
+
   /// For this many loaded rows, a provider's shelf has room for one more that launches later.
   private static final int ROWS_PER_LAUNCH = 8;
 
@@ -87,8 +90,8 @@ public final class LayeredGenerator extends Generator {
 
   private static int shelfRows(Shape shape, long pairs) {
     int segmentsInRow = Market.PROVIDERS.size() * Market.CATEGORIES.size() * Market.FAMILY;
-    return Math.clamp(
-        pairs / LEAST_MEAN_SIZE / segmentsInRow, shape.shelfRows / MOST_SHRINKING, shape.shelfRows);
+    int fewest = Math.max(FEWEST_ROWS, shape.shelfRows / MOST_SHRINKING);
+    return Math.clamp(pairs / LEAST_MEAN_SIZE / segmentsInRow, fewest, shape.shelfRows);
   }
 
   private static int families(List<Design> designs) {

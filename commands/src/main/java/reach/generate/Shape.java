@@ -14,6 +14,8 @@ public enum Shape {
   FLAT(5_000, 3_333),
   /// 4M audiences of one size, give or take a tenth.
   SMALL(500, 50),
+  /// 1M audiences and 1,000 of them a household. Sizes fall so slowly that most can win a pick.
+  GENTLE(125, 1_000),
   /// Wide and easy: a steep catalog, whole households and repeated targets.
   CLASSIC_WIDE(500, 66.7),
   /// Deep, and easy in the same ways.

@@ -65,7 +65,7 @@ class LayeredGeneratorTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"WIDE", "DEEP", "SPARSE", "FLAT", "SMALL"})
+  @EnumSource(names = {"WIDE", "DEEP", "SPARSE", "FLAT", "SMALL", "GENTLE"})
   void everyOrderHoldsTheSamePairsOnce(Shape shape) {
     Generator data = Generator.of(shape, 3, 2_000_000);
     long[] expected = Arrays.stream(loaded(data, Order.HOUSEHOLD)).sorted().toArray();
@@ -102,6 +102,24 @@ class LayeredGeneratorTest {
     assertThat(Arrays.stream(degrees).average().orElseThrow())
         .isCloseTo(0.96 * shape.meanDegree, withinPercentage(3));
     assertThat(Arrays.stream(degrees).filter(degree -> degree < 12).count()).isGreaterThan(80);
+  }
+
+  @Test
+  void gentleDataHasLongRowsAndMostOfAMillionAudiencesWithinHalfOfTheLargest() {
+    var data = (LayeredGenerator) Generator.of(Shape.GENTLE, 5, 200_000_000);
+    int[] sizes =
+        IntStream.range(0, data.segments())
+            .filter(segment -> segment % 97 == 0 && isAudience(data, segment))
+            .map(segment -> data.householdsOf(segment).length)
+            .sorted()
+            .toArray();
+    int rank300 = sizes[sizes.length - 300 / 97];
+    assertThat(Arrays.stream(sizes).average().orElseThrow() * 97 * sizes.length / data.households())
+        .isGreaterThan(900);
+    assertThat(97 * Arrays.stream(sizes).filter(size -> size > rank300 / 2).count())
+        .isGreaterThan(500_000);
+    // So 300 picks leave much uncovered.
+    assertThat(300L * rank300).isLessThan(data.households() * 2L / 3);
   }
 
   @Test

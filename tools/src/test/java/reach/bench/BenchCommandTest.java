@@ -97,6 +97,7 @@ class BenchCommandTest {
     "IGNORES_REMOVALS, 1, and the truth",
     "STALE_SNAPSHOT, 1, snapshot 0 came after",
     "INFLATES_REACH, 1, and the truth",
+    "REORDERS_A_REPEAT, 1, got another answer",
     "STOPS_SHORT, 1, filling the plan would raise"
   })
   void noticesPlantedBugsAndNothingElse(Bug bug, int status, String finding) throws IOException {

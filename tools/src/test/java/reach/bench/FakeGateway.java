@@ -7,12 +7,14 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import reach.api.PlanAnswer;
 import reach.api.PlanAnswer.Pick;
 import reach.api.PlanRequest;
 import reach.base.Json;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /// A one-thread server over a [PlainModel], into which a bug can be planted.
@@ -25,12 +27,14 @@ final class FakeGateway implements AutoCloseable {
     IGNORES_REMOVALS,
     STALE_SNAPSHOT,
     INFLATES_REACH,
-    STOPS_SHORT
+    STOPS_SHORT,
+    REORDERS_A_REPEAT
   }
 
   private final HttpServer server;
   private final Bug bug;
   private final PlainModel model = new PlainModel();
+  private final Map<JsonNode, PlanAnswer> answered = new HashMap<>();
   private long snapshot;
 
   FakeGateway(Bug bug) throws IOException {
@@ -68,16 +72,29 @@ final class FakeGateway implements AutoCloseable {
   private void plan(HttpExchange http) throws IOException {
     ObjectNode json = (ObjectNode) Json.MAPPER.readTree(http.getRequestBody());
     json.putObject("when").set("timeout_ms", json.remove("timeout_ms"));
+    PlanAnswer first = json.remove("snapshot") == null ? null : answered.get(json);
+    if (first != null) {
+      List<Pick> picks = first.segments();
+      reply(
+          http,
+          200,
+          answer(first.snapshot(), bug == Bug.REORDERS_A_REPEAT ? picks.reversed() : picks));
+      return;
+    }
     List<Pick> picks = model.plan(Json.MAPPER.treeToValue(json, PlanRequest.class));
     if (bug == Bug.STOPS_SHORT) {
       picks = picks.subList(0, picks.size() / 2);
     } else if (bug == Bug.INFLATES_REACH) {
       picks = picks.stream().map(p -> new Pick(p.id(), 2 * p.gain(), p.size())).toList();
     }
+    answered.put(json, answer(bug == Bug.STALE_SNAPSHOT ? 0 : snapshot, picks));
+    reply(http, 200, answered.get(json));
+  }
+
+  private static PlanAnswer answer(long snapshot, List<Pick> picks) {
     long reach = picks.stream().mapToLong(Pick::gain).sum();
-    long stated = bug == Bug.STALE_SNAPSHOT ? 0 : snapshot;
     var effort = new PlanAnswer.Effort(1, 2, 3, 4, 5, 6);
-    reply(http, 200, new PlanAnswer(stated, reach, reach, reach, true, picks, effort, null));
+    return new PlanAnswer(snapshot, reach, reach, reach, true, picks, effort, null);
   }
 
   private static void reply(HttpExchange http, int status, Object body) throws IOException {

@@ -19,9 +19,11 @@ final class Planners {
   private final Generator data;
   private final Workload workload;
   private final Recorder recorder;
+  private final Repeats repeats;
   private final AtomicLong turns = new AtomicLong();
 
-  Planners(ReachClient client, Generator data, Mix mix, Recorder recorder) {
+  Planners(ReachClient client, Generator data, Mix mix, Recorder recorder, Repeats repeats) {
+    this.repeats = repeats;
     this.client = client;
     this.data = data;
     this.recorder = recorder;
@@ -41,7 +43,7 @@ final class Planners {
   }
 
   private void ask(Question question) {
-    String where = "question %d (%s): ".formatted(question.number(), question.kind().label());
+    String where = question.label() + ": ";
     long seen = recorder.seen();
     long start = recorder.micros();
     Optional<PlanAnswer> plan;
@@ -56,6 +58,7 @@ final class Planners {
     if (plan.isPresent()) {
       recorder.saw(plan.get().snapshot());
       Rules.broken(question.request(), plan.get(), seen).forEach(b -> recorder.broke(where + b));
+      repeats.offer(question, plan.get());
       answer = Exchange.Answer.of(plan.get(), data);
     }
     recorder.add(

@@ -14,7 +14,7 @@ import reach.generate.Recipe;
 
 /// The main job: planners during paced ingest.
 ///
-///     | warm-up | window | last answers | ingest alone |
+///     | warm-up | window | last answers | ingest alone | pinned repeats |
 ///
 /// Ingest runs throughout, so the last answers come under the same load as the rest.
 ///
@@ -33,7 +33,12 @@ public record Traffic(
   /// @param busyCores the cores that the nodes used during the window
   /// @param ingestCores those that they used for ingest alone; NaN if not measured
   public record Result(
-      Run run, long planRefusals, long batchRefusals, double busyCores, double ingestCores) {}
+      Run run,
+      long planRefusals,
+      long batchRefusals,
+      double busyCores,
+      double ingestCores,
+      Repeats.Result repeats) {}
 
   /// @param data what the recipe makes
   /// @param earlier runs whose questions and batches this one must not repeat
@@ -54,21 +59,25 @@ public record Traffic(
       Producers producers =
           new Producers(
               sending, feed, pairsPerSecond, turn -> part.item(firstBatch, turn), recorder);
+      Repeats repeats = new Repeats(asking, recorder);
+      Repeats.Result repeated;
       double busyCores;
       double ingestCores;
       try {
         Crew crew =
-            new Planners(asking, data, mix, recorder)
+            new Planners(asking, data, mix, recorder, repeats)
                 .start(planners, turn -> part.item(firstQuestion, turn), windowMicros);
         recorder.sleepUntil(0);
         busyCores = cores(recorder, window, cpuSeconds);
         crew.join();
         ingestCores = ingestAlone.isZero() ? Double.NaN : cores(recorder, ingestAlone, cpuSeconds);
+        repeated = repeats.run();
       } finally {
         producers.stop();
       }
       Run run = recorder.finish(recipe, batchRows, windowMicros);
-      return new Result(run, asking.refusalsSeen(), sending.refusalsSeen(), busyCores, ingestCores);
+      return new Result(
+          run, asking.refusalsSeen(), sending.refusalsSeen(), busyCores, ingestCores, repeated);
     }
   }
 

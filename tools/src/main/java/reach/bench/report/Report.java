@@ -62,6 +62,11 @@ public final class Report {
         List.of(run),
         first ? "first %d s after the load".formatted(traffic.warmUp().toSeconds()) : "warm-up");
     waits(List.of(run));
+    summary.add(
+        "pinned repeats: %d compared, the longest in %s s"
+            .formatted(
+                result.repeats().compared(),
+                brief(result.repeats().longestWait().toMillis() / 1e3)));
     double plansPerSecond = run.plansInWindow() * 1e6 / run.windowMicros();
     if (Double.isFinite(result.busyCores())) {
       summary.add(

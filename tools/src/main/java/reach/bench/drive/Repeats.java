@@ -1,0 +1,117 @@
+package reach.bench.drive;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import reach.api.PlanAnswer;
+import reach.api.PlanRequest;
+import reach.api.When;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.bench.workload.Question;
+import reach.client.ReachClient;
+
+/// Checks determinism: it asks a uniform sample of a run's questions again, each pinned to the
+/// snapshot of its first answer. By then later changes have come, with new names and removals.
+public final class Repeats {
+  private static final int SAMPLE = 32;
+
+  /// A client sends each call to its least busy gateway, so these spread over them.
+  private static final int AT_ONCE = 8;
+
+  /// @param compared leaves out those whose snapshot could no longer be pinned
+  public record Result(int compared, Duration longestWait) {}
+
+  private record First(Question question, PlanAnswer answer) {}
+
+  private final ReachClient client;
+  private final Recorder recorder;
+  private final List<First> sample = new ArrayList<>();
+  private final Random random = new Random(SAMPLE);
+  private final AtomicInteger compared = new AtomicInteger();
+  private final AtomicLong longestMicros = new AtomicLong();
+  private int offered;
+
+  Repeats(ReachClient client, Recorder recorder) {
+    this.client = client;
+    this.recorder = recorder;
+  }
+
+  synchronized void offer(Question question, PlanAnswer answer) {
+    int place = random.nextInt(++offered);
+    if (sample.size() < SAMPLE) {
+      sample.add(new First(question, answer));
+    } else if (place < SAMPLE) {
+      sample.set(place, new First(question, answer));
+    }
+  }
+
+  /// Call it once the planners have ended.
+  Result run() {
+    var waiting = new ConcurrentLinkedQueue<>(sample);
+    new Crew(
+            "repeater",
+            AT_ONCE,
+            _ -> {
+              for (First first = waiting.poll(); first != null; first = waiting.poll()) {
+                repeat(first);
+              }
+            })
+        .join();
+    return new Result(compared.get(), Duration.ofNanos(1_000 * longestMicros.get()));
+  }
+
+  private void repeat(First first) {
+    long snapshot = first.answer.snapshot();
+    String where = "%s, pinned to %d, ".formatted(first.question.label(), snapshot);
+    PlanRequest request = pinned(first.question.request(), snapshot);
+    long start = recorder.micros();
+    try {
+      PlanAnswer again = Patience.persist(() -> client.plan(request)).orElse(null);
+      if (again == null) {
+        recorder.broke(where + "was never answered");
+        return;
+      }
+      compared.incrementAndGet();
+      longestMicros.accumulateAndGet(recorder.micros() - start, Math::max);
+      if (!promised(again).equals(promised(first.answer))) {
+        recorder.broke(where + "got another answer than at first");
+      }
+    } catch (Refusal refusal) {
+      if (refusal.reason() != Reason.SNAPSHOT_EXPIRED) {
+        recorder.broke(where + "was refused: " + refusal.detail());
+      }
+    }
+  }
+
+  /// All but the effort, which caches change.
+  private static List<Object> promised(PlanAnswer plan) {
+    return List.of(
+        plan.snapshot(),
+        plan.segments(),
+        plan.reach(),
+        plan.reachLow(),
+        plan.reachHigh(),
+        plan.exact(),
+        plan.qualityFloor(),
+        plan.proved(),
+        plan.unmatched());
+  }
+
+  private static PlanRequest pinned(PlanRequest plan, long snapshot) {
+    return new PlanRequest(
+        plan.k(),
+        plan.candidates(),
+        plan.exclude(),
+        plan.include(),
+        plan.target(),
+        plan.exact(),
+        plan.compare(),
+        plan.prove(),
+        new When(snapshot, null, plan.when().timeoutMs()));
+  }
+}
