@@ -19,8 +19,8 @@ public final class LayeredGenerator extends Generator {
 
   private static final int MOST_SHRINKING = 32;
 
-  /// A category needs a family for each of its layers.
-  private static final int FEWEST_ROWS = 15;
+  /// A category needs a family for each of its layers, and longer rows take more layers.
+  private static final int DEGREE_PER_ROW = 25;
 
   /// For this many loaded rows, a provider's shelf has room for one more that launches later.
   private static final int ROWS_PER_LAUNCH = 8;
@@ -90,7 +90,7 @@ public final class LayeredGenerator extends Generator {
 
   private static int shelfRows(Shape shape, long pairs) {
     int segmentsInRow = Market.PROVIDERS.size() * Market.CATEGORIES.size() * Market.FAMILY;
-    int fewest = Math.max(FEWEST_ROWS, shape.shelfRows / MOST_SHRINKING);
+    int fewest = Math.max((int) shape.meanDegree / DEGREE_PER_ROW, shape.shelfRows / MOST_SHRINKING);
     return Math.clamp(pairs / LEAST_MEAN_SIZE / segmentsInRow, fewest, shape.shelfRows);
   }
 

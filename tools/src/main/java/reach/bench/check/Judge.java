@@ -32,6 +32,9 @@ public final class Judge {
   /// A plan may stop short of `k` only if filling it would add less than this.
   private static final double MOST_LEFT_UNFILLED = 0.005;
 
+  /// With no more batches in doubt than this, every subset of them can be tried.
+  private static final int MOST_TRIED_IN_TURN = 6;
+
   /// @param filled the reach of the picks once greedy has added to them up to `k`
   private record Truth(long reach, long greedy, long filled) {}
 
@@ -67,6 +70,19 @@ public final class Judge {
     }
     // With none_of, a batch can lower reach, so the two extremes need not enclose the truth.
     boolean enclosed = request.target().noneOf().isEmpty();
+    int[] inDoubt = possible.stream().filter(batch -> !certain.get(batch)).toArray();
+    if (!enclosed && inDoubt.length <= MOST_TRIED_IN_TURN) {
+      for (long subset = 1; subset < 1 << inDoubt.length; subset++) {
+        BitSet held = (BitSet) certain.clone();
+        BitSet.valueOf(new long[] {subset}).stream().forEach(place -> held.set(inDoubt[place]));
+        Truth other = truth(exact.at(held), request, picks);
+        Verdict kinder = verdict(exchange, request.k(), other, other, largest, true);
+        if (kinder.broken().isEmpty()) {
+          return kinder;
+        }
+      }
+      return verdict;
+    }
     Truth fewestPairs = truth(exact.at(certain, possible), request, picks);
     Truth mostPairs = truth(exact.at(possible, certain), request, picks);
     return verdict(exchange, request.k(), fewestPairs, mostPairs, largest, enclosed);
