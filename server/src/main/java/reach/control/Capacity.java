@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
 import reach.manifest.Bulletin;
+import reach.shard.HeldHouseholds;
 
 /// Keeps the shard nodes from being sent more households than their heaps hold. The catalog has
 /// their limits. This remembers what they last held, since one that is silent or behind must later
@@ -19,16 +20,7 @@ final class Capacity {
   /// A slice takes at least a fingerprint for each of its households.
   private static final int SLICE_BYTES_A_HOUSEHOLD = 12;
 
-  /// A node may pass its limit by one part in this many, since batches are under way as it fills.
-  private static final int SLACK_DIVISOR = 16;
-
   private static final int WARNING_PERCENT = 75;
-
-  /// Erasures and restores may take a node past its limit by one part in this many.
-  private static final int OVERFULL_DIVISOR = 5;
-
-  /// And by the rows of a batch, which alone can take a small node that far.
-  private static final int OVERFULL_HOUSEHOLDS = 1_000_000;
 
   /// The limit of a node with a heap of 256 MB, presumed while the catalog knows of none.
   private static final long UNHEARD_LIMIT = 2_500_000;
@@ -122,7 +114,7 @@ final class Capacity {
       full = full == null ? whyFull(node, load) : full;
       if (limits.containsKey(node)) {
         long limit = limitOf(node);
-        overfull |= load.held - limit > limit / OVERFULL_DIVISOR + OVERFULL_HOUSEHOLDS;
+        overfull |= HeldHouseholds.overfill(load.held, limit);
         mustWait |= overfills(load.coming, load.held, limit);
         if (load.held >= limit / 100 * WARNING_PERCENT) {
           filling.add(node);
@@ -155,7 +147,7 @@ final class Capacity {
   }
 
   private static boolean overfills(long more, long held, long limit) {
-    return more - Math.max(0, limit - held) > limit / SLACK_DIVISOR;
+    return more - Math.max(0, limit - held) > limit / HeldHouseholds.SLACK_DIVISOR;
   }
 
   /// Whether a node can take a group that must move, beside those that it keeps. It must not fill,

@@ -94,21 +94,26 @@ final class GroupMoves {
             .findFirst()
             .or(() -> holders.stream().filter(layout::isDraining).findFirst())
             .orElse(null);
-    boolean hasSource = !observation.copies(group).isEmpty() || observation.progress().logIsWhole();
+    boolean hasSource = !observation.copies(group).isEmpty() || observation.logRebuilds();
     if (hasSource && (outgoing != null || holders.size() < layout.copies(Role.SHARD))) {
-      bestTarget(group, outgoing, node -> capacity.hasRoom(node, group, inHeapOf(node), holders))
+      List<String> coping =
+          holders.stream().filter(node -> !observation.isOutOfHeap(node)).toList();
+      bestTarget(group, outgoing, node -> capacity.hasRoom(node, group, inHeapOf(node), coping))
           .ifPresent(target -> move(group, new Placement(holders, target.name(), outgoing)));
     }
   }
 
-  /// Whether the log cannot rebuild a group, and no holder is left that could have a replica of it.
+  /// Whether the log cannot rebuild a group, and no holder is left that could serve it.
   private boolean isOrphaned(int group) {
     Predicate<ShardReport> hasNone = shard -> !shard.starting() && shard.claim(group).isEmpty();
-    return !observation.progress().logIsWhole()
+    return !observation.logRebuilds()
         && observation.copies(group).isEmpty()
         && layout.placement(group).holders().stream()
             .allMatch(
-                node -> gone.contains(node) || observation.shard(node).filter(hasNone).isPresent());
+                node ->
+                    gone.contains(node)
+                        || observation.isStranded(node, group)
+                        || observation.shard(node).filter(hasNone).isPresent());
   }
 
   /// Moves a group to a node that has a folder of it already, as after the catalog has lost a move,
@@ -122,6 +127,7 @@ final class GroupMoves {
             .map(Member::name)
             .filter(node -> !holders.contains(node) && !gone.contains(node))
             .filter(node -> observation.shard(node).filter(s -> s.mayHaveCopy(group)).isPresent())
+            .filter(node -> !observation.isStranded(node, group))
             .sorted(Comparator.comparingInt(this::loadOf))
             .toList();
     String incoming = placement.incoming();
@@ -147,6 +153,7 @@ final class GroupMoves {
   /// A node that lacks room gets the chance to make some, by deleting its own damaged copy.
   private boolean cannotKeep(String node, int group) {
     return gone.contains(node)
+        || observation.isOutOfHeap(node)
         || (observation.lacksRoom(node, group)
             && !observation.deletableGroups(node).contains(group));
   }

@@ -10,7 +10,9 @@ import reach.shard.ShardReport;
 ///
 /// @param boot the node's boot number in the manifest
 /// @param deletableGroups the groups whose folders the node may delete
-record Heartbeat(Bulletin bulletin, long boot, List<Integer> deletableGroups, Totals totals) {
+/// @param lostThrough see [Observation#copyInsteadThrough]
+record Heartbeat(
+    Bulletin bulletin, long boot, List<Integer> deletableGroups, long lostThrough, Totals totals) {
   static final String METHOD = "control.heartbeat";
 
   /// Figures for the whole cluster, which every node exports as metrics.

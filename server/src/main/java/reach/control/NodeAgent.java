@@ -124,6 +124,7 @@ public final class NodeAgent implements AutoCloseable {
     bootInManifest = heartbeat.boot();
     totals = heartbeat.totals();
     shards.ifPresent(node -> node.allowDeleting(heartbeat.deletableGroups()));
+    shards.ifPresent(node -> node.noteLostBlocks(heartbeat.lostThrough()));
     ShardReport replicas = shards.map(ShardNode::report).orElse(null);
     if (replicas != null) {
       var _ = hasCaughtUp(replicas);

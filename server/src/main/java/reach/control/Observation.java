@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import reach.log.LogNode;
+import reach.manifest.Block;
+import reach.manifest.BlockPage;
 import reach.manifest.Layout;
 import reach.manifest.ManifestMachine;
 import reach.manifest.Placement;
@@ -16,8 +18,65 @@ import reach.shard.ShardReport;
 ///
 /// @param answers by node, from those that answered in this round
 /// @param recentSnapshot the newest of a few seconds ago; a replica that has it has caught up
+/// @param lostThrough the newest snapshot whose block every holder says that it lacks, or 0. The
+///   log cannot bring a replica that is older up to date.
 record Observation(
-    ManifestMachine.State manifest, Map<String, Heartbeat.Report> answers, long recentSnapshot) {
+    ManifestMachine.State manifest,
+    Map<String, Heartbeat.Report> answers,
+    long recentSnapshot,
+    long lostThrough) {
+
+  Observation(
+      ManifestMachine.State manifest, Map<String, Heartbeat.Report> answers, long recentSnapshot) {
+    this(
+        manifest,
+        answers,
+        recentSnapshot,
+        new Observation(manifest, answers, recentSnapshot, 0).newestLostBlock());
+  }
+
+  private long newestLostBlock() {
+    return answers.keySet().stream()
+        .flatMap(node -> log(node).stream())
+        .flatMap(log -> log.lacking().stream())
+        .distinct()
+        .filter(this::isLost)
+        .reduce(0L, Math::max);
+  }
+
+  /// A holder that is silent may have the block.
+  private boolean isLost(long snapshot) {
+    BlockPage page = manifest.log();
+    int index = page.countThrough(snapshot) - 1;
+    if (index < 0 || page.snapshotAt(index) != snapshot) {
+      return false;
+    }
+    Block block = page.blocks().get(index);
+    return block.addsPairs()
+        && block.holders().stream()
+            .allMatch(node -> log(node).filter(l -> l.lacking().contains(snapshot)).isPresent());
+  }
+
+  /// Whether an empty replica can get all that it needs from the log.
+  boolean logRebuilds() {
+    return progress().logIsWhole() && lostThrough == 0;
+  }
+
+  /// The lost block that replicas should stop waiting for, since every group has a copy that is
+  /// past it; or 0.
+  long copyInsteadThrough() {
+    return lostThrough > 0 && groups().noneMatch(group -> copies(group).isEmpty())
+        ? lostThrough
+        : 0;
+  }
+
+  /// Whether a node's replica of a group waits for a block that no log node has.
+  boolean isStranded(String node, int group) {
+    return shard(node)
+        .flatMap(shard -> shard.claim(group))
+        .filter(claim -> claim.applied() < lostThrough)
+        .isPresent();
+  }
 
   Layout layout() {
     return manifest.layout();
@@ -80,7 +139,8 @@ record Observation(
   Optional<ShardReport.Claim> copy(String node, int group) {
     return shard(node)
         .flatMap(shard -> shard.claim(group))
-        .filter(claim -> claim.verified() && claim.flushed() >= progress().truncated());
+        .filter(claim -> claim.verified() && claim.flushed() >= progress().truncated())
+        .filter(claim -> claim.flushed() >= lostThrough);
   }
 
   /// The holders' copies of a group.
@@ -115,6 +175,11 @@ record Observation(
   /// Whether a node has tried to copy a group, and found too little room.
   boolean lacksRoom(String node, int group) {
     return shard(node).filter(shard -> shard.withoutRoom().contains(group)).isPresent();
+  }
+
+  /// Whether a node has stopped applying, since its heap can take no more households.
+  boolean isOutOfHeap(String node) {
+    return shard(node).filter(shard -> shard.households().exhaustHeap()).isPresent();
   }
 
   /// The groups whose folders a node may delete: those placed elsewhere that have all their copies

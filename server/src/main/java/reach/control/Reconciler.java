@@ -32,6 +32,7 @@ final class Reconciler {
   /// What one round leaves for the next round's heartbeats.
   private record PreviousRound(
       Observation observation,
+      long lostThrough,
       List<String> silentLogs,
       boolean backedUp,
       Heartbeat.Totals totals,
@@ -107,6 +108,7 @@ final class Reconciler {
         Optional.of(
             new PreviousRound(
                 observation,
+                observation.copyInsteadThrough(),
                 List.copyOf(silent),
                 Truncation.isBackedUp(observation) || room.mustWait(),
                 totals(status),
@@ -183,6 +185,7 @@ final class Reconciler {
         bulletin,
         state.boots().getOrDefault(node, 0L),
         last.map(round -> round.observation().deletableGroups(node)).orElse(List.of()),
+        last.map(PreviousRound::lostThrough).orElse(0L),
         last.map(PreviousRound::totals).orElse(Heartbeat.Totals.NONE));
   }
 

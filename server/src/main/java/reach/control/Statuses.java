@@ -77,6 +77,7 @@ final class Statuses {
         Stream.of(
                 restoring(layout).stream(),
                 failingDisks(observation),
+                fullHeaps(observation),
                 idleShardNodes(layout, nodes).stream())
             .flatMap(warnings -> warnings)
             .toList());
@@ -87,6 +88,15 @@ final class Statuses {
         .map(Member::name)
         .filter(observation::hasFailingDisk)
         .map("The disk of %s is full, fails or hangs."::formatted);
+  }
+
+  private static Stream<String> fullHeaps(Observation observation) {
+    return observation.layout().members().stream()
+        .map(Member::name)
+        .filter(observation::isOutOfHeap)
+        .map(
+            "%s has stopped applying batches, as its heap has no room for more households. Its groups move to nodes that have room. If none has, give it a larger heap."
+                ::formatted);
   }
 
   private static Optional<String> restoring(Layout layout) {

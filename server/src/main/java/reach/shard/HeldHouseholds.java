@@ -24,6 +24,15 @@ public record HeldHouseholds(long limit, Map<Integer, Long> byGroup, Map<Integer
   /// Well under the 2^31 numbers that a store can give.
   private static final long MOST = 1_500_000_000;
 
+  /// A node may pass its limit by one part in this many, since batches are under way as it fills.
+  public static final int SLACK_DIVISOR = 16;
+
+  /// Erasures and restores may take a node past its limit by one part in this many.
+  private static final int OVERFULL_DIVISOR = 5;
+
+  /// The rows of one batch, which alone can take a small node that far.
+  private static final int BATCH_HOUSEHOLDS = 1_000_000;
+
   /// For replicas that have forgotten none.
   public HeldHouseholds(long limit, Map<Integer, Long> byGroup) {
     this(limit, byGroup, byGroup);
@@ -47,8 +56,28 @@ public record HeldHouseholds(long limit, Map<Integer, Long> byGroup, Map<Integer
     return Math.min(MOST, room / (gateway ? BYTES_EACH_BESIDE_A_GATEWAY : BYTES_EACH));
   }
 
+  /// Whether not even an erasure or a restore may bring a node with this limit more households.
+  public static boolean overfill(long households, long limit) {
+    return households - limit > limit / OVERFULL_DIVISOR + BATCH_HOUSEHOLDS;
+  }
+
+  /// Whether a node must apply no more. That is past all that a leader lets through, so it takes
+  /// blocks that were committed before the catalog knew this limit.
+  static boolean exhaustHeap(long households, long limit) {
+    return overfill(households - limit / SLACK_DIVISOR - BATCH_HOUSEHOLDS, limit);
+  }
+
+  /// Whether the node has stopped applying for lack of heap.
+  public boolean exhaustHeap() {
+    return exhaustHeap(total(), limit);
+  }
+
   /// How much of the limit is taken, from 0 up.
   double share() {
-    return (double) byGroup.values().stream().mapToLong(Long::longValue).sum() / (double) limit;
+    return (double) total() / (double) limit;
+  }
+
+  private long total() {
+    return byGroup.values().stream().mapToLong(Long::longValue).sum();
   }
 }

@@ -122,6 +122,9 @@ final class Replica {
           "it has snapshot %d, and the log begins after %d".formatted(applied, log.truncated()));
       return POLL;
     }
+    if (node.outOfHeap().getAsBoolean()) {
+      return POLL;
+    }
     if (store.use(Store::congested)) {
       flusher.wake();
       return Retry.SOON;

@@ -6,20 +6,28 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.runtime.Host;
 
 /// A node's replicas by group. Only the [ReplicaManager] adds and removes them.
 final class Replicas {
+  private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+
   private final Host host;
   private final ConcurrentNavigableMap<Integer, Replica> byGroup = new ConcurrentSkipListMap<>();
   private final Conversions conversions;
+  private final long householdLimit;
+  private final AtomicBoolean outOfHeap = new AtomicBoolean();
   private boolean closed;
 
   Replicas(Host host) {
     this.host = host;
     conversions = new Conversions(host);
+    householdLimit = HeldHouseholds.limitOf(host);
   }
 
   /// The replicas that cannot be opened until they are converted.
@@ -50,6 +58,19 @@ final class Replicas {
 
   List<Replica> working() {
     return byGroup.keySet().stream().flatMap(group -> find(group).stream()).toList();
+  }
+
+  /// Whether they hold so many households together that none may apply more.
+  boolean exhaustHeap() {
+    long households = working().stream().mapToLong(each -> each.store().households()).sum();
+    boolean exhausted = HeldHouseholds.exhaustHeap(households, householdLimit);
+    if (!outOfHeap.getAndSet(exhausted) && exhausted) {
+      LOG.error(
+          "Stopped applying batches: this node has {} households, and its heap has room for {}",
+          households,
+          householdLimit);
+    }
+    return exhausted;
   }
 
   /// The groups with a replica, retired or not.

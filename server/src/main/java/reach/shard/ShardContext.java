@@ -1,5 +1,6 @@
 package reach.shard;
 
+import java.util.function.BooleanSupplier;
 import reach.log.LogReader;
 import reach.manifest.ManifestClient;
 import reach.runtime.Host;
@@ -7,10 +8,12 @@ import reach.runtime.Host;
 /// What the replicas of one node share.
 ///
 /// @param compactionDue wakes a compaction thread
+/// @param outOfHeap see [Replicas#exhaustHeap]
 record ShardContext(
     Host host,
     ManifestClient manifest,
     LogReader log,
     DiskHealth diskHealth,
     QueryLanes lanes,
-    Runnable compactionDue) {}
+    Runnable compactionDue,
+    BooleanSupplier outOfHeap) {}

@@ -73,7 +73,9 @@ public final class ShardNode implements AutoCloseable {
             .toList();
     var log = new LogReader(host, manifest);
     Runnable compactionDue = () -> compactors.forEach(Loop::wake);
-    var context = new ShardContext(host, manifest, log, diskHealth, lanes, compactionDue);
+    var context =
+        new ShardContext(
+            host, manifest, log, diskHealth, lanes, compactionDue, replicas::exhaustHeap);
     manager = new ReplicaManager(context, boot, replicas, opener);
   }
 
@@ -232,6 +234,12 @@ public final class ShardNode implements AutoCloseable {
   /// Allows this node to delete its folders of these groups, which have enough copies elsewhere.
   public void allowDeleting(List<Integer> groups) {
     manager.allowDeleting(groups);
+  }
+
+  /// Has the replicas that lack this snapshot copy a peer, since the log cannot give it; 0 for
+  /// none.
+  public void noteLostBlocks(long through) {
+    manager.noteLostBlocks(through);
   }
 
   @Override

@@ -10,11 +10,11 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
 import reach.manifest.BlockPage;
 import reach.manifest.Bulletin;
+import reach.manifest.Command;
 import reach.manifest.Configs;
 import reach.manifest.Layout;
 import reach.manifest.ManifestMachine;
@@ -235,14 +235,28 @@ class CapacityTest {
     assertThat(verdict().full()).isNotNull();
   }
 
-  /// The silent n3 has room for `LIMIT`.
+  /// n0 was down while the catalog did not know its limit, and has since applied what it could.
   @Test
-  @ExpectedToFail(
-      value = "no earlier release recorded a node's heap",
-      withExceptions = AssertionError.class)
-  void aSmallNodeThatIsDownSinceTheUpgradeIsNotOverfilled() {
-    List.of("n0", "n1", "n2").forEach(node -> answer(node, 10 * LIMIT, 2 * LIMIT));
-    assertThat(verdict().full()).isNotNull();
+  void theGroupOfANodeThatHasStoppedApplyingMovesToOneWithRoom() {
+    allAnswer(100_000_000, 9_000_000);
+    answer("n0", 8_000_000, 9_000_000);
+    verdict();
+    assertThat(GroupMoves.plan(observation(), Set.of(), capacity)).as("merely full").isEmpty();
+
+    answer("n0", 5_000_000, 9_000_000);
+    verdict();
+    assertThat(GroupMoves.plan(observation(), Set.of(), capacity))
+        .extracting(Command.Move::placement)
+        .containsExactly(new Placement(FIRST, "n3", "n0"));
+  }
+
+  @Test
+  void theGroupOfANodeThatHasStoppedApplyingDoesNotMoveToAnotherAsSmall() {
+    placements = List.of(Placement.settled(FIRST));
+    allAnswer(100_000_000, 9_000_000);
+    List.of("n0", "n3").forEach(node -> answer(node, 5_000_000, 9_000_000));
+    verdict();
+    assertThat(GroupMoves.plan(observation(), Set.of(), capacity)).isEmpty();
   }
 
   @Test

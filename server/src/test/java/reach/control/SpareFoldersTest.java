@@ -7,8 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.log.LogNode;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
@@ -35,15 +36,23 @@ class SpareFoldersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the empty replicas pass for copies that will catch up",
-      withExceptions = AssertionError.class)
-  void theGroupMovesBackToIt() {
+  void theGroupMovesBackToTheNodeWithItsFolder() {
     assertThat(GroupMoves.plan(holdersAt(0), Set.of(), new Capacity()))
         .anyMatch(move -> "n3".equals(move.placement().incoming()));
   }
 
+  @Test
+  void emptyReplicasStayWhileALogNodeThatIsSilentMayHaveTheBlocks() {
+    Observation all = holdersAt(0);
+    Map<String, Heartbeat.Report> others = new HashMap<>(all.answers());
+    others.remove("n2");
+    var observation = new Observation(all.manifest(), others, NEWEST);
+    assertThat(observation.copies(0)).hasSize(2);
+    assertThat(GroupMoves.plan(observation, Set.of(), new Capacity())).isEmpty();
+  }
+
   private static Observation holdersAt(long applied) {
+    Set<Long> lacking = LongStream.rangeClosed(1, NEWEST).boxed().collect(Collectors.toSet());
     Map<String, Heartbeat.Report> answers = new HashMap<>();
     Map<String, Long> boots = new HashMap<>();
     for (String node : List.of("n0", "n1", "n2", "n3")) {
@@ -54,7 +63,7 @@ class SpareFoldersTest {
       var shard =
           new ShardReport(
               claims, List.of(0), List.of(), false, 1L << 40, null, false, CapacityTest.ROOMY);
-      var log = new LogNode.Report(BOOT, NEWEST, 0, false);
+      var log = new LogNode.Report(BOOT, NEWEST, lacking, 0, false);
       answers.put(node, new Heartbeat.Report(BOOT, true, log, shard, Purging.Marks.UNKNOWN, "1"));
       boots.put(node, BOOT);
     }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.manifest.Skip;
@@ -49,6 +50,7 @@ class FakeStore implements Store {
   private final List<Slot> slots = new ArrayList<>();
   private final List<Path> files = new ArrayList<>();
   BooleanSupplier mergesFail = () -> false;
+  LongSupplier householdsPerSlice = () -> 0;
   private int flushedSlices;
   private long horizon;
   private int pins;
@@ -307,6 +309,11 @@ class FakeStore implements Store {
   @Override
   public Households erased(long snapshot) {
     throw new UnsupportedOperationException("only a real store is backed up");
+  }
+
+  @Override
+  public long households() {
+    return slices.size() * householdsPerSlice.getAsLong();
   }
 
   @Override

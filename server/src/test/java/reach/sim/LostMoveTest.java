@@ -3,6 +3,7 @@ package reach.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.commons.io.function.Uncheck;
@@ -35,6 +36,67 @@ class LostMoveTest {
           }
           finders.forEach(SimNode::start);
           cluster.demandProgress();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aFolderThatCannotBeReadIsPassedOverForAWholeOne(int readable) {
+    play(
+        cluster -> {
+          List<SimNode> finders = loseMoves(cluster);
+          finders.forEach(node -> node.cannotOpenReplicas = !node.equals(finders.get(readable)));
+          finders.forEach(SimNode::start);
+          cluster.await("the move", () -> cluster.holders(0).contains(finders.get(readable)));
+          finders.forEach(node -> node.cannotOpenReplicas = false);
+          cluster.demandProgress();
+        });
+  }
+
+  /// The catalog has lost its first truncation too, so its holders begin the group afresh.
+  @Test
+  void emptyReplicasThatWaitForALostBlockGiveWayToAFolderAndThenCopyIt() {
+    playWithLostBlocks(
+        cluster -> {
+          List<SimNode> finders = loseMoves(cluster);
+          cluster.holders(0).forEach(SimNode::start);
+          cluster.passSeconds(5);
+          finders.forEach(SimNode::start);
+          cluster.demandProgress();
+        });
+  }
+
+  @Test
+  void aReplicaThatWaitsForALostBlockCopiesAPeer() {
+    playWithLostBlocks(
+        cluster -> {
+          cluster.holders(0).getFirst().start();
+          cluster.demandProgress();
+        });
+  }
+
+  /// The group's first holder and the spares have been down since the start, so the log was never
+  /// truncated. Its nodes have lost every block, which only the other two holders have applied.
+  private static void playWithLostBlocks(Consumer<Cluster> script) {
+    Cluster.simulate(
+        1,
+        SIX_SHARDS,
+        PlantedBug.NONE,
+        cluster -> {
+          List<SimNode> working = cluster.holders(0).subList(1, 3);
+          List<SimNode> down =
+              cluster.nodes.stream().skip(3).filter(node -> !working.contains(node)).toList();
+          down.forEach(SimNode::kill);
+          cluster.await("batches", () -> cluster.progress().snapshot() > 10);
+          cluster.clients.busy = false;
+          cluster.passSeconds(15);
+          assertThat(cluster.progress().logIsWhole()).isTrue();
+          cluster.voters().forEach(node -> node.replaceDisk(new Volume()));
+          cluster.voters().forEach(SimNode::start);
+          cluster.later(
+              Duration.ofSeconds(40),
+              () -> down.stream().filter(node -> !node.isAlive()).forEach(SimNode::start));
+          script.accept(cluster);
         });
   }
 

@@ -42,6 +42,12 @@ final class SimNode {
   /// The replicas' folders that a newer build has written.
   final Set<Path> newerFormat = new HashSet<>();
 
+  /// Whether opening any replica meets a fault of the disk.
+  boolean cannotOpenReplicas;
+
+  /// How many households each snapshot takes in the heap of each replica.
+  long householdsPerSnapshot;
+
   SimProcess process;
   Host host;
   ManifestClient manifest;
@@ -100,8 +106,12 @@ final class SimNode {
               if (newerFormat.contains(folder)) {
                 throw new Refusal(Reason.MISMATCH, "it has format version 2; this build reads 1");
               }
+              if (cannotOpenReplicas) {
+                throw new IOException("Input/output error");
+              }
               FakeStore store = cluster.bug.store(disk, folder, identity);
               store.mergesFail = () -> unmergeable.contains(folder);
+              store.householdsPerSlice = () -> householdsPerSnapshot;
               return store;
             },
             () -> true);
