@@ -1,32 +1,33 @@
 package reach.manifest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 
 class BlockLogTest {
   @Test
   void smallBatchesAreTakenForHoursWhileAReplicaIsDown() {
-    commitFor(Duration.ofHours(10), 4);
-    commitFor(Duration.ofMinutes(90), 40);
+    commitFor(new BlockLog(), Duration.ofHours(10), 4);
+    commitFor(new BlockLog(), Duration.ofMinutes(90), 40);
   }
 
-  /// A day of them takes under 3 GB.
+  /// A limit, which bounds the voters' memory. A day of such blocks takes under 3 GB of disk.
   @Test
-  @ExpectedToFail(
-      value = "the catalog keeps at most 500,000 blocks, however small they are",
-      withExceptions = Refusal.class)
-  void smallBatchesAreTakenUntilTheDisksFillWhileAReplicaIsDown() {
-    commitFor(Duration.ofDays(1), 4);
+  void theLogRefusesBatchesAtItsBoundOfBlocksAndKeepsThoseThatItHas() {
+    var log = new BlockLog();
+    assertThatThrownBy(() -> commitFor(log, Duration.ofDays(1), 4))
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.reason().status()).isEqualTo(429));
+    assertThat(log.snapshot()).isEqualTo(500_000);
+    assertThat(log.truncated()).isZero();
   }
 
   /// Each gateway makes blocks as often as it may.
-  private static void commitFor(Duration outage, int gateways) {
-    var log = new BlockLog();
+  private static void commitFor(BlockLog log, Duration outage, int gateways) {
     List<String> holders = List.of("n0", "n1", "n2");
     int blocks = 0;
     for (long millis = 0;

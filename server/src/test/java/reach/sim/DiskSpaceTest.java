@@ -1,15 +1,15 @@
 package reach.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.sim.ScenarioTest.files;
 import static reach.sim.ScenarioTest.play;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import reach.base.Refusal;
 import reach.manifest.Placement;
 import reach.sim.Cluster.Shape;
 
@@ -79,12 +79,9 @@ class DiskSpaceTest {
         });
   }
 
+  /// A limit: the log stands in for the third copy, and no batch is acknowledged on fewer.
   @Test
-  @ExpectedToFail(
-      value = "the log stands in for the third copy, until it is full and batches are refused",
-      withExceptions = AssertionError.class)
-  void theLogDoesNotGrowForADeadNodeWhoseGroupHasNowhereToGo() {
-    var truncated = new AtomicBoolean();
+  void theLogKeepsTheBlocksOfADeadNodeWithNoSuccessorAndRefusesBatchesOnceItIsFull() {
     playTwoThirdsFull(
         NO_SPARE,
         cluster -> {
@@ -92,10 +89,16 @@ class DiskSpaceTest {
           dead.kill();
           long snapshot = cluster.onGateway(cluster.clients::ingest);
           cluster.passSeconds(90);
-          truncated.set(cluster.progress().truncated() >= snapshot);
+          assertThat(cluster.progress().truncated()).isLessThan(snapshot);
+
+          cluster.voters().forEach(logNode -> logNode.volume.full = true);
+          assertThatThrownBy(() -> cluster.onGateway(cluster.clients::ingest))
+              .isInstanceOfSatisfying(
+                  Refusal.class, refusal -> assertThat(refusal.reason().status()).isEqualTo(429));
+          cluster.query(cluster.holders(0).getLast(), 0, snapshot);
+          cluster.voters().forEach(logNode -> logNode.volume.full = false);
           dead.start();
         });
-    assertThat(truncated).isTrue();
   }
 
   /// Why the log must grow: it is all that the dead node's replica lacks.

@@ -1,5 +1,8 @@
 package reach.store.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import reach.base.Reason;
+import reach.base.Refusal;
 
 /// A store that is not open, to be damaged and mended.
 record ClosedCopy(Path dir, Limits limits) {
@@ -22,6 +27,18 @@ record ClosedCopy(Path dir, Limits limits) {
 
   LsmStore open(long seed) throws IOException {
     return Stores.open(dir, limits, seed);
+  }
+
+  /// A node counts no replica that fails to open or to pass this check.
+  void assertIsRefusedAsDamaged() {
+    assertThatThrownBy(
+            () -> {
+              try (LsmStore store = open(1)) {
+                store.verify();
+              }
+            })
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.reason()).isEqualTo(Reason.DAMAGED));
   }
 
   Index index() throws IOException {

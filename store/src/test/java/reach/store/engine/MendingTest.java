@@ -24,7 +24,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 import reach.sketch.Household;
 import reach.store.PairModel;
@@ -266,18 +265,16 @@ class MendingTest {
     checkFrom(model.snapshots());
   }
 
+  /// A limit: a copy with no index cannot tell which of its runs count, nor at which snapshot.
   @Test
-  @ExpectedToFail(
-      value = "a copy with no index cannot tell which of its runs count, nor at which snapshot",
-      withExceptions = Refusal.class)
-  void anOldPairThatIsLostInBothOrdersComesFromAnotherDamagedCopy() throws IOException {
+  void anOldPairThatOnlyACopyWithNoIndexHasIsRefusedAndNeverLeftOut() throws IOException {
     expireThrough(model.snapshots());
     Files.delete(other.resolve(IndexFormat.FILE));
     for (Run run : inIndex(Index::liveRuns)) {
       flip(run.file().path(), 22);
     }
-    assertThat(mend(List.of(other), true)).isTrue();
-    checkFrom(model.snapshots());
+    assertThatThrownBy(() -> mend(List.of(other), true)).isInstanceOf(Refusal.class);
+    new ClosedCopy(dir, LIMITS).assertIsRefusedAsDamaged();
   }
 
   @Test

@@ -13,7 +13,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.base.Refusal;
 import reach.change.Change;
 import reach.change.SliceFormat;
@@ -153,9 +152,9 @@ class PartLogsTest {
     assertSame(damaged, sound);
   }
 
+  /// A limit: no copy has those bytes.
   @Test
-  @ExpectedToFail(value = "no copy has those bytes", withExceptions = Refusal.class)
-  void newHouseholdsComeFromAFrameThatIsDamagedInTheSameBytes() throws IOException {
+  void aFrameThatIsDamagedInTheSameBytesOfEveryCopyIsRefused() throws IOException {
     ClosedCopy damaged = applied(100, NEW_HOUSEHOLDS);
     ClosedCopy donor = applied(130, NEW_HOUSEHOLDS);
     for (Path log : List.of(damaged.logs().getFirst(), donor.logs().getFirst())) {
@@ -163,7 +162,8 @@ class PartLogsTest {
       Arrays.fill(bytes, 30, 60, (byte) 0);
       Files.write(log, bytes);
     }
-    assertThat(damaged.mend(donor)).isTrue();
+    assertThatThrownBy(() -> damaged.mend(donor)).isInstanceOf(Refusal.class);
+    damaged.assertIsRefusedAsDamaged();
   }
 
   @Test
@@ -213,9 +213,9 @@ class PartLogsTest {
     }
   }
 
+  /// A limit: a part has its changes first, so parts do not show the snapshot's order.
   @Test
-  @ExpectedToFail(value = "a part has its changes first", withExceptions = Refusal.class)
-  void aWholeSnapshotThatStagesBetweenItsChangesComesFromParts() throws IOException {
+  void aWholeSnapshotThatStagesBetweenItsChangesIsRefusedIfOnlyPartsAreLeft() throws IOException {
     byte[] mixed =
         SliceFormat.join(
             List.of(
@@ -224,7 +224,10 @@ class PartLogsTest {
                 Stores.randomPairs(2, 50, 40, 25, false)));
     ClosedCopy damaged = applied(2_000, mixed);
     flip(damaged.logs().getFirst(), 30);
-    assertThat(damaged.mend(applied(100, mixed))).isTrue();
+    ClosedCopy inParts = applied(100, mixed);
+    assertThatThrownBy(() -> damaged.mend(inParts)).isInstanceOf(Refusal.class);
+    damaged.assertIsRefusedAsDamaged();
+    assertThat(damaged.mend(applied(2_000, mixed))).isTrue();
   }
 
   /// Its frame is in the open generation, which has no runs.
