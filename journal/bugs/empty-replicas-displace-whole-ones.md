@@ -1,4 +1,4 @@
-# After an accepted loss, empty replicas counted as copies, and the whole ones were deleted (partly open)
+# After an accepted loss, empty replicas counted as copies, and the whole ones were deleted
 
 **Found by** an independent test of [the fix for lost moves](lost-move-strands-a-group.md), on real nodes.
 
@@ -9,8 +9,8 @@ Within 30 s the three new nodes had deleted their whole replicas as spares. An a
 
 **Fix.** One of the holders must also have caught up. The same keeps the folder's node from being called drained.
 
-**Still open.** The group gets 503 until an operator acts, since the leader moves it back only if no holder has a replica. Moving it whenever a block is missing was not tried, for lack of time to test it.
+**Left open in 0.6.0.** The group got 503 until an operator acted, since the leader moved it back only if no holder had a replica. [Replicas that cannot serve](../replicas-that-cannot-serve.md) has the fix.
 
 **Cost.** While all three holders of a moved group lag by over 3 s, the old folder stays and a drain does not end.
 
-**Tests.** `SpareFoldersTest.aFolderIsKeptUntilTheHoldersHaveWhatItMayHave`, which deletes the folder without the fix. `theGroupMovesBackToIt` is expected to fail.
+**Tests.** `SpareFoldersTest.aFolderIsKeptUntilTheHoldersHaveWhatItMayHave`, which deletes the folder without the fix.

@@ -1,4 +1,4 @@
-# A move back sticks on a folder that cannot be read (open)
+# A move back sticks on a folder that cannot be read
 
 **Found by** an independent test of [the fix for lost moves](lost-move-strands-a-group.md), on real nodes.
 
@@ -6,4 +6,4 @@
 
 **Cause.** From reading, `ReplicaManager` takes a folder that it will try again out of those that it reports as unusable.
 
-**Fix.** None was tried, for lack of time, and there is no test.
+**Later.** [Replicas that cannot serve](../replicas-that-cannot-serve.md) has the fix.
