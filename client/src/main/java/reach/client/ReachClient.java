@@ -236,6 +236,14 @@ public final class ReachClient implements AutoCloseable {
     return WireForm.read(failover.change(call.withRandomKey(), true), type);
   }
 
+  /// Founds a new cluster. Refuses as `CONFLICT` if the catalog or a node has a history already.
+  ///
+  /// @param key names this order, so that a later call can repeat it
+  public void init(Duration timeout, String key) {
+    // A blank catalog gives no fence.
+    failover.repeatable(Call.bodiless("POST", "/v1/init", timeout).withKey(key));
+  }
+
   /// A snapshot that holds every batch acknowledged so far.
   public long snapshot() {
     return get("/v1/snapshot", Latest.class).snapshot();

@@ -1,7 +1,7 @@
 package reach.ops;
 
 import java.time.Duration;
-import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,10 +40,11 @@ public final class InitCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     Deadline deadline = Deadline.after(Duration.ofSeconds(waitSeconds));
     Deadline report = Deadline.after(ATTEMPT);
+    String key = UUID.randomUUID().toString();
     try (ReachClient client = connection.open()) {
       while (true) {
         try {
-          client.poll("/v1/init", Map.of(), byte[].class, ATTEMPT);
+          client.init(ATTEMPT, key);
           spec.commandLine().getOut().println("Founded. `status` says when the cluster is ready.");
           return 0;
         } catch (Refusal refusal) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import reach.base.Deadline;
 import reach.base.Json;
@@ -114,8 +115,7 @@ final class Readiness {
   /// Says why the cluster could not be founded yet, if it could not.
   private static Optional<String> init(ReachClient client, Deadline deadline) {
     try {
-      client.poll(
-          "/v1/init", Map.of(), byte[].class, deadline.atMost(InitCommand.ATTEMPT).remaining());
+      client.init(deadline.atMost(InitCommand.ATTEMPT).remaining(), UUID.randomUUID().toString());
       return Optional.empty();
     } catch (Refusal refusal) {
       if (refusal.reason().retryable()) {

@@ -1,6 +1,7 @@
 package reach.ops;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
@@ -10,6 +11,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import reach.base.Refusal;
+import reach.client.ReachClient;
 import reach.faults.TestPorts;
 import reach.io.SafeFiles;
 
@@ -62,5 +65,18 @@ class FoundingIT extends WithCluster {
     ingest("a");
     assertThat(run("init").err()).contains("already founded");
     assertThat(count("a")).isEqualTo(2);
+  }
+
+  @Test
+  void anOrderWhoseAnswerWasLostCanBeRepeatedUnderItsKey() throws Exception {
+    up("--nodes", 1, "--port", TestPorts.reserve(), "--wait-seconds", 0);
+    awaitCause(0, BLANK);
+    try (ReachClient client = client()) {
+      client.init(WAIT, "first");
+      client.init(WAIT, "first");
+      assertThatThrownBy(() -> client.init(WAIT, "second"))
+          .isInstanceOf(Refusal.class)
+          .hasMessageContaining("already founded");
+    }
   }
 }
