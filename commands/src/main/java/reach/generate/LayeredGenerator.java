@@ -90,7 +90,8 @@ public final class LayeredGenerator extends Generator {
 
   private static int shelfRows(Shape shape, long pairs) {
     int segmentsInRow = Market.PROVIDERS.size() * Market.CATEGORIES.size() * Market.FAMILY;
-    int fewest = Math.max((int) shape.meanDegree / DEGREE_PER_ROW, shape.shelfRows / MOST_SHRINKING);
+    int fewest =
+        Math.max((int) shape.meanDegree / DEGREE_PER_ROW, shape.shelfRows / MOST_SHRINKING);
     return Math.clamp(pairs / LEAST_MEAN_SIZE / segmentsInRow, fewest, shape.shelfRows);
   }
 
