@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -91,20 +92,30 @@ public final class IdRules {
   private static final byte[] HEXADECIMAL_CASE = hexadecimalCases();
 
   private final boolean allowsPadding;
+  private final Set<String> allowedSegments;
 
   public IdRules() {
-    this(false);
+    this(false, Set.of());
   }
 
   /// @param allowsPadding whether spaces around an ID are meant
-  public IdRules(boolean allowsPadding) {
+  /// @param allowedSegments those that are meant as they are written
+  public IdRules(boolean allowsPadding, Set<String> allowedSegments) {
     this.allowsPadding = allowsPadding;
+    this.allowedSegments = Set.copyOf(allowedSegments);
   }
 
   /// What is wrong with a segment's ID, which is valid UTF-8 and not empty.
   public @Nullable Artifact inSegment(byte[] bytes, int from, int length) {
-    Artifact found =
-        isOrdinary(bytes, from, length) ? null : in(new String(bytes, from, length, UTF_8));
+    return inAny(bytes, from, length, allowedSegments);
+  }
+
+  private @Nullable Artifact inAny(byte[] bytes, int from, int length, Set<String> allowed) {
+    if (isOrdinary(bytes, from, length)) {
+      return null;
+    }
+    String id = new String(bytes, from, length, UTF_8);
+    Artifact found = allowed.contains(id) ? null : in(id);
     return found == Artifact.PADDING && allowsPadding ? null : found;
   }
 
@@ -115,7 +126,7 @@ public final class IdRules {
     }
     return isChecksumLine(bytes, from, length)
         ? Artifact.CHECKSUM_LINE
-        : inSegment(bytes, from, length);
+        : inAny(bytes, from, length, Set.of());
   }
 
   /// A digest or UUID in lower case, and any other ID as it is.

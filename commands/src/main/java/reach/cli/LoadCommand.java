@@ -20,6 +20,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reach.api.BatchOption;
+import reach.api.Waiver;
 import reach.base.Clock;
 import reach.client.ReachClient;
 import reach.load.Census;
@@ -144,7 +145,7 @@ public final class LoadCommand implements Callable<Integer> {
       }
       try (ReachClient client = connection.open()) {
         Duration timeout = Duration.ofSeconds(retrySeconds);
-        Set<BatchOption> meant = new HashSet<>(options.waivedRules());
+        Set<Waiver> meant = new HashSet<>(options.waivers());
         if (manySegments) {
           meant.add(BatchOption.MANY_SEGMENTS);
         }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reach.api.IdLimits;
 
 /// Packs pairs into the CSV bodies that `POST /v1/batches` takes, lane by lane.
@@ -37,6 +38,11 @@ final class Batcher {
   /// Only the lanes that have had a pair.
   private final Int2ObjectMap<Body> bodies = new Int2ObjectLinkedOpenHashMap<>();
 
+  /// Most exports give a segment's rows together, so its ID is checked and encoded once for them.
+  private @Nullable String lastSegment;
+
+  private byte[] lastCell = {};
+
   Batcher(Ids ids, ReadOptions options, Lanes lanes, Destination destination) {
     this.ids = ids;
     this.options = options;
@@ -51,7 +57,11 @@ final class Batcher {
     byte[] householdCell = cell(ids.household(household));
     byte[] end = removes || options.remove ? REMOVE_END : options.isOrdered() ? ADD_END : PLAIN_END;
     if (segments.size() == 1) {
-      append(cell(ids.segment(segments.getFirst())), householdCell, end);
+      if (!segments.getFirst().equals(lastSegment)) {
+        lastCell = cell(ids.segment(segments.getFirst()));
+        lastSegment = segments.getFirst();
+      }
+      append(lastCell, householdCell, end);
     } else {
       segments.stream()
           .map(segment -> cell(ids.segment(segment)))

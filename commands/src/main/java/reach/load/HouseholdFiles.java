@@ -26,7 +26,7 @@ public final class HouseholdFiles {
   @Option(
       names = "--whole-lines",
       description =
-          "There is no header, and each line is one ID, even with commas or quotes in it.")
+          "There is no header, and each line is one ID, even with spaces, commas or quotes.")
   private boolean wholeLines;
 
   @Option(
@@ -44,6 +44,9 @@ public final class HouseholdFiles {
 
   @Option(names = "--fold-case", description = "Put hexadecimal digests and UUIDs in lower case.")
   private boolean foldCase;
+
+  @Option(names = "--mixed-ids", description = ReadOptions.MIXED_IDS)
+  private boolean mixedIds;
 
   @Option(names = "--verbatim-ids", description = "Take IDs as written, even ones such as 1234.0.")
   private boolean verbatimIds;
@@ -80,6 +83,7 @@ public final class HouseholdFiles {
     options.ignoredColumns = ignoredColumns;
     options.trim = trim;
     options.foldCase = foldCase;
+    options.mixedIds = mixedIds;
     options.verbatimIds = verbatimIds;
     options.ignoreStatistics = ignoreStatistics;
     options.unendedLine = unendedLine;

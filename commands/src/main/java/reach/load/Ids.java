@@ -20,7 +20,7 @@ final class Ids {
 
   Ids(ReadOptions options) {
     trim = Boolean.TRUE.equals(options.trim);
-    rules = new IdRules(Boolean.FALSE.equals(options.trim));
+    rules = new IdRules(Boolean.FALSE.equals(options.trim), options.allowedSegments);
     foldCase = options.foldCase;
     upperCase = options.upperCase;
     verbatim = options.verbatimIds;
@@ -89,13 +89,15 @@ final class Ids {
     if (artifact == null) {
       return;
     }
+    String waiver =
+        role.equals("segment") ? "--allow-segment " + BadInput.quote(id) : "--verbatim-ids";
+    String ifMeant = ", or pass %s if the ID is meant".formatted(waiver);
     String remedy =
         switch (artifact) {
           case PADDING -> "--trim removes them, and --no-trim keeps them";
-          case SPREADSHEET_VALUE ->
-              "export the column as text, or pass --verbatim-ids if the ID is meant";
-          case ESCAPE -> "export with quotes instead, or pass --verbatim-ids if the ID is meant";
-          case CHECKSUM_LINE -> "keep only the digest, or pass --verbatim-ids if the ID is meant";
+          case SPREADSHEET_VALUE -> "export the column as text" + ifMeant;
+          case ESCAPE -> "export with quotes instead" + ifMeant;
+          case CHECKSUM_LINE -> "keep only the digest" + ifMeant;
           case BYTES_PREFIX ->
               "export it without, or pass --verbatim-ids if every source writes it so";
           case CONTROL_CHARACTER,
@@ -105,7 +107,7 @@ final class Ids {
               BRACKETS,
               PRINTED_OBJECT,
               RULE_LINE ->
-              "fix the export, or pass --verbatim-ids if the ID is meant";
+              "fix the export" + ifMeant;
         };
     throw new BadInput(artifact.describe(role, id) + "; " + remedy);
   }

@@ -22,9 +22,17 @@ final class OtherColumns {
           TOOL
               + "((row|record|cdc|dml|change|segment|membership|metadata\\$)?"
               + "(action|op|oper|operation|change|delta)(type|code|flag|\\$)?"
-              + "|.*(delet|remov|expir|optout|optedout|unsubscri|suppress|tombstone|ttl(?![ei])).*"
               + "|(is)?(active|inactive|member|current)(flag)?|exp(date|time|at|ts)?"
               + "|.*until|(valid|effective)(to|through|thru)(date)?|ends?(date|time|at|on|ts))");
+
+  /// Is found in a name whose words have spaces between them, so that `grade_letter` spells
+  /// nothing.
+  private static final Pattern CHANGING_WORD =
+      Pattern.compile(
+          "delet(?!t)|remov(?!ie)|expir|opt(ed)?out|\\bopt(ed)? out|un ?subscri|suppress|tombstone"
+              + "|ttl(?![ei])");
+
+  private static final Pattern BETWEEN_WORDS = Pattern.compile("[\\h_.-]+|(?<=\\p{Ll})(?=\\p{Lu})");
 
   private static final Set<String> REMOVALS =
       Set.of(
@@ -159,7 +167,9 @@ final class OtherColumns {
   }
 
   private static boolean isChanging(String name) {
-    return CHANGING_NAME.matcher(Schema.plain(name)).matches();
+    String words = BETWEEN_WORDS.matcher(name).replaceAll(" ").toLowerCase(Locale.ROOT);
+    return CHANGING_NAME.matcher(Schema.plain(name)).matches()
+        || CHANGING_WORD.matcher(words).find();
   }
 
   private BadInput refusal(String path, String finding) {

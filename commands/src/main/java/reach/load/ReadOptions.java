@@ -4,17 +4,23 @@ import static picocli.CommandLine.Help.Visibility.NEVER;
 import static reach.base.Checks.require;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import reach.api.AllowedSegment;
 import reach.api.BatchOption;
+import reach.api.Waiver;
 
 /// What the user has said about the inputs. Whatever is null is read from each input.
 public final class ReadOptions {
   static final String IGNORE_STATISTICS =
       "Take Parquet values that lie outside the least and greatest that the file states.";
   static final String SKIP_TITLE = "What is above the header is a title, though it may be a row.";
+
+  static final String MIXED_IDS =
+      "Take a household that is unlike the others, though it may be a header, comment or note.";
 
   /// The help of `--unended-line`, for each command that has it.
   public static final String UNENDED_LINE =
@@ -110,6 +116,16 @@ public final class ReadOptions {
       description = "The same in upper case, for a cluster that has them so.")
   boolean upperCase;
 
+  @Option(names = "--mixed-ids", description = MIXED_IDS)
+  boolean mixedIds;
+
+  @Option(
+      names = "--allow-segment",
+      paramLabel = "ID",
+      description = "This segment is meant, though it looks like a mistake, as NA does.",
+      showDefaultValue = NEVER)
+  Set<String> allowedSegments = new HashSet<>();
+
   @Option(
       names = "--verbatim-ids",
       description = "Take IDs as written, even ones such as 1234.0, NULL or [a].")
@@ -162,6 +178,13 @@ public final class ReadOptions {
       return Set.of(BatchOption.VERBATIM_IDS);
     }
     return Boolean.FALSE.equals(trim) ? Set.of(BatchOption.PADDED_IDS) : Set.of();
+  }
+
+  /// Those, and the segments that the user has allowed.
+  public Set<Waiver> waivers() {
+    Set<Waiver> all = new HashSet<>(waivedRules());
+    allowedSegments.forEach(id -> all.add(new AllowedSegment(id)));
+    return all;
   }
 
   /// Whether any row may remove its pair.

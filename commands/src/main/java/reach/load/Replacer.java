@@ -13,10 +13,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reach.api.BatchOption;
 import reach.api.ChangeLimits;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
+import reach.api.Waiver;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Shrinkage;
@@ -47,7 +47,7 @@ public final class Replacer {
     void abandon(String load);
 
     /// @param timeout for one batch
-    static Cluster of(ReachClient client, Duration timeout, Set<BatchOption> options) {
+    static Cluster of(ReachClient client, Duration timeout, Set<Waiver> options) {
       return new Cluster() {
         @Override
         public OpenLoad openLoad() {

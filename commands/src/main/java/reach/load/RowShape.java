@@ -139,7 +139,7 @@ final class RowShape {
   }
 
   /// How many cells there are up to the last that is not blank.
-  private static int filled(List<String> cells) {
+  static int filled(List<String> cells) {
     int count = cells.size();
     while (count > 0 && cells.get(count - 1).isBlank()) {
       count--;

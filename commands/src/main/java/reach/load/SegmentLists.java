@@ -3,16 +3,17 @@ package reach.load;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/// Splits the cells of one input's list column: `a|b`, `a;b`, `a, b`, or a list in brackets.
+/// Splits the cells of one input's list column: `a|b`, `a;b`, `a,b`, or a list in brackets.
 ///
 /// An input has one separator. Where two appear, either could be part of an ID, so the user is
-/// asked.
+/// asked. So they are about a separator beside a space, as names such as `Autos, Luxury` have.
 final class SegmentLists {
-  /// The last is Hive's.
-  private static final String SEPARATORS = "|;,\u0002";
+  private static final char HIVE = '\u0002';
+  private static final String SEPARATORS = "|;," + HIVE;
 
   private static final String ASK = "say what separates segments with --list-separator";
 
@@ -24,6 +25,10 @@ final class SegmentLists {
               + "|(.*[:=#@])?(remove|removed|delete|del|d_unsid)[:=#@].*"
               + "|.*[:=#@](remove|removed|delete|deleted|del|exited|false)");
 
+  /// What a tool that writes no dots puts in place of the items that it leaves out.
+  private static final Pattern OMISSION =
+      Pattern.compile("(?s)(.*\\W)?\\d+ more( \\w+)?\\W*|.*[<\\[(]truncated.*");
+
   private static final boolean[] IS_MARK = new boolean[128];
 
   static {
@@ -34,6 +39,7 @@ final class SegmentLists {
   private final boolean chosen;
   private final boolean trim;
   private final boolean verbatim;
+  private final Set<String> allowed;
   private @Nullable Character separator;
   private boolean bracketsHoldCommas;
 
@@ -43,6 +49,7 @@ final class SegmentLists {
     chosen = separator != null;
     trim = !Boolean.FALSE.equals(options.trim);
     verbatim = options.verbatimIds;
+    allowed = options.allowedSegments;
   }
 
   /// Notes the separator in a cell, if it has one.
@@ -89,6 +96,20 @@ final class SegmentLists {
     }
   }
 
+  /// Checks the place where a list runs on from one cell into the next.
+  void checkRunOn(String before, char delimiter, String after) {
+    if (!chosen && !after.isBlank() && (before.endsWith(" ") || after.startsWith(" "))) {
+      throw spacedSeparator(before + delimiter + after, delimiter);
+    }
+  }
+
+  private static BadInput spacedSeparator(String text, char separator) {
+    return new BadInput(
+        ("%s could be one segment or several; pass --list-separator %s to split it, or one that no"
+                + " ID has to keep it whole")
+            .formatted(BadInput.quote(text.strip()), BadInput.quote(separator)));
+  }
+
   List<String> split(String cell) {
     String bare = cell.strip();
     // Python writes an empty set so, among others such as {'a', 'b'}.
@@ -117,16 +138,33 @@ final class SegmentLists {
 
   /// Refuses a list with an item that is more than a segment's ID.
   List<String> checked(List<String> items) {
+    String last = items.isEmpty() ? "" : items.getLast();
+    if (last.contains("more") || last.contains("trunc")) {
+      refuseCut(last, OMISSION.matcher(last).matches());
+    }
     for (String item : items) {
-      if (!verbatim && mayBeMarked(item) && MARKED.matcher(item).matches()) {
+      refuseCut(item, item.startsWith("..") || item.startsWith("…"));
+      if (!verbatim
+          && mayBeMarked(item)
+          && MARKED.matcher(item).matches()
+          && !allowed.contains(item)) {
         throw new BadInput(
             ("%s looks like a segment with a mark of removal or expiry, which a load does not read;"
-                    + " give removals their own rows, with --op-column, or pass --verbatim-ids if the"
+                    + " give removals their own rows, with --op-column, or pass --allow-segment %1$s if the"
                     + " mark is part of the ID")
                 .formatted(BadInput.quote(item)));
       }
     }
     return items;
+  }
+
+  private void refuseCut(String item, boolean showsCut) {
+    if (showsCut && !verbatim && !allowed.contains(item)) {
+      throw new BadInput(
+          ("%s shows that the list was cut short; export it whole, or pass --allow-segment %1$s if"
+                  + " that is a segment")
+              .formatted(BadInput.quote(item)));
+    }
   }
 
   private static boolean mayBeMarked(String item) {
@@ -155,14 +193,22 @@ final class SegmentLists {
 
   private List<String> plain(String cell, String bare) {
     String text = trim ? bare : cell;
-    if (separator != null) {
-      return splitAt(text, separator);
+    if (separator == null) {
+      if (bare.indexOf(' ') >= 0 || bare.indexOf('\t') >= 0 || bare.indexOf('\n') >= 0) {
+        throw new BadInput(
+            "%s could be one segment or several; %s".formatted(BadInput.quote(cell), ASK));
+      }
+    } else if (!chosen
+        && bare.indexOf(' ') >= 0
+        && separator != HIVE
+        && (bare.contains(separator + " ") || bare.contains(" " + separator))) {
+      throw spacedSeparator(cell, separator);
     }
-    if (bare.indexOf(' ') >= 0 || bare.indexOf('\t') >= 0 || bare.indexOf('\n') >= 0) {
-      throw new BadInput(
-          "%s could be one segment or several; %s".formatted(BadInput.quote(cell), ASK));
-    }
-    return List.of(text);
+    List<String> items = separator == null ? List.of(text) : splitAt(text, separator);
+    // A tool that cuts text to a width stops anywhere, and may say so after its dots.
+    String last = items.isEmpty() ? "" : items.getLast();
+    refuseCut(last, last.contains("...") || last.contains("…"));
+    return items;
   }
 
   /// A separator may end the list. An empty item elsewhere is kept, to be refused as an empty ID.

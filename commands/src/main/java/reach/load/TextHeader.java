@@ -13,10 +13,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import reach.api.IdLimits;
 
 /// What the start of delimited text says about the rest.
 ///
@@ -34,10 +32,14 @@ record TextHeader(
   /// A comment, or one cell that has a space or ends in a colon.
   private static final Pattern TITLE = Pattern.compile("#.*|[^{,\t;| ]*( [^,\t;|]*|:)");
 
-  private static final Pattern DATE_OR_PHRASE =
-      Pattern.compile("\\d{4}-\\d\\d-\\d\\d.*|\\d\\d?[/.]\\d\\d?[/.]\\d+|.*\\s.*");
+  /// A lone line that may be a column's name. Digits in one say which digest it holds.
+  private static final Pattern NAME =
+      Pattern.compile("(?i)([\\p{L}_ -]|md5|sha-?1|sha-?256)+|0|_.*");
 
-  private static final Pattern DAY = Pattern.compile("20\\d\\d(0[1-9]|1[0-2])[0-3]\\d");
+  private static final Pattern DATE_OR_PHRASE =
+      Pattern.compile(
+          "\\d{4}-\\d\\d-\\d\\d.*|\\d\\d?[/.]\\d\\d?[/.]\\d+|20\\d\\d(0[1-9]|1[0-2])[0-3]\\d|.*\\s.*");
+
   private static final int MOST_PROVIDERS = 20;
 
   /// How many bytes the whole lines at the start of a slow pipe take, or 0 if they are too few to
@@ -56,7 +58,7 @@ record TextHeader(
             .limit(MOST_TITLE_LINES + 2)
             .toList();
     List<String> rest = lines.stream().dropWhile(TITLE.asMatchPredicate()).toList();
-    boolean tooFew = rest.isEmpty() || (rest.size() == 1 && RowLikeness.isWords(rest.getFirst()));
+    boolean tooFew = rest.isEmpty() || (rest.size() == 1 && isName(rest.getFirst()));
     return tooFew && lines.size() <= MOST_TITLE_LINES + 1 ? 0 : end;
   }
 
@@ -93,6 +95,23 @@ record TextHeader(
   /// Whether the ID columns' names have spaces around them, as in `segment, household`.
   boolean padded() {
     return idCells(names).stream().anyMatch(name -> !name.equals(Ids.unpadded(name)));
+  }
+
+  /// What the sample has in a column, without blank cells or spaces around the others.
+  List<String> cells(int column) {
+    return cells(column, sample);
+  }
+
+  private static List<String> cells(int column, List<CsvRecord> rows) {
+    return rows.stream()
+        .filter(row -> column < row.getFieldCount())
+        .map(row -> Ids.unpadded(row.getField(column)))
+        .filter(cell -> !cell.isEmpty())
+        .toList();
+  }
+
+  private static boolean isName(String cell) {
+    return cell.length() <= IdLimits.BYTES && NAME.matcher(cell).matches();
   }
 
   private List<String> idCells(List<String> cells) {
@@ -166,10 +185,9 @@ record TextHeader(
 
     /// In `auth0|17`, one of a few names comes first, and no date follows.
     private static boolean mayBeProvidersIds(List<CsvRecord> split) {
-      long names = RowLikeness.cells(0, split).stream().distinct().count();
-      List<String> ids = RowLikeness.cells(1, split);
-      long dates =
-          ids.stream().filter(DATE_OR_PHRASE.asMatchPredicate().or(DAY.asMatchPredicate())).count();
+      long names = cells(0, split).stream().distinct().count();
+      List<String> ids = cells(1, split);
+      long dates = ids.stream().filter(DATE_OR_PHRASE.asMatchPredicate()).count();
       return names <= Math.clamp(ids.stream().distinct().count() / 2, 2, MOST_PROVIDERS)
           && dates * 2 <= split.size();
     }
@@ -205,58 +223,36 @@ record TextHeader(
       }
     }
 
-    /// Where one name makes a header, a row such as `h1,household` has it too. What is below that
-    /// word is then no IDs. Also the word comes again beside other cells, or those look like data,
-    /// or a line as wide is above.
+    /// Where one name makes a header, a row such as `h1,household` has it too. Words are then below
+    /// it, and not IDs. Also it comes again beside other cells, or those are no names.
     private boolean mayBeRow(TextHeader header) {
-      IdColumns columns = header.columns;
       List<String> names = header.names;
-      int id = columns.household();
-      if (columns.isStored(columns.segment())
+      int id = header.columns.household();
+      if (header.columns.isStored(header.columns.segment())
           || options.householdColumn != null
-          || names.size() < 2
-          || RowLikeness.holdsIds(id, header.sample)) {
+          || names.size() < 2) {
         return false;
       }
-      List<String> below = RowLikeness.cells(id, header.sample);
-      boolean aboveWords = !below.isEmpty() && below.stream().allMatch(RowLikeness::isWords);
-      return (aboveWords
-              && names.stream()
-                  .anyMatch(name -> name.matches(".*\\d.*") && !RowLikeness.isWords(name)))
-          || IntStream.range(0, names.size())
-              .anyMatch(column -> RowLikeness.isLike(names.get(column), column, header.sample))
-          || header.sample.stream()
-              .map(CsvRecord::getFields)
-              .anyMatch(next -> next.indexOf(names.get(id)) == id && !isRepeat(next, names))
-          || above(header).stream()
-              .filter(row -> aboveWords || row.getStartingLineNumber() == header.line - 1)
-              .anyMatch(row -> row.getFieldCount() == names.size());
+      List<String> below = header.cells(id).stream().distinct().toList();
+      return below.stream().filter(TextHeader::isName).count() * 2 >= Math.max(1, below.size())
+          && (names.stream().anyMatch(name -> IdShape.of(name) == IdShape.CODE && !isName(name))
+              || header.sample.stream()
+                  .map(CsvRecord::getFields)
+                  .anyMatch(next -> next.indexOf(names.get(id)) == id && !isRepeat(next, names)));
     }
 
     private static boolean isRepeat(List<String> cells, List<String> names) {
       return Schema.plain(cells.toString()).equals(Schema.plain(names.toString()));
     }
 
-    private List<CsvRecord> above(TextHeader header) {
-      return rows(header.delimiter).stream()
-          .takeWhile(row -> row.getStartingLineNumber() < header.line)
-          .toList();
-    }
-
     /// Sorting or joining files can put rows above the header, and those are not a title.
     private void refuseRowsAbove(TextHeader header) {
-      List<CsvRecord> above = above(header);
-      boolean allLookLikeRows =
-          above.size() == header.line - 1
-              && above.stream().allMatch(row -> hasIds(header, row, "[^#\\s]\\S*(?<!:)"));
-      List<CsvRecord> shaped =
-          above.stream().filter(row -> hasIds(header, row, "[^#\\s].*(?<!:)")).toList();
-      for (CsvRecord row : shaped) {
-        if (allLookLikeRows || touchesHeader(header, row) || isLikeOtherRows(header, row, shaped)) {
+      for (CsvRecord row : rows(header.delimiter)) {
+        if (row.getStartingLineNumber() < header.line && !isTitle(row.getFields(), header)) {
           sink.atLine(row.getStartingLineNumber());
           throw new BadInput(
-              ("%s looks like a row, but the header is below it, on line %d; pass --skip-title if it is"
-                      + " a title, or %s to read every line")
+              ("%s looks like a row, but the header is below it, on line %d; pass --skip-title"
+                      + " if it is a title, or %s to read every line")
                   .formatted(
                       BadInput.quote(row.getFields()),
                       header.line,
@@ -267,51 +263,23 @@ record TextHeader(
       }
     }
 
-    /// With no empty line to set it apart, a line may be a row whatever its IDs are like.
-    private static boolean touchesHeader(TextHeader header, CsvRecord row) {
-      int column = header.columns.household();
-      return row.getStartingLineNumber() == header.line - 1
-          && header.columns.isStored(column)
-          && !DATE_OR_PHRASE.matcher(row.getField(column)).matches();
-    }
-
-    /// A line above the header is a row if either ID is like those below. So it is if two more
-    /// lines have the like, or one with the same segment. With no row below, any ID counts.
-    private static boolean isLikeOtherRows(
-        TextHeader header, CsvRecord row, List<CsvRecord> above) {
-      int column = header.columns.household();
-      if (!header.columns.isStored(column)) {
-        return false;
-      }
-      String household = row.getField(column);
-      long line = row.getStartingLineNumber();
-      List<CsvRecord> alike =
-          Stream.concat(above.stream(), header.sample.stream())
-              .filter(_ -> !DATE_OR_PHRASE.matcher(household).matches())
-              .filter(other -> RowLikeness.mayBeAmong(household, column, List.of(other), line))
-              .toList();
-      int segment = header.columns.segment();
-      boolean hasSegment = header.columns.isStored(segment);
-      if (hasSegment && RowLikeness.isSegment(row.getField(segment), segment, header.sample)) {
+    /// Whether a line cannot be a row: it has another width, an empty ID, or one cell in words that
+    /// is unlike the households.
+    private boolean isTitle(List<String> cells, TextHeader header) {
+      IdColumns columns = header.columns;
+      int filled = RowShape.filled(cells);
+      List<String> ids = header.idCells(cells);
+      if ((cells.size() < RowShape.filled(header.names) && !options.raggedRows)
+          || (filled > header.names.size() && !columns.listed())
+          || ids.size() < header.idCells(header.names).size()
+          || ids.stream().anyMatch(String::isBlank)) {
         return true;
       }
-      boolean setApart = above.getLast().getStartingLineNumber() < header.line - 1;
-      if ((!setApart && alike.stream().filter(above::contains).count() >= 2)
-          || (hasSegment
-              ? RowLikeness.cells(segment, alike).contains(row.getField(segment))
-              : header.names.size() == 1 && alike.stream().anyMatch(above::contains))) {
-        return true;
-      }
-      return header.sample.isEmpty()
-          ? household.matches("\\S*\\p{L}\\S*|0*[1-9]\\d*") && !RowLikeness.isWords(household)
-          : RowLikeness.isLike(household, column, header.sample)
-              && !(setApart && RowLikeness.hasOtherPrefix(household, column, header.sample));
-    }
-
-    private static boolean hasIds(TextHeader header, CsvRecord row, String form) {
-      int more = row.getFieldCount() - header.names.size();
-      return (more == 0 || (more > 0 && header.columns.listed()))
-          && header.idCells(row.getFields()).stream().allMatch(id -> id.matches(form));
+      String first = Ids.unpadded(cells.getFirst());
+      return filled == 1
+          && TITLE.matcher(first).matches()
+          && (first.startsWith("# ")
+              || header.cells(0).stream().noneMatch(TITLE.asMatchPredicate()));
     }
 
     /// Only a list of households can do without a header, as its columns cannot be swapped.
@@ -325,10 +293,15 @@ record TextHeader(
         throw new BadInput("it has no header with " + schema.wanted());
       }
       List<String> first = widest.get().getFields();
-      if (first.size() == 1
-          && schema.suppliesSegment()
-          && options.householdColumn == null
-          && !standsOut(rows(delimiters.getFirst()))) {
+      if (first.size() == 1 && schema.suppliesSegment() && options.householdColumn == null) {
+        if (ListShape.mayBeHeader(cells(0, rows(delimiters.getFirst())))) {
+          throw new BadInput(
+              ("%s is unlike the lines below it, so it may be a header or a title; pass"
+                      + " --household-column %1$s if it is, or %s if it is an ID")
+                  .formatted(
+                      BadInput.quote(first),
+                      options.erasing ? "--whole-lines" : "--columns household"));
+        }
         return supplied(List.of("household"));
       }
       throw new BadInput(
@@ -338,19 +311,6 @@ record TextHeader(
                   BadInput.quote(first),
                   schema.wanted(),
                   options.erasing ? "in a header" : "with --columns"));
-    }
-
-    /// Whether the first line is a word or a title, and those below it are not.
-    private static boolean standsOut(List<CsvRecord> rows) {
-      return standsOut(rows, RowLikeness::isWords)
-          || standsOut(rows, cell -> TITLE.matcher(Ids.unpadded(cell)).matches());
-    }
-
-    private static boolean standsOut(List<CsvRecord> rows, Predicate<String> kind) {
-      List<String> cells = rows.stream().map(row -> row.getField(0)).toList();
-      return cells.size() > 1
-          && kind.test(cells.getFirst())
-          && cells.stream().skip(1).filter(kind).count() * 2 < cells.size() - 1;
     }
 
     private TextHeader supplied(List<String> names) {
@@ -367,14 +327,25 @@ record TextHeader(
     /// A header with known names is skipped later. One with other names would become a pair.
     private void refuseOwnHeader(TextHeader header, CsvRecord first) {
       sink.atLine(first.getStartingLineNumber());
+      List<String> ids = header.idCells(first.getFields());
       if (!options.verbatimIds
-          && header.idCells(first.getFields()).stream().allMatch(ColumnNames::isName)
+          && !options.mixedIds
+          && (ids.stream().allMatch(ColumnNames::isName) || areNumberedNames(ids, header))
           && schema.find(first.getFields()).isEmpty()) {
         throw new BadInput(
             ("%s looks like a header; say which column is which with --segment-column and"
-                    + " --household-column, without --columns, or pass --verbatim-ids if it is a row")
+                    + " --household-column, without --columns, or pass --mixed-ids if it is a row")
                 .formatted(BadInput.quote(first.getFields())));
       }
+    }
+
+    /// As in `0,1` and `_col0,_col1`, above IDs that are not so.
+    private static boolean areNumberedNames(List<String> ids, TextHeader header) {
+      return ids.size() == 2
+          && IdShape.stem(ids.getFirst()).equals(IdShape.stem(ids.getLast()))
+          && ids.stream().allMatch(id -> id.matches("\\D*0?\\d\\D*"))
+          && (ListShape.mayBeHeader(header.cells(header.columns.segment()))
+              || ListShape.mayBeHeader(header.cells(header.columns.household())));
     }
 
     private char delimiterFor(int columns) {

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +24,11 @@ final class TextRows {
   private static final int LONGEST_PAIR_ROW = 1024 * 1024;
 
   private static final int IDS_THAT_SHOW_A_LENGTH = 100;
+  private static final int ROWS_COMPARED = 50;
 
   private static final String OR_NO_QUOTES =
       "; if quotes are ordinary text in this file, pass --no-quotes";
   private static final Pattern LINE_IN_MESSAGE = Pattern.compile("line (\\d+)");
-
-  private static final Set<String> TOTALS =
-      Set.of("Total", "Totals", "TOTAL", "Total:", "Grand Total", "Grand total", "Subtotal");
 
   private final TextHeader header;
   private final IdColumns columns;
@@ -40,7 +37,7 @@ final class TextRows {
   private final RowSink sink;
   private final SegmentLists lists;
   private final RowShape shape;
-  private final ColumnNames columnNames = new ColumnNames();
+  private final StrayLines strays;
 
   /// Whether the header has spaces around its names, and the user has not said what to do.
   private final boolean padded;
@@ -67,6 +64,7 @@ final class TextRows {
     this.sink = sink;
     this.lists = new SegmentLists(options, sink.listSigns());
     this.shape = new RowShape(header, lists, options);
+    this.strays = new StrayLines(header, options);
     this.padded = options.trim == null && header.padded();
   }
 
@@ -182,23 +180,12 @@ final class TextRows {
     shape.check(row);
     checkOtherCells(row);
     String household = unpad(cell(row, columns.household()));
-    refuseColumnName(row, household);
     String segment = cell(row, columns.segment());
+    strays.check(row, household, segment);
     sink.row(
         household,
         columns.listed() ? segments(row, segment) : List.of(unpad(segment)),
         columns.hasOp() && IdColumns.removes(cell(row, columns.op())));
-  }
-
-  private void refuseColumnName(CsvRecord row, String household) {
-    if (!options.verbatimIds
-        && columns.isStored(columns.household())
-        && columnNames.standsOut(Ids.unpadded(household))) {
-      throw new BadInput(
-          ("%s looks like a header with other names; load files that were joined one by one, or pass"
-                  + " --verbatim-ids if it is a row")
-              .formatted(BadInput.quote(row.getFields())));
-    }
   }
 
   private void checkOtherCells(CsvRecord row) {
@@ -210,17 +197,6 @@ final class TextRows {
         columns.others().check(column, row.getField(column));
       }
     }
-    String first = row.getField(0);
-    if (!options.verbatimIds && isCapitalized(first) && TOTALS.contains(first)) {
-      throw new BadInput(
-          "%s looks like a row of totals; remove it, or pass --verbatim-ids if it is a pair"
-              .formatted(BadInput.quote(row.getFields())));
-    }
-  }
-
-  /// It spares most IDs the cost of hashing.
-  private static boolean isCapitalized(String cell) {
-    return !cell.isEmpty() && Character.isUpperCase(cell.charAt(0));
   }
 
   private List<String> segments(CsvRecord row, String list) {
@@ -232,6 +208,9 @@ final class TextRows {
     ranOn = true;
     List<String> all = new ArrayList<>();
     for (int column = columns.segment(); column < row.getFieldCount(); column++) {
+      if (column > columns.segment()) {
+        lists.checkRunOn(row.getField(column - 1), header.delimiter(), row.getField(column));
+      }
       all.addAll(split(row.getField(column)));
     }
     lists.ranOn(header.delimiter());
@@ -308,9 +287,19 @@ final class TextRows {
     }
   }
 
+  /// Whether a code has the stem or the length of a household in another of the first rows.
   private boolean mayBeHousehold(String cell, CsvRecord except) {
-    return RowLikeness.mayBeAmong(
-        cell, columns.household(), header.sample(), except.getStartingLineNumber());
+    return IdShape.of(cell) != IdShape.WORD
+        && !cell.isEmpty()
+        && header.sample().stream()
+            .limit(ROWS_COMPARED)
+            .filter(row -> row.getStartingLineNumber() != except.getStartingLineNumber())
+            .map(row -> Ids.unpadded(cell(row, columns.household())))
+            .anyMatch(
+                id ->
+                    id.length() == cell.length()
+                        || IdShape.stem(id).equals(IdShape.stem(cell))
+                        || (id.contains("@") && cell.contains("@")));
   }
 
   private BadInput secondHeader(CsvRecord row) {

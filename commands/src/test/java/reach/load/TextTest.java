@@ -21,7 +21,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextTest {
   private static final List<String> PAIRS = List.of("a>007", "é>007", "a>7");
@@ -45,7 +44,7 @@ class TextTest {
         "household\tsegments\n007\ta\2é\n7\ta\n",
         "{\"household\": \"007\", \"segments\": [\"a\", \"é\"], \"x\": {\"y\": [1.5]}}\n"
             + "{\"household\": 8, \"segments\": null}\r\n\n{\"Segment\": \"a\", \"household_id\": 7}",
-        "Export of segment, household\n\"Q1\" draft\n,,\n\n" + PLAIN,
+        "Export of segment, household, and more\n\"Q1\" draft\n,,\n\n" + PLAIN,
         "\"Never closed\n" + PLAIN,
         "sep=;\nsegment;household\na;007\né;007\na;7\n",
         "segment,household\n\na,007\n,\n  \né,007\na,7\n,\n\n",
@@ -54,7 +53,7 @@ class TextTest {
         "household,segments\n007,a|é\n8,\n7,a\n",
         "household;segments\n007;{'a', 'é'}\n8;set()\n7;{'a'}\n",
         "household,segment_ids\n007,a;é;\n7,a\n",
-        "household,segments\n007,\"a, é\"\n7,a\n",
+        "household,segments\n007,\"a,é\"\n7,a\n",
         "household,segments\n007,a,é\n7,a,\n",
         "household\tsegments\n007\t[\"a\", \"\\u00e9\"]\n8\t[]\n7\t['a']\n"
       })
@@ -84,7 +83,7 @@ class TextTest {
         arguments("household,segments\nx,h1,a|b\n", "the lists contain both ',' and '|'"),
         arguments("household,segments\nx,a|b\ny,c,d\n", "line 3: the header has 2 columns"),
         arguments("household;segments\n1;[a, NULL]\n", "a marker for a missing value"),
-        arguments("household;segments\n1;('a', 'b')\n", "is part of a list"),
+        arguments("household;segments\n1;('a','b')\n", "is part of a list"),
         arguments("{\"segment\": \"a\", \"household\": 1.0}", "holds a floating-point number"),
         arguments(
             "{\"segment\": \"a\", \"household\": 1}\n{\"segm", "line 2: it is not JSON Lines"),
@@ -140,7 +139,8 @@ class TextTest {
   void changedIdIsRefusedFarIntoAFileUnlessMeant(String id) {
     String start = "segment;household\n" + "a;7\n".repeat(20_000);
     for (String row : List.of("b;" + id, id + ";8")) {
-      assertThat(Loaded.text(start + row).refusal()).contains("line 20002", "--verbatim-ids");
+      assertThat(Loaded.text(start + row).refusal())
+          .contains("line 20002", row.endsWith(id) ? "--verbatim-ids" : "--allow-segment");
       assertThat(Loaded.text(start + row, "--verbatim-ids").saved())
           .endsWith(row.replace(';', '>'));
     }
@@ -167,7 +167,16 @@ class TextTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"action,D", "Expires At,2030-01-01", "is_deleted,0", "TTL,30", "kind,Remove"})
+  @CsvSource({
+    "action,D",
+    "Expires At,2030-01-01",
+    "is_deleted,0",
+    "TTL,30",
+    "kind,Remove",
+    "SOFTDELETED,0",
+    "hasOptedOut,0",
+    "email_opt_out,0"
+  })
   void columnThatRemovesOrEndsPairsIsIgnoredOnlyOnRequest(String name, String value) {
     String text = "segment,household,%s\na,1,\na,2,%s\n".formatted(name, value);
     assertThat(Loaded.text(text).refusal()).contains("--ignore-column \"" + name);
@@ -224,10 +233,9 @@ class TextTest {
         "household,address2\nh1,Apt4\nh2,Apt5\n",
         "household,2026\nh1,1500\nh2,1500\n",
         "user.domain,household\ngmail.com,h1\ngmail.com,h2\n",
-        "Client name,Acme Motors\n\nhousehold,score\nh1,4\nh2,4\n",
-        "From,2027-01-01\nTo,2027-01-05\nMade,2027-01-06\n\nscore,household\n4,h1\n4,h2\n",
-        "Rows,2\nPages,1\nVersion,3\n\nscore,household\n4,h1\n4,h2\n",
-        "Quarter,Q1\n\nscore,household\n4,h1\n4,h2\n"
+        "Client name,Acme Motors\n\nhousehold,score,day\nh1,4,1\nh2,4,1\n",
+        "Buyers of 2027,,\nhousehold,score,day\nh1,4,1\nh2,4,1\n",
+        "Buyers of 2027\n# from the shop\nhousehold\nh1\nh2\n"
       })
   void headerAboveIdsIsAHeaderWhateverIsBesideOrAboveIt(String text) {
     assertThat(Loaded.text(text, "--segment=a").saved()).containsExactly("a>h1", "a>h2");
@@ -309,18 +317,23 @@ class TextTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Made by,Ann\n", "Export\n\nRow count,100\n"})
+  @ValueSource(
+      strings = {
+        "Made by,Ann\n",
+        "Made by,Ann\n\n",
+        "Report date,2027-01-06\n",
+        "Export\n\nRow count,100,\n"
+      })
   void rowAboveTheHeaderIsNoTitleWhateverItsIds(String above) {
     assertThat(Loaded.text(above + PLAIN).refusal()).contains("--skip-title");
     assertThat(Loaded.text(above + PLAIN, "--skip-title").saved()).isEqualTo(PAIRS);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a row that is set apart, and whose IDs are both unlike the others, is a valid title",
-      withExceptions = AssertionError.class)
-  void rowThatAnEmptyLineSetsApartIsNoTitle() {
-    assertThat(Loaded.text("Made by,Ann\n\n" + PLAIN).report().succeeded()).isFalse();
+  void lineAboveTheHeaderOfOneColumnIsNoTitleIfItIsLikeTheHouseholds() {
+    for (String text : List.of("ann\n\nhousehold\nh1\n", "1 Main St\nhousehold\n2 Main St\n")) {
+      assertThat(Loaded.text(text, "--segment=a").refusal()).contains("--skip-title");
+    }
   }
 
   @ParameterizedTest
@@ -341,23 +354,74 @@ class TextTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a word that is none of the usual names for a column is a valid household",
-      withExceptions = AssertionError.class)
-  void secondHeaderWithAnUnusualNameIsNoPair() {
-    assertThat(Loaded.text(PLAIN + "audience,subscriber\nb,h2\n").report().succeeded()).isFalse();
-  }
-
-  @Test
   void idOfLettersMaySpellAColumnsName() {
     assertThat(Loaded.text("household\n9z\nic\nid\nie\n", "--segment=a").saved()).hasSize(4);
     assertThat(Loaded.text("h1\nh2\nuser_id\nh3\n", "--segment=a").refusal()).contains("joined");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\"Autos, Luxury\"", "Autos | Luxury", "Autos ;Luxury", "Autos, Luxury"})
+  void separatorBesideASpaceIsRefusedUntilAnOptionSaysWhatItIs(String cell) {
+    String text = "household,segments\nh1," + cell + "\n";
+    assertThat(Loaded.text(text).refusal()).contains("line 2", "one segment or several");
+    assertThat(Loaded.text(text, "--list-separator=" + cell.replaceAll("[\\w\" ]", "")).saved())
+        .containsExactly("Autos>h1", "Luxury>h1");
+  }
+
   @Test
-  void titleInTwoCellsIsStillSkipped() {
-    assertThat(Loaded.text("Report date,2027-01-06\nMade by,Ann\n\n" + PLAIN).saved())
-        .isEqualTo(PAIRS);
+  void separatorWithNoSpaceBesideItSplitsAList() {
+    String text = "household;segments\nh1;New cars,Used vans\n";
+    assertThat(Loaded.text(text).saved()).containsExactly("New cars>h1", "Used vans>h1");
+    assertThat(Loaded.text(text, "--list-separator=|").saved()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,b,...(41)",
+        "a|…|z",
+        "a|acme/au...",
+        "acme/au…",
+        "a|and 41 more",
+        "a|b[truncated]",
+        "[\"a\", \"...\"]",
+        "[a, ... 41 more fields]"
+      })
+  void listThatAToolCutShortIsRefused(String list) {
+    assertThat(Loaded.text("household\tsegments\nh1\t" + list + "\n").refusal())
+        .containsAnyOf("cut short", "is not a list like");
+  }
+
+  @Test
+  void allowedSegmentLetsNoOtherMarkerIn() {
+    String text = "segment,household\nNA,h1\nTotal,h2\n";
+    String[] allowed = {"--allow-segment=NA", "--allow-segment=Total"};
+    assertThat(Loaded.text(text).refusal()).contains("--allow-segment \"NA\"");
+    assertThat(Loaded.text(text, allowed).saved()).containsExactly("NA>h1", "Total>h2");
+    for (String row : List.of("NA,\\N\n", "NA,NA\n", "NULL,h3\n")) {
+      assertThat(Loaded.text(text + row, allowed).refusal()).contains("line 4", "missing value");
+    }
+    assertThat(
+            Loaded.text(
+                    "household,segments\nh1,-5|more...\n",
+                    "--allow-segment=-5",
+                    "--allow-segment=more...")
+                .saved())
+        .containsExactly("-5>h1", "more...>h1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "grade_letter",
+        "gradeLetter",
+        "GRADELETTER",
+        "pre_mover",
+        "adopt_outcome",
+        "net_tls"
+      })
+  void columnWhoseWordsOnlyJoinToSpellARemovalIsIgnored(String name) {
+    assertThat(Loaded.text("segment,household," + name + "\na,1,x\n").saved()).hasSize(1);
   }
 
   @Test

@@ -3,6 +3,7 @@ package reach.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import reach.api.AllowedSegment;
 import reach.api.BatchOption;
 
 class WaivedRulesTest {
@@ -12,6 +13,8 @@ class WaivedRulesTest {
     assertThat(Loaded.options("--no-trim").waivedRules()).containsExactly(BatchOption.PADDED_IDS);
     assertThat(Loaded.options("--verbatim-ids").waivedRules())
         .containsExactly(BatchOption.VERBATIM_IDS);
+    assertThat(Loaded.options("--allow-segment=NA", "--mixed-ids").waivers())
+        .containsExactly(new AllowedSegment("NA"));
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.CharBuffer;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reach.api.AllowedSegment;
 import reach.base.IdRules;
 import reach.base.IdRules.Artifact;
 import reach.base.Reason;
@@ -264,9 +266,14 @@ final class BatchCsv {
 
   private void refuse(@Nullable Artifact artifact, String column, int start, int length) {
     if (artifact != null) {
+      String id = new String(buffer, start, length, UTF_8);
+      String waiver =
+          column.equals("segment")
+              ? AllowedSegment.PARAMETER + "=" + URLEncoder.encode(id, UTF_8)
+              : "verbatim_ids=true";
       throw bad(
-          artifact.describe(column, new String(buffer, start, length, UTF_8))
-              + "; if it is meant, add verbatim_ids=true to the request");
+          "%s; if it is meant, add %s to the request"
+              .formatted(artifact.describe(column, id), waiver));
     }
   }
 

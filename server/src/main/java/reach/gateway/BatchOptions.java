@@ -2,7 +2,9 @@ package reach.gateway;
 
 import static reach.base.Checks.require;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import reach.api.AllowedSegment;
 import reach.api.BatchOption;
 import reach.base.IdRules;
 
@@ -22,7 +24,8 @@ final class BatchOptions {
 
   /// Null if the IDs are to be taken as written.
   static @Nullable IdRules idRules(Exchange exchange) {
-    var rules = new IdRules(isOn(BatchOption.PADDED_IDS, exchange));
+    Set<String> segments = Set.copyOf(exchange.context().queryParams(AllowedSegment.PARAMETER));
+    var rules = new IdRules(isOn(BatchOption.PADDED_IDS, exchange), segments);
     return isOn(BatchOption.VERBATIM_IDS, exchange) ? null : rules;
   }
 }

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import reach.admission.AdmissionQueue;
+import reach.api.AllowedSegment;
 import reach.api.BatchOption;
 import reach.api.DigestSettings;
 import reach.api.Headers;
@@ -47,7 +48,9 @@ final class Ingest {
   private static final Pattern LOAD_PARAMETER = Pattern.compile("(?i)(^|&)load(=|&|$)");
 
   private static final String[] PARAMETERS =
-      Stream.concat(Stream.of("load"), Stream.of(BatchOption.values()).map(BatchOption::parameter))
+      Stream.concat(
+              Stream.of("load", AllowedSegment.PARAMETER),
+              Stream.of(BatchOption.values()).map(BatchOption::parameter))
           .toArray(String[]::new);
 
   private static final int UNREAD = -1;

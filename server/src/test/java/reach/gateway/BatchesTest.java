@@ -174,6 +174,20 @@ class BatchesTest extends WithGateway {
   }
 
   @Test
+  void anAllowedSegmentLetsNoOtherMarkerIn() {
+    String csv = HEADER + "NA,h1\nN/A,h2\n";
+    String allowed = "allow_segment=NA&allow_segment=N%2FA";
+    assertThat(problem(server.upload(csv), 400)).contains("allow_segment=NA");
+    for (String row : List.of("NA,\\N\n", "NA,NA\n", "NULL,h3\n")) {
+      assertThat(problem(withQuery(allowed, csv + row), 400)).contains("line 4", "missing value");
+    }
+    server.assertNothingSaved();
+
+    json(withQuery(allowed, csv), 200);
+    assertThat(server.saved()).containsExactlyInAnyOrder(Pair.of("NA", "h1"), Pair.of("N/A", "h2"));
+  }
+
+  @Test
   void swappedColumnsAddNoNameUnlessMeant() {
     server.upload(HEADER + "cars,h1\nboats,h2\n");
     String swapped =

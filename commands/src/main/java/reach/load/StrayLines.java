@@ -1,0 +1,158 @@
+package reach.load;
+
+import static java.util.stream.Collectors.toSet;
+
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/// Refuses a line of text that has a row's width, and yet may be a comment, a closing note or a
+/// second header. It is known by being unlike the first rows.
+final class StrayLines {
+  /// A stream starts with few rows, so its shape is learned until it has this many households.
+  private static final int ENOUGH_HOUSEHOLDS = 100;
+
+  /// In a shorter file of pairs, a new segment is no sign of anything.
+  private static final int FEWEST_BESIDE_SEGMENTS = 4;
+
+  private static final int CELLS_COMPARED = 500;
+
+  private static final Set<String> TOTALS =
+      Set.of("Total", "Totals", "TOTAL", "Total:", "Grand Total", "Grand total", "Subtotal");
+
+  private final IdColumns columns;
+  private final ReadOptions options;
+  private final ColumnNames columnNames = new ColumnNames();
+  private final SequencedSet<String> households = new LinkedHashSet<>();
+  private final Set<String> firstStems;
+  private final boolean allStartAsComments;
+
+  /// Whether a space would rather set a date or a remark apart than be part of an ID.
+  private final boolean refusesSpaces;
+
+  /// The one household of each segment in the first rows, or an empty one if it has several.
+  private final Map<String, String> householdBySegment = new HashMap<>();
+
+  private ListShape shape;
+  private String lastSegment = "";
+  private long rows;
+
+  StrayLines(TextHeader header, ReadOptions options) {
+    this.columns = header.columns();
+    this.options = options;
+    refusesSpaces = options.erasing && header.line() == 0 && options.columns == null;
+    header.cells(columns.household()).stream()
+        .filter(household -> !header.names().contains(household))
+        .forEach(households::add);
+    shape = new ListShape(households);
+    List<String> firstCells = header.cells(0).stream().distinct().limit(CELLS_COMPARED).toList();
+    firstStems = firstCells.stream().map(IdShape::stem).collect(toSet());
+    allStartAsComments = firstCells.stream().allMatch(IdShape::isComment);
+    for (CsvRecord row : header.sample()) {
+      if (row.getFieldCount() > Math.max(columns.segment(), columns.household())) {
+        householdBySegment.merge(
+            Ids.unpadded(row.getField(columns.segment())),
+            Ids.unpadded(row.getField(columns.household())),
+            (one, other) -> one.equals(other) ? one : "");
+      }
+    }
+  }
+
+  /// @param written the row's household
+  /// @param segment its cell for the segment, or the one that the path or an option gives
+  void check(CsvRecord row, String written, String segment) {
+    String household = Ids.unpadded(written);
+    if (refusesSpaces && household.indexOf(' ') >= 0) {
+      throw refusal(row, written, "has a space, so it may be more than an ID", "--whole-lines");
+    }
+    if (options.verbatimIds) {
+      return;
+    }
+    String first = row.getField(0);
+    if ((isTotal(first) || isComment(first)) && !isAllowed(first)) {
+      throw refusal(
+          row,
+          written,
+          isTotal(first) ? "looks like a row of totals" : "looks like a comment",
+          columns.segment() == 0 ? "--allow-segment " + BadInput.quote(first) : "--mixed-ids");
+    }
+    if (columns.isStored(columns.household()) && !options.mixedIds) {
+      checkHousehold(row, written, household, segment);
+    }
+    lastSegment = segment;
+    rows++;
+  }
+
+  private void checkHousehold(CsvRecord row, String written, String household, String segment) {
+    if (columnNames.standsOut(household)) {
+      throw refusal(row, written, "looks like the header of a joined file", "--mixed-ids");
+    }
+    if (households.size() < ENOUGH_HOUSEHOLDS && households.add(household)) {
+      shape = new ListShape(households);
+    }
+    boolean mayBeComment = columns.household() == 0 && IdShape.isComment(household);
+    if ((mayBeComment || !isOfTheList(segment))
+        && shape.isOdd(household, rows)
+        && !isSaidToBeAnId(household)
+        && (mayBeComment || !isAmongFirstRows(segment, household))) {
+      throw refusal(
+          row,
+          written,
+          "is unlike the other rows, so it may be a comment, a note or the header of a joined file",
+          "--mixed-ids");
+    }
+  }
+
+  /// The user who names a list's one column says that its first line is no header, and with
+  /// `--whole-lines` that IDs may have spaces.
+  private boolean isSaidToBeAnId(String household) {
+    IdShape odd = IdShape.of(household);
+    return options.columns != null
+        && options.columns.size() == 1
+        && ((rows == 0 && odd == IdShape.WORD) || (options.erasing && odd == IdShape.PHRASE));
+  }
+
+  /// Whether the segment vouches for its row, whatever the household is like. No note has a path.
+  private boolean isOfTheList(String segment) {
+    return columns.isStored(columns.segment())
+        && (segment.indexOf('/') >= 0
+            || segment.equals(lastSegment)
+            || shape.codes() < FEWEST_BESIDE_SEGMENTS);
+  }
+
+  private boolean isAmongFirstRows(String segment, String household) {
+    return columns.isStored(columns.segment())
+        && !householdBySegment.getOrDefault(Ids.unpadded(segment), household).equals(household);
+  }
+
+  /// Its first character spares most cells the cost of hashing.
+  private static boolean isTotal(String first) {
+    return !first.isEmpty() && Character.isUpperCase(first.charAt(0)) && TOTALS.contains(first);
+  }
+
+  /// `#sale` is a good segment. A comment has a space after its mark, or is a row that was put out
+  /// of use.
+  private boolean isComment(String first) {
+    if (columns.household() == 0 || allStartAsComments || !IdShape.isComment(first)) {
+      return false;
+    }
+    String rest = IdShape.COMMENT_MARK.matcher(first).replaceFirst("");
+    return rest.startsWith(" ") || rest.contains("/") || firstStems.contains(IdShape.stem(rest));
+  }
+
+  private boolean isAllowed(String first) {
+    return columns.segment() == 0 ? options.allowedSegments.contains(first) : options.mixedIds;
+  }
+
+  /// A rule on the ID itself names the cause better, so it comes first.
+  private BadInput refusal(CsvRecord row, String household, String finding, String remedy) {
+    var _ = new Ids(options).household(household);
+    return new BadInput(
+        "%s %s; remove the line, or pass %s if it is meant"
+            .formatted(BadInput.quote(row.getFields()), finding, remedy));
+  }
+}

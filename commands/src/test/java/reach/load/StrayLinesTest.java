@@ -1,0 +1,238 @@
+package reach.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/// Headers, comments and notes that tools and people leave among IDs, and IDs that only look so.
+class StrayLinesTest {
+  private final Random random = new Random(1);
+
+  private byte[] bytes(int count) {
+    byte[] bytes = new byte[count];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  private String digest(int length) {
+    return HexFormat.of().formatHex(bytes(length / 2));
+  }
+
+  private String uuid() {
+    return UUID.nameUUIDFromBytes(bytes(8)).toString();
+  }
+
+  private static String lines(int count, IntFunction<String> line) {
+    return IntStream.range(0, count).mapToObj(line).collect(joining("\n", "", "\n"));
+  }
+
+  /// A list of each usual kind of ID.
+  private List<String> lists(int count) {
+    return List.of(
+        lines(count, n -> "h-" + (100 + n)),
+        lines(count, n -> Integer.toString(480_000 + 7 * n)),
+        lines(count, n -> "user" + n + "@example.com"),
+        lines(count, _ -> digest(64)),
+        lines(count, _ -> uuid()));
+  }
+
+  private static Loaded erase(String text, String... options) {
+    List<String> erased = new ArrayList<>();
+    LoadReport report =
+        CommandLine.populateCommand(new HouseholdFiles(), options)
+            .read(
+                List.of(Path.of("-")),
+                new ByteArrayInputStream(text.getBytes(UTF_8)),
+                households -> {
+                  erased.addAll(households);
+                  return 1;
+                });
+    return new Loaded(erased, report);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"0", "_col0", "_c0", "V1", "x", "f0_", "column0", "$1", "?column?", "Unnamed: 0"})
+  void aToolsOwnHeaderIsNoHousehold(String name) {
+    for (String list : lists(4)) {
+      String text = name + "\n" + list;
+      assertThat(Loaded.text(text, "--segment=a").refusal()).contains("line 1", "may be a header");
+      assertThat(erase(text).refusal()).contains("line 1", "may be a header");
+      assertThat(Loaded.text(text, "--segment=a", "--household-column=" + name).saved()).hasSize(4);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0,1", "_col0,_col1", "V1,V2", "f0_,f1_"})
+  void aToolsOwnHeaderIsNoPair(String names) {
+    for (String list : lists(4)) {
+      String text = names + "\n" + list.replaceAll("(?m)^(?=.)", "cars,");
+      assertThat(Loaded.text(text, "--columns=segment,household").refusal())
+          .contains("line 1", "like a header");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# added by the spring mailing",
+        "#h-105",
+        "-- old",
+        "//h-105",
+        "Some data may have been omitted.",
+        "(4 rows)",
+        "4 rows selected.",
+        "EOF",
+        "...",
+        "\\.",
+        "rows=4",
+        "_col0",
+        "06/01/2027",
+        "2027-01-06",
+        "subscriber"
+      })
+  void aCommentOrNoteIsNoHouseholdWhereverItIs(String note) {
+    for (int count : List.of(4, 12_000)) {
+      for (String list : count == 4 ? lists(count) : List.of(lines(count, n -> "h-" + n))) {
+        String line = "line " + (count + 2);
+        String text = "household\n" + list + note + "\n";
+        assertThat(Loaded.text(text, "--segment=a").refusal()).contains(line);
+        if (count == 4) {
+          assertThat(Loaded.text(text + list, "--segment=a", "--remove").refusal()).contains(line);
+          assertThat(erase(text).refusal()).contains(line);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aShortLineAmongDigestsOrACountOfTheRowsIsNoHousehold() {
+    String digests = lines(5, _ -> digest(32));
+    assertThat(Loaded.text(digests + "V1\n" + digests, "--segment=a").refusal())
+        .contains("line 6", "--mixed-ids");
+    for (String list : List.of(lines(5, n -> "h-10" + n), lines(5, n -> "48000" + n))) {
+      assertThat(Loaded.text(list + "5\n", "--segment=a").refusal()).contains("line 6");
+      assertThat(Loaded.text(list + "0\n" + list, "--segment=a").refusal()).contains("line 6");
+      assertThat(Loaded.text(list + "7\n", "--segment=a").saved()).hasSize(6);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "audience,subscriber",
+        "TRAILER,5",
+        "Report date,2027-01-06",
+        "# checked,ann",
+        "#cars,h-105",
+        "_col0,_col1",
+        "#acme/boats,h-105"
+      })
+  void aNoteAsWideAsARowIsNoPair(String note) {
+    String text = "segment,household\n" + lines(5, n -> "cars,h-10" + n) + note + "\n";
+    assertThat(Loaded.text(text).refusal()).contains("line 7", "remove the line");
+  }
+
+  @Test
+  void aNoteOfMoreLinesThanThereAreIdsIsRefused() {
+    assertThat(
+            Loaded.text("h1\nh2\nIt is private.\nDo not send it.\nCall us.\n", "--segment=a")
+                .refusal())
+        .contains("line 3");
+  }
+
+  @Test
+  void mixedIdsAreTakenOnRequestAndMarkersStillAreNot() {
+    String text = "h1\nh2\nh3\nann\n";
+    assertThat(Loaded.text(text, "--segment=a").refusal()).contains("--mixed-ids");
+    assertThat(Loaded.text(text, "--segment=a", "--mixed-ids").saved()).endsWith("a>ann");
+    assertThat(erase(text, "--mixed-ids").saved()).endsWith("ann");
+    assertThat(Loaded.text(text + "\\N\n", "--segment=a", "--mixed-ids").refusal())
+        .contains("missing value");
+    assertThat(Loaded.text("ann\nh1\nh2\nh3\n", "--segment=a", "--columns=household").saved())
+        .startsWith("a>ann");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0 1 2 3",
+        "7 15 230 1000",
+        "1001 1002 1003 1004 A17",
+        "CUST-00017 1001 1002 1003",
+        "A1234 1001 1002 1003",
+        "-5 17 +15550100 -300",
+        "ann bob cy h4",
+        "h1 h2 ann",
+        "a1 b2 c3 d4",
+        "ann@example.com 1001 1002 1003 _bob@example.com",
+        "#1001 #1002 #1003",
+        "urn:id:1 urn:id:2 urn:id:3 h4",
+        "Smith Jones van~Dyke Lee",
+        "1~Main~St 2~Main~St h3"
+      })
+  void aSmallListOfMixedIdsLoads(String ids) {
+    String text = ids.replace(' ', '\n').replace('~', ' ') + "\n";
+    assertThat(Loaded.text(text, "--segment=a").saved()).hasSize((int) text.lines().count());
+  }
+
+  @Test
+  void randomIdsLoadThoughSomeHaveNoDigitOrStartWithMarks() {
+    List<IntFunction<String>> kinds =
+        List.of(
+            _ -> Base64.getEncoder().encodeToString(bytes(8)),
+            _ -> "x" + Base64.getUrlEncoder().encodeToString(bytes(6)),
+            _ -> Base64.getUrlEncoder().withoutPadding().encodeToString(bytes(16)),
+            _ -> Long.toString(random.nextLong() >>> 1, 36),
+            _ -> digest(8),
+            n -> Integer.toHexString(0xA0000 + n * 3),
+            n -> n % 3 == 0 ? uuid() : digest(64),
+            n -> n % 500 == 499 ? "X" + n : Integer.toString(20_000 - n));
+    for (IntFunction<String> kind : kinds) {
+      for (int count : List.of(5, 20_000)) {
+        assertThat(Loaded.text(lines(count, kind), "--segment=a").saved()).hasSize(count);
+      }
+    }
+  }
+
+  @Test
+  void aKnownSegmentOrAPathVouchesForAnUnusualHousehold() {
+    String text =
+        "segment,household\n"
+            + lines(3_000, n -> (n % 2 == 0 ? "cars," : "new vans,") + digest(64))
+            + "cars,ann\nacme/boats,7\n#sale,"
+            + digest(64);
+    assertThat(Loaded.text(text).saved()).hasSize(3_003);
+  }
+
+  @Test
+  void anErasureWithNoHeaderRefusesASpaceInsideALine() {
+    String text = "h1 2027-01-07\nh2 2027-01-07\n";
+    assertThat(erase(text).refusal()).contains("line 1", "--whole-lines");
+    assertThat(erase(text, "--whole-lines").saved()).hasSize(2);
+    assertThat(erase("h1\nh2\nh3\n4 Main St\n", "--whole-lines").saved()).endsWith("4 Main St");
+    assertThat(erase("household\n1 Main St\n2 Main St\n").saved()).hasSize(2);
+  }
+
+  @Test
+  void aHeaderWithTheShapeOfTheIdsLoadsAsOne() {
+    assertThat(Loaded.text("0\n1\n2\n", "--segment=a").saved()).startsWith("a>0");
+    assertThat(Loaded.text("segment,household\ncars,ann\naudience,subscriber\n").saved())
+        .containsExactly("cars>ann", "audience>subscriber");
+  }
+}
