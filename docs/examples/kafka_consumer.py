@@ -5,84 +5,236 @@ be the household, so that each pair's changes stay in order in one partition.
 """
 
 import argparse
-import collections
+import contextlib
 import json
 import re
+import signal
 import sys
 import time
 
 import confluent_kafka as kafka
+from confluent_kafka.admin import AdminClient, ConfigResource
 
 from reach_client import Reach, Refused
 
+FIELDS = ("segment", "household", "op")
 DIGEST = re.compile("[0-9A-Fa-f-]{32,}")
+REMEMBERED_PAIRS = 500_000
 
 
-def skip(what, cause):
-    print(f"skipped {what}: {cause}", file=sys.stderr)
+def log(text):
+    print(text, file=sys.stderr)
 
 
-def rows_of(messages):
-    for message in messages:
-        if message.error():
-            raise kafka.KafkaException(message.error())
-        try:
-            change = json.loads(message.value())
-            cells = change["segment"], change["household"], change["op"]
-            row = tuple(str(cell) if type(cell) is int else cell for cell in cells)
-            # Reach refuses these too, but they would upset the line numbers of its other bad rows.
-            if re.search("[\x00-\x1f]", "".join(row)):
-                raise ValueError("an ID has a control character")
-            if any(len(cell.encode()) > 256 for cell in row):
-                raise ValueError("an ID has over 256 bytes")
-            yield row
-        except (ValueError, KeyError, TypeError, RecursionError) as error:
-            skip(repr(message.value())[:1000], repr(error)[:1000])
+def stop(cause):
+    sys.exit(f"stopped: {cause}")
+
+
+def checked(results):
+    """Kafka reports some errors inside its results."""
+    for each in results:
+        if each.error:
+            raise kafka.KafkaException(each.error)
+    return results
+
+
+class Group:
+    """A cluster's place in the topic. It has an offset for every partition that the topic had when it began."""
+
+    def __init__(self, options, cluster):
+        self.options, self.cluster, self.topic = options, cluster, options.topic
+        self.admin = AdminClient({"bootstrap.servers": options.brokers})
+        self.name = f"{options.group}.{cluster}"
+        self.consumer = self.connect(self.name)
+
+    def connect(self, name):
+        settings = {"auto.offset.reset": "error", "enable.auto.commit": False}
+        return kafka.Consumer({"bootstrap.servers": self.options.brokers, "group.id": name, **settings})
+
+    def partitions(self):
+        [topic] = checked([self.consumer.list_topics(self.topic, timeout=60).topics[self.topic]])
+        return [kafka.TopicPartition(self.topic, number) for number in sorted(topic.partitions)]
+
+    def committed(self, name):
+        with contextlib.closing(self.connect(name)) as consumer:
+            return [each for each in checked(consumer.committed(self.partitions(), timeout=60)) if each.offset >= 0]
+
+    def commit(self, offsets):
+        places = [kafka.TopicPartition(self.topic, number, offset) for number, offset in offsets.items()]
+        checked(self.consumer.commit(offsets=places, asynchronous=False))
+
+    def require_no_compaction(self):
+        [settings] = self.admin.describe_configs([ConfigResource("topic", self.topic)]).values()
+        if "compact" in settings.result()["cleanup.policy"].value:
+            stop("the topic is compacted, which drops all but the last change of each household. Use another topic.")
+
+    def require_no_members(self, name):
+        if self.admin.describe_consumer_groups([name])[name].result().members:
+            stop(f"the group {name} has members. Stop them. Kafka forgets one that was killed after 45 s.")
+
+    def prepare(self):
+        """Stops unless the topic has every message that is still to be read, in order. Returns how many partitions."""
+        self.require_no_compaction()
+        partitions = self.partitions()
+        offsets = {each.partition: each.offset for each in self.committed(self.name)}
+        if not offsets:
+            offsets = self.copied_offsets() if self.options.go_on_from else self.first_offsets(partitions)
+            # Kafka refuses this if another consumer has begun meanwhile.
+            self.commit(offsets)
+        if added := {each.partition: 0 for each in partitions if each.partition not in offsets}:
+            cause = f"the topic has grown from {len(offsets)} to {len(partitions)} partitions"
+            self.accept("partitions", added, f"{cause}, so an unread removal may overtake its add")
+        for each in partitions:
+            offset = offsets[each.partition]
+            low, high = self.consumer.get_watermark_offsets(each, timeout=60)
+            if not low <= offset <= high:
+                oldest = {each.partition: self.oldest_from(each, offsets[each.partition]) for each in partitions}
+                cause = f"partition {each.partition} has dropped messages: it holds offsets {low} to {high}"
+                self.accept("expired", oldest, f"{cause}, and the next to read is {offset}")
+        if self.options.accept:
+            stop(f"there is nothing for --accept {self.options.accept} to do. Start without it.")
+        return len(partitions)
+
+    def oldest_from(self, partition, offset):
+        low, high = self.consumer.get_watermark_offsets(partition, timeout=60)
+        return offset if low <= offset <= high else low
+
+    def accept(self, kind, offsets, cause):
+        """Ends the program either way, so that an option which is left on cannot hide the next loss."""
+        if self.options.accept != kind:
+            stop(f"{cause}. To go on, run this once with --accept {kind}. Load any segments that it affects again.")
+        self.require_no_members(self.name)
+        self.commit(offsets)
+        log(f"accepted that {cause}. Now start without --accept.")
+        sys.exit()
+
+    def earlier_groups(self):
+        """The group that has offsets for each cluster. Up to 0.6.0, only its offsets' metadata named that."""
+        listing = self.admin.list_consumer_groups().result()
+        if listing.errors:
+            raise kafka.KafkaException(listing.errors[0])
+        groups = {}
+        for name in sorted(each.group_id for each in listing.valid):
+            prefix, _, cluster = name.rpartition(".")
+            if name == self.options.group:
+                groups |= {each.metadata or self.cluster: name for each in self.committed(name)}
+            elif prefix == self.options.group and name != self.name and self.committed(name):
+                groups[cluster] = name
+        return groups
+
+    def first_offsets(self, partitions):
+        if not self.options.from_start and (groups := self.earlier_groups()):
+            if self.cluster in groups:
+                stop(f"an earlier release has read this topic. Stop its consumers, and pass --go-on-from {self.cluster}.")
+            stop(
+                f"this topic has been read for {' and '.join(groups)}, and this cluster is {self.cluster}. Pass"
+                " --from-start. Only if it has every change that another had, as after a move, pass --go-on-from"
+                " with that name."
+            )
+        return {each.partition: 0 for each in partitions}
+
+    def copied_offsets(self):
+        groups = self.earlier_groups()
+        if self.options.go_on_from not in groups:
+            stop(f"no group has offsets for {self.options.go_on_from}. There are some for: {', '.join(groups) or 'none'}.")
+        name = groups[self.options.go_on_from]
+        self.require_no_members(name)
+        log(f"copying the offsets of the group {name}")
+        return {each.partition: each.offset for each in self.committed(name)}
 
 
 class Copier:
-    """One member of the consumer group."""
+    """One member of the group."""
 
-    def __init__(self, reach, consumer, cluster, options):
-        self.reach, self.consumer, self.cluster, self.options = reach, consumer, cluster, options
-        self.partitions = []
-        # A mark that was read while this consumer still had its partitions.
+    def __init__(self, reach, group, options):
+        self.reach, self.group, self.options = reach, group, options
+        self.partition_count = group.prepare()
+        self.next_offsets = {}  # Of this member's partitions.
+        self.partition_of_pair = {}
+        # A mark that was read before any other consumer could take its partitions.
         self.mark = self.read_mark()
 
-    def read_mark(self):
-        fence = self.reach.fence()
-        require_same(self.cluster, fence["cluster"])
-        return fence["mark"]
+    def run(self):
+        self.group.consumer.subscribe([self.group.topic], on_assign=self.take_over)
+        while True:
+            if messages := self.group.consumer.consume(num_messages=50_000, timeout=1):
+                # These come after the poll, since a producer may learn of a change first.
+                self.group.require_no_compaction()
+                if len(self.group.partitions()) != self.partition_count:
+                    raise kafka.KafkaException("the topic's partitions have changed")
+                self.save(messages)
+                # Only now, so that a crash repeats messages and never loses one.
+                self.commit({each.partition(): each.offset() + 1 for each in messages})
 
-    def take_over(self, _consumer, partitions):
-        """Puts this cluster's name on their offsets at once, so that no other cluster's consumer takes them."""
-        self.partitions = partitions
-        if partitions:
-            self.commit({each.partition: self.start_of(each) for each in self.own_offsets()})
-            # Another cluster's consumer may have begun at the same moment.
-            self.own_offsets()
+    def take_over(self, consumer, partitions):
+        offsets = checked(consumer.committed(partitions, timeout=60)) if partitions else []
+        self.next_offsets = {each.partition: each.offset for each in offsets}
 
-    def own_offsets(self):
-        """Those of this consumer's partitions. It stops if any of the topic's is another cluster's."""
-        topic = self.options.topic
-        every = [kafka.TopicPartition(topic, number) for number in self.partition_numbers()]
-        offsets = self.consumer.committed(every, timeout=60)
-        for each in offsets:
-            if each.error:
-                raise kafka.KafkaException(each.error)
-            if each.metadata and each.metadata != self.options.go_on_from:
-                require_same(each.metadata, self.cluster)
-        own = {each.partition for each in self.partitions}
-        return [each for each in offsets if each.partition in own]
+    def save(self, messages):
+        """Leaves out a row only for a fault of its own."""
+        rows = list(self.rows_of(messages))
+        while rows:
+            try:
+                self.reach.ingest(rows, self.marks(messages), self.options.verbatim_ids)
+                return
+            except Refused as refusal:
+                if not refusal.bad_rows:
+                    stop(f"Reach refused a batch: {refusal}")
+                for bad in reversed(refusal.bad_rows):
+                    log(f"skipped {rows.pop(bad['line'] - 2)}: {bad['detail']}")  # Line 1 is the header.
 
-    def start_of(self, partition):
-        if partition.offset >= 0:
-            return partition.offset
-        return self.consumer.get_watermark_offsets(partition, timeout=60)[0]
+    def rows_of(self, messages):
+        for message in messages:
+            if message.error():
+                raise kafka.KafkaException(message.error())
+            place = f"offset {message.offset()} of partition {message.partition()}"
+            self.note_gap(message, place)
+            try:
+                change = json.loads(message.value())
+                row = row_of(change)
+            except (ValueError, KeyError, TypeError, RecursionError) as error:
+                log(f"skipped {repr(message.value())[:1000]}: {repr(error)[:1000]}")
+                continue
+            if unknown := sorted(change.keys() - {*FIELDS, *self.options.ignore_field}):
+                stop(f"{place} has the field {unknown[0]!r}. If it neither removes nor ends a pair, pass --ignore-field.")
+            if self.partition_count > 1:
+                self.require_one_key(message, place)
+                self.require_one_partition(row, message.partition(), place)
+            yield row
 
-    def partition_numbers(self):
-        topic = self.options.topic
-        return self.consumer.list_topics(topic, timeout=60).topics[topic].partitions
+    def note_gap(self, message, place):
+        if message.partition() not in self.next_offsets:
+            raise kafka.KafkaException(f"{place} has gone to another consumer")
+        # The end of a transaction takes one offset.
+        if (gap := message.offset() - self.next_offsets[message.partition()]) > 1:
+            log(f"{gap} messages before {place} are gone: they were aborted, or the topic was once compacted")
+        self.next_offsets[message.partition()] = message.offset() + 1
+
+    def require_one_key(self, message, place):
+        """Reach takes a digest's two cases for one household, and Kafka sends them to two partitions."""
+        case = self.options.key_case
+        digests = "".join(DIGEST.findall((message.key() or b"").decode("latin-1")))
+        if case != "any" and not self.options.verbatim_ids and digests != getattr(digests, case)():
+            stop(
+                f"the key at {place} is not in {case} case, so its household may have two keys, and a removal could"
+                " overtake its add. Key digests and UUIDs in one case, and name it with --key-case. If sources"
+                " differ, but each household has one key, pass --key-case any."
+            )
+
+    def require_one_partition(self, row, partition, place):
+        """Finds what the offsets cannot show, such as partitions that were added before the group began."""
+        segment, household, _ = row
+        if DIGEST.fullmatch(household) and not self.options.verbatim_ids:
+            household = household.lower()
+        if len(self.partition_of_pair) == REMEMBERED_PAIRS:
+            self.partition_of_pair.clear()
+        earlier = self.partition_of_pair.setdefault(hash((segment, household)), partition)
+        if earlier != partition and not self.options.unordered:
+            stop(
+                f"the pair {row[:2]} is at {place} and in partition {earlier}, so its changes have no order."
+                " Partitions were added, or it has two keys. Pass --unordered until the consumer has caught up,"
+                " and then load the segments again."
+            )
 
     def marks(self, messages):
         """A consumer that has lost its partitions must not renew its fence. Its commit fails."""
@@ -94,152 +246,53 @@ class Copier:
 
     def commit(self, offsets):
         mark = self.read_mark()
-        owned = [
-            kafka.TopicPartition(each.topic, each.partition, offsets[each.partition], self.cluster)
-            for each in self.partitions
-            if each.partition in offsets
-        ]
-        for partition in self.consumer.commit(offsets=owned, asynchronous=False) or []:
-            if partition.error:
-                raise kafka.KafkaException(partition.error)
+        self.group.commit(offsets)
         self.mark = mark
 
-    def save(self, messages):
-        rows = list(rows_of(messages))
-        if refusal := self.send(rows, messages):
-            self.save_kinds(rows, messages, refusal)
-
-    def send(self, rows, messages):
-        """Returns any refusal for case. Leaves out a row only for a fault of its own."""
-        while rows:
-            try:
-                self.reach.ingest(rows, self.marks(messages), self.options.verbatim_ids)
-                break
-            except Refused as refusal:
-                details = [bad["detail"] for bad in refusal.bad_rows] or [str(refusal)]
-                # The words are looked for after any quoted ID, which may hold them too.
-                if any("in another case" in detail.rsplit('"')[-1] for detail in details):
-                    return refusal
-                if not refusal.bad_rows:
-                    raise
-                for bad in reversed(refusal.bad_rows):
-                    skip(rows.pop(bad["line"] - 2), bad["detail"])  # Line 1 is the header.
-        return None
-
-    def save_kinds(self, rows, messages, refusal):
-        """Reach keeps one case for each length, and tells of each batch whether its case may change."""
-        # Only the last change of each spelling counts. A row with a bad op undoes nothing.
-        latest = {row[:2]: at for at, row in enumerate(rows) if row[2] in ("add", "remove")}
-        rows = [row for at, row in enumerate(rows) if at >= latest.get(row[:2], 0)]
-        # A pair's changes keep their order: one in another spelling than the last waits for the next wave.
-        waves, last = collections.defaultdict(list), {}
-        for row in rows:
-            wave, earlier = last.get(pair_of(row), (0, row))
-            wave += row[1] != earlier[1]
-            last[pair_of(row)] = wave, row
-            waves[wave].append(row)
-        if len(waves) > 1:
-            self.require_leave(refusal)
-        for number, wave in waves.items():
-            later = [row for each in range(number + 1, len(waves)) for row in waves[each]]
-            self.save_wave(wave, later, messages)
-
-    def save_wave(self, wave, later, messages):
-        """Changes a case only once nothing is left that could stop this poll, which would be read again."""
-        kinds = collections.Counter(map(kind_of, wave)).most_common()
-        parts = [[row for row in wave if kind_of(row) == kind] for kind, _ in kinds]
-        refused = [(part, refusal) for part in parts if (refusal := self.send(part, messages))]
-        if not refused:
-            return
-        ids = {household for part, _ in refused for _, household, _ in part}
-        # Reach does not look up an ID that has letters of both cases, so it may be stored.
-        is_mixed = any(each not in (each.lower(), each.upper()) for each in ids)
-        # A later row is sure to be taken only if it has the case that these are about to get.
-        may_stop = any(household.swapcase() not in ids for _, household, _ in later)
-        self.require_leave(refused[0][1], in_doubt=is_mixed or may_stop)
-        for part, _ in refused:
-            self.save_in_other_case(part, messages)
-
-    def save_in_other_case(self, rows, messages):
-        for case in cases_of(rows):
-            print(f"trying {len(rows)} rows in {case.__name__} case", file=sys.stderr)
-            rows = [(segment, case(household), op) for segment, household, op in rows]
-            if not (refusal := self.send(rows, messages)):
-                return
-        raise refusal
-
-    def require_leave(self, refusal, in_doubt=False):
-        """Two spellings of a key go to two partitions, so a removal could overtake its add."""
-        if not self.options.change_case and (in_doubt or len(self.partition_numbers()) != 1):
-            sys.exit(
-                "stopped: digests or UUIDs differ in case. If each household is always written in one way, as"
-                " Apple's and Android's device IDs are, start again with --verbatim-ids. Only if sources write"
-                " the same households in different cases, and key them in one, use --change-case."
-                f" Reach said: {refusal}"
-            )
-
-    def run(self):
-        self.consumer.subscribe([self.options.topic], on_assign=self.take_over)
-        while True:
-            messages = self.consumer.consume(num_messages=50_000, timeout=1)
-            if messages:
-                self.save(messages)
-                # Only now, so that a crash repeats messages and never loses one.
-                self.commit({each.partition(): each.offset() + 1 for each in messages})
+    def read_mark(self):
+        fence = self.reach.fence()
+        if fence["cluster"] != self.group.cluster:
+            stop(f"the cluster was {self.group.cluster} and is now {fence['cluster']}, which may lack some changes.")
+        return fence["mark"]
 
 
-def require_same(earlier, cluster):
-    if earlier != cluster:
-        sys.exit(
-            f"stopped: this group's offsets are those of cluster {earlier}, and this is {cluster}. Give it a"
-            " --group of its own, which copies the topic from its beginning. Only if it has every change that"
-            f" {earlier} had, as after a move, pass --go-on-from {earlier}."
-        )
-
-
-def kind_of(row):
-    """The length and case of a household that is a digest or UUID, and None for any other."""
-    household = row[1]
-    return (len(household), household.islower(), household.isupper()) if DIGEST.fullmatch(household) else None
-
-
-def pair_of(row):
-    return row[0], row[1].lower() if kind_of(row) else row[1]
-
-
-def cases_of(rows):
-    """Both cases, first the one that most of the digests' letters have."""
-    digests = "".join(household for _, household, _ in rows if DIGEST.fullmatch(household))
-    lower, upper = (sum(map(digests.count, letters)) for letters in ("abcdef", "ABCDEF"))
-    return [str.upper, str.lower] if upper > lower else [str.lower, str.upper]
+def row_of(change):
+    row = tuple(str(change[name]) if type(change[name]) is int else change[name] for name in FIELDS)
+    # Reach refuses these too, but they would upset the line numbers of its other bad rows.
+    if re.search("[\x00-\x1f]", "".join(row)):
+        raise ValueError("an ID has a control character")
+    if any(len(cell.encode()) > 256 for cell in row):
+        raise ValueError("an ID has over 256 bytes")
+    return row
 
 
 def read_options():
     parser = argparse.ArgumentParser(description=__doc__)
     for name in ("folder", "brokers", "topic"):
         parser.add_argument(name)
-    parser.add_argument("--group", default="reach", help="the consumer group; each cluster needs its own")
-    parser.add_argument("--go-on-from", metavar="CLUSTER", help="take over that cluster's offsets")
-    parser.add_argument("--change-case", action="store_true", help="give digests and UUIDs the cluster's case")
+    parser.add_argument("--group", default="reach", help="the consumer group's name, before the cluster's")
+    start = parser.add_mutually_exclusive_group()
+    start.add_argument("--go-on-from", metavar="CLUSTER", help="a new group copies that cluster's offsets")
+    start.add_argument("--from-start", action="store_true", help="a new group reads the whole topic")
+    parser.add_argument("--accept", choices=["expired", "partitions"], help="move the group past that, and exit")
+    parser.add_argument("--ignore-field", metavar="NAME", action="append", default=[], help="it changes no pair")
+    parser.add_argument("--key-case", choices=["lower", "upper", "any"], default="lower", help="of digests in keys")
+    parser.add_argument("--unordered", action="store_true", help="take one pair's changes from several partitions")
     parser.add_argument("--verbatim-ids", action="store_true", help="save every ID as it is written")
     return parser.parse_args()
 
 
 if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     options = read_options()
-    settings = {
-        "bootstrap.servers": options.brokers,
-        "group.id": options.group,
-        "auto.offset.reset": "earliest",
-        "enable.auto.commit": False,
-    }
     reach = Reach.in_folder(options.folder)
     cluster = reach.fence()["cluster"]
     while True:
-        consumer = kafka.Consumer(settings)
+        group = Group(options, cluster)
         try:
-            Copier(reach, consumer, cluster, options).run()
+            Copier(reach, group, options).run()
         except kafka.KafkaException as error:
-            print(f"starting again from the committed offsets: {error}", file=sys.stderr)
-            consumer.close()
-            time.sleep(1)
+            log(f"starting again from the committed offsets: {error}")
+        finally:
+            group.consumer.close()
+        time.sleep(1)

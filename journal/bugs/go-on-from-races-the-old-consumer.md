@@ -1,4 +1,4 @@
-# Taking over Kafka offsets can race the old cluster's consumer (open)
+# Taking over Kafka offsets can race the old cluster's consumer
 
 **Found by** an independent test of [the naming of partitions](idle-partitions-have-no-cluster.md), with a real broker.
 
@@ -6,4 +6,6 @@
 
 **Cause.** Probably the old consumer makes its last check before the new one has committed its name, and the new one accepts the old name.
 
-**Fix.** None was tried, for lack of time, and there is no test.
+**Fix.** [Each cluster has a group of its own](../kafka-consumer.md), and `--go-on-from` copies the offsets once, when the old group has no members.
+
+**Test.** `KafkaConsumerIT.anotherClustersOffsetsAreCopiedOnceOnRequestWhenItsConsumersHaveStopped`.

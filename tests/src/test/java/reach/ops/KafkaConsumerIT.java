@@ -1,0 +1,301 @@
+package reach.ops;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import reach.base.Json;
+import reach.faults.TestPorts;
+
+/// The example Kafka consumer, over a stand-in for Kafka's library whose broker is a folder.
+class KafkaConsumerIT extends WithCluster {
+  private static final String LOWER = "123e4567-e89b-12d3-a456-42661417400";
+  private static final String UPPER = LOWER.toUpperCase(Locale.ROOT);
+
+  private final List<Process> consumers = new ArrayList<>();
+  private URI gateway;
+  private String cluster;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    assumeTrue(Outcome.ofProcess(temp, "sh", "-c", "command -v python3").exit() == 0);
+    up("--nodes", 1, "--port", TestPorts.reserve()).succeeded();
+    gateway = folder().blueprint().urls().getFirst();
+    ingest("s");
+    cluster = Json.MAPPER.readTree(get(0, "/v1/fence").body()).path("cluster").asString();
+    Files.createDirectory(temp.resolve("offsets"));
+    Files.createDirectory(temp.resolve("members"));
+  }
+
+  @AfterEach
+  void killConsumers() {
+    consumers.forEach(Process::destroyForcibly);
+  }
+
+  @Test
+  void aConsumerThatLostItsPartitionUndoesNothingOfItsSuccessors() throws Exception {
+    try (var proxy = new HoldingProxy(gateway)) {
+      publish(0, message("s", "late", "add"));
+      Process slow = consumer(proxy.url());
+      await().atMost(WAIT).until(proxy::holds);
+      publish(0, message("s", "late", "remove"));
+      consumer(gateway);
+      awaitOffsets("2");
+
+      assertThat(proxy.release()).isEqualTo(412);
+      await().atMost(WAIT).until(() -> !slow.isAlive());
+      assertThat(count("s")).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void anotherClustersOffsetsAreCopiedOnceOnRequestWhenItsConsumersHaveStopped() throws Exception {
+    publish(0, message("s", "read", "add"), message("s", "new", "add"));
+    publish(1);
+    Path old = Files.writeString(temp.resolve("offsets/reach.old"), "1\n0");
+    Path member = Files.writeString(temp.resolve("members/reach.old"), "1");
+    assertThat(refusal()).contains("read for old", "--from-start", "--go-on-from");
+    assertThat(refusal("--go-on-from", "olf")).contains("no group has offsets for olf");
+    assertThat(refusal("--go-on-from", "old")).contains("reach.old has members");
+    assertThat(offsets()).doesNotExist();
+
+    Files.delete(member);
+    copyThrough("2 0", "--go-on-from", "old");
+    assertThat(count("s")).isEqualTo(3);
+    assertThat(old).hasContent("1\n0");
+
+    Files.writeString(old, "3\n0");
+    publish(0, message("s", "newer", "add"));
+    copyThrough("3 0", "--go-on-from", "old");
+    assertThat(count("s")).isEqualTo(4);
+
+    Files.delete(offsets());
+    copyThrough("3 0", "--from-start");
+    assertThat(count("s")).isEqualTo(5);
+  }
+
+  @Test
+  void anEarlierReleasesGroupIsNeitherTakenNorPassedOverUnasked() throws Exception {
+    publish(0, message("s", "read", "add"), message("s", "new", "add"));
+    Files.writeString(temp.resolve("offsets/reach"), "1 another");
+    assertThat(refusal("--go-on-from", cluster)).contains("some for: another");
+    for (String offsets : List.of("1", "1 " + cluster)) {
+      Files.writeString(temp.resolve("offsets/reach"), offsets);
+      assertThat(refusal()).contains("--go-on-from " + cluster);
+    }
+    copyThrough("2", "--go-on-from", cluster);
+    assertThat(count("s")).isEqualTo(3);
+  }
+
+  @Test
+  void messagesThatHaveExpiredOrMayBeCompactedStopIt() throws Exception {
+    publish(0, message("s", "gone", "add"), message("s", "a", "add"));
+    Path oldest = Files.writeString(temp.resolve("oldest"), "1");
+    assertThat(refusal()).contains("dropped messages", "--accept expired");
+    accept("expired");
+    assertThat(refusal("--accept", "expired")).contains("nothing for --accept");
+
+    Process running = consumer(gateway);
+    awaitOffsets("2");
+    Files.move(Files.writeString(temp.resolve("next"), "3"), oldest, ATOMIC_MOVE);
+    publish(0, message("s", "a", "remove"), message("s", "b", "add"));
+    assertThat(refusalOf(running)).contains("the next to read is 2");
+    assertThat(count("s")).isEqualTo(3);
+
+    accept("expired");
+    running = consumer(gateway);
+    publish(0, "", "", message("s", "c", "add"));
+    awaitOffsets("7");
+    Files.writeString(temp.resolve("policy"), "compact,delete");
+    publish(0, message("s", "d", "add"));
+    assertThat(refusalOf(running)).contains("2 messages before offset 6", "topic is compacted");
+    assertThat(refusal()).contains("topic is compacted");
+    assertThat(count("s")).isEqualTo(5);
+  }
+
+  @Test
+  void addedPartitionsStopItWhetherOrNotItsGroupSawThemCome() throws Exception {
+    publish(0, message("s", "a", "add"));
+    Process running = consumer(gateway);
+    awaitOffsets("1");
+    publish(1, message("s", "b", "remove"));
+    publish(0, message("s", "b", "add"));
+    assertThat(refusalOf(running)).contains("from 1 to 2 partitions", "--accept partitions");
+    assertThat(refusal("--accept", "expired")).contains("--accept partitions");
+    assertThat(count("s")).isEqualTo(3);
+
+    accept("partitions");
+    assertThat(refusal()).contains("no order", "--unordered");
+    Files.delete(offsets());
+    assertThat(refusal()).contains("no order", "--unordered");
+    assertThat(count("s")).isEqualTo(3);
+    copyThrough("2 1", "--unordered");
+  }
+
+  @Test
+  void onlyMessagesThatAreBadThemselvesAreDroppedAndAnUnknownFieldStopsIt() throws Exception {
+    String spaced = "v/a\u3000b\u00a0c\u200cd";
+    publish(
+        0,
+        message("odd", new UUID(-1, 0).toString().toUpperCase(Locale.ROOT), "add"),
+        "h\t" + "[".repeat(100_000),
+        "h\t{\"segment\": \"good\", \"household\": \"\\ud800\", \"op\": \"add\"}",
+        message("good", "two\nlines", "add"),
+        message("good", "long".repeat(100), "add"),
+        message("good", "1234.0", "add"),
+        message("good", "h", "neither"),
+        "1001\t{\"segment\": 7, \"household\": 1001, \"op\": \"add\"}",
+        message(spaced, "h", "add").replace("}", ", \"expires_at\": 1, \"source\": \"web\"}"));
+    publish(
+        0,
+        IntStream.range(0, 2_500)
+            .mapToObj(n -> message("good", new UUID(-1, n).toString(), "add"))
+            .toArray(String[]::new));
+    assertThat(refusal("--ignore-field", "source")).contains("'expires_at'", "--ignore-field");
+    assertThat(offsets()).hasContent("0");
+    copyThrough("2509", "--ignore-field", "source", "--ignore-field", "expires_at");
+
+    assertThat(count("good")).isEqualTo(2_500);
+    assertThat(count("good", "odd")).isEqualTo(2_500);
+    assertThat(count("7")).isEqualTo(1);
+    assertThat(count(spaced)).isEqualTo(1);
+  }
+
+  @Test
+  void aDigestsSpellingsAreOneHouseholdInOrderAndARefusedDigestIsNeverDropped() throws Exception {
+    publish(
+        0,
+        message("ids", LOWER + 1, "add"),
+        message("ids", UPPER + 1, "remove"),
+        message("ids", UPPER + 2, "remove"),
+        message("ids", LOWER + 2, "add"),
+        message("ids", "123E" + LOWER.substring(4) + 2, "add"),
+        message("ids", UPPER + 3, "add"));
+    copyThrough("6");
+    assertThat(count("ids")).isEqualTo(2);
+    publish(0, message("ids", UPPER + 2, "remove"), message("emails", "ab".repeat(32), "add"));
+    copyThrough("8");
+    assertThat(count("ids")).isEqualTo(1);
+
+    publish(0, message("emails", "cd".repeat(16), "add"));
+    assertThat(refusal()).contains("reach digests").doesNotContain("skipped");
+    assertThat(offsets()).hasContent("8");
+    run("digests", "--length", 32, "--case", "lower").succeeded();
+    copyThrough("9");
+    assertThat(count("emails")).isEqualTo(2);
+
+    publish(0, message("apart", LOWER + 1, "add"), message("apart", UPPER + 1, "add"));
+    copyThrough("11", "--verbatim-ids");
+    assertThat(count("apart")).isEqualTo(2);
+  }
+
+  @Test
+  void spellingsWhoseChangesHaveNoOrderAreNotJoined() throws Exception {
+    // The removal was produced last, and its partition is read first.
+    publish(0, message("ids", LOWER + 1, "remove"));
+    publish(1, message("ids", UPPER + 1, "add"));
+    assertThat(refusal()).contains("not in lower case", "--key-case");
+    assertThat(refusal("--key-case", "upper")).contains("not in upper case");
+    assertThat(refusal("--key-case", "any")).contains("no order");
+    assertThat(offsets()).hasContent("0\n0");
+
+    Files.delete(temp.resolve("partition-1"));
+    String keyedInLowerCase = message("ids", UPPER + 2, "add").replaceFirst(UPPER, LOWER);
+    publish(1, keyedInLowerCase, message("ids", LOWER + 2, "add"));
+    copyThrough("1 2");
+    assertThat(count("ids")).isEqualTo(1);
+  }
+
+  /// A line of the stand-in's topic, keyed by its household.
+  private static String message(String segment, String household, String op) {
+    Map<String, String> change = Map.of("segment", segment, "household", household, "op", op);
+    return household.replace('\n', ' ') + "\t" + Json.MAPPER.writeValueAsString(change);
+  }
+
+  private void publish(int partition, String... messages) throws IOException {
+    Files.write(temp.resolve("partition-" + partition), List.of(messages), CREATE, APPEND);
+  }
+
+  private Path offsets() {
+    return temp.resolve("offsets/reach." + cluster);
+  }
+
+  /// @param expected each partition's, with spaces between
+  private void awaitOffsets(String expected) {
+    await()
+        .atMost(WAIT)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .failFast(() -> assertThat(consumers.getLast().isAlive()).as(this::lastLog).isTrue())
+        .until(() -> Files.readString(offsets()).replace('\n', ' ').equals(expected));
+  }
+
+  private void copyThrough(String offsets, String... options) throws Exception {
+    Process consumer = consumer(gateway, options);
+    awaitOffsets(offsets);
+    consumer.destroy();
+    consumer.waitFor();
+  }
+
+  private void accept(String loss) throws Exception {
+    assertThat(exitOf(consumer(gateway, "--accept", loss))).as(this::lastLog).isZero();
+  }
+
+  /// The log of a consumer that must stop.
+  private String refusal(String... options) throws Exception {
+    return refusalOf(consumer(gateway, options));
+  }
+
+  private String refusalOf(Process last) {
+    assertThat(exitOf(last)).as(this::lastLog).isOne();
+    assertThat(lastLog()).contains("stopped: ");
+    return lastLog();
+  }
+
+  private static int exitOf(Process process) {
+    await().atMost(WAIT).until(() -> !process.isAlive());
+    return process.exitValue();
+  }
+
+  private String lastLog() {
+    return contentOf(log(consumers.size() - 1).toFile(), UTF_8);
+  }
+
+  private Path log(int consumer) {
+    return temp.resolve("consumer-" + consumer + ".log");
+  }
+
+  private Process consumer(URI url, String... options) throws Exception {
+    Path folder = Files.createTempDirectory(temp, "consumer");
+    Files.write(folder.resolve("cluster.json"), Json.write(Map.of("urls", List.of(url))));
+    Files.copy(dir().resolve("token"), folder.resolve("token"));
+    Path program = Outcome.LAUNCHER.resolveSibling("docs/examples/kafka_consumer.py");
+    var python =
+        new ProcessBuilder(
+            "python3", "-B", program.toString(), folder.toString(), temp.toString(), "changes");
+    python.command().addAll(List.of(options));
+    python
+        .environment()
+        .put("PYTHONPATH", Path.of(getClass().getResource("kafka").toURI()).toString());
+    python.redirectErrorStream(true).redirectOutput(log(consumers.size()).toFile());
+    consumers.add(python.start());
+    return consumers.getLast();
+  }
+}

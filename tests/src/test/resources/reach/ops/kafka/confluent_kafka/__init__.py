@@ -1,0 +1,92 @@
+"""Stands in for Kafka's library. The broker is a folder with one topic:
+
+partition-N    a line for each offset: a key, a tab and a value, or nothing if the message is gone
+oldest         the first offset that has not expired, in every partition
+policy         the topic's cleanup.policy
+offsets/GROUP  a line for each partition: its offset, and after a space any metadata
+members/GROUP  the process that joined last. It has every partition, and only it can commit.
+"""
+
+import collections
+import os
+import pathlib
+import time
+import types
+
+TopicPartition = collections.namedtuple("TopicPartition", "topic partition offset metadata error", defaults=[None] * 3)
+
+
+class KafkaException(Exception):
+    pass
+
+
+class Message:
+    def __init__(self, partition, offset, line, error=None):
+        key, _, value = line.partition(b"\t")
+        self.key, self.value, self.error = lambda: key, lambda: value, lambda: error
+        self.partition, self.offset = lambda: partition, lambda: offset
+
+
+def read(file, default=""):
+    return file.read_text() if file.exists() else default
+
+
+class Consumer:
+    def __init__(self, settings):
+        self.folder = pathlib.Path(settings["bootstrap.servers"])
+        self.resets = settings["auto.offset.reset"] != "error"
+        self.offsets = self.folder / "offsets" / settings["group.id"]
+        self.member = self.folder / "members" / settings["group.id"]
+        self.positions = None
+
+    def lines(self, partition):
+        return (self.folder / f"partition-{partition}").read_bytes().split(b"\n")[:-1]
+
+    def numbers(self):
+        return range(len(list(self.folder.glob("partition-*"))))
+
+    def list_topics(self, topic, timeout):
+        return types.SimpleNamespace(topics={topic: types.SimpleNamespace(partitions=self.numbers(), error=None)})
+
+    def get_watermark_offsets(self, partition, timeout=None):
+        return int(read(self.folder / "oldest", "0")), len(self.lines(partition.partition))
+
+    def subscribe(self, topics, on_assign):
+        self.member.write_text(str(os.getpid()))
+        partitions = self.committed([TopicPartition(topics[0], number) for number in self.numbers()])
+        self.positions = {each.partition: each.offset for each in partitions}
+        on_assign(self, partitions)
+
+    def consume(self, num_messages, timeout):
+        time.sleep(timeout / 10)
+        messages = []
+        for number, position in self.positions.items():
+            lines, oldest = self.lines(number), int(read(self.folder / "oldest", "0"))
+            if position < oldest and not self.resets:
+                return [Message(number, position, b"", "the offset is out of range")]
+            messages += [Message(number, at, lines[at]) for at in range(max(position, oldest), len(lines)) if lines[at]]
+            self.positions[number] = len(lines)
+        return messages
+
+    def saved(self):
+        return dict(enumerate(read(self.offsets).splitlines()))
+
+    def committed(self, partitions, timeout=None):
+        saved = [self.saved().get(each.partition, "-1001").partition(" ") for each in partitions]
+        return [each._replace(offset=int(line[0]), metadata=line[2] or None) for each, line in zip(partitions, saved)]
+
+    def commit(self, offsets, asynchronous):
+        if read(self.member) != ("" if self.positions is None else str(os.getpid())):
+            raise KafkaException("this consumer is no member of the group")
+        saved = self.saved() | {each.partition: str(each.offset) for each in offsets}
+        draft = self.folder / f"commit-{os.getpid()}"
+        draft.write_text("\n".join(saved[number] for number in sorted(saved)))
+        draft.replace(self.offsets)
+        return offsets
+
+    def close(self):
+        """One that has lost its partitions does not come back for them."""
+        if self.positions is not None:
+            if read(self.member) != str(os.getpid()):
+                raise SystemExit
+            self.member.unlink()
