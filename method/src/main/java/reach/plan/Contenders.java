@@ -12,7 +12,12 @@ import java.util.stream.LongStream;
 /// for all the rest. Gains only fall, so a size or an old gain stays a bound. For one thread.
 final class Contenders {
   /// A segment, with its gain or a bound on it.
-  record Entry(int segment, long gain) {}
+  record Entry(int segment, long gain) {
+    /// Comes after every segment with a larger gain, and before all others.
+    static Entry above(long gain) {
+      return new Entry(ANY, gain);
+    }
+  }
 
   /// With room for sorting them.
   static final int BYTES_EACH = 32;
@@ -32,7 +37,7 @@ final class Contenders {
   private final LongArrayList gains = new LongArrayList();
 
   /// No candidate that is not listed comes before this.
-  private Entry rest = new Entry(ANY, 0);
+  private Entry rest = Entry.above(0);
 
   /// None yet. [#add] must then be given every candidate.
   Contenders(int capacity, IntComparator byName) {
@@ -48,7 +53,7 @@ final class Contenders {
     for (int segment : noted) {
       all.add(segment, pool.sizeBound(segment));
     }
-    all.rest = new Entry(ANY, pool.cutoff());
+    all.rest = Entry.above(pool.cutoff());
     return all;
   }
 
@@ -124,9 +129,9 @@ final class Contenders {
     return first.length > 0 && order.compare(at(first[0]), rest) < 0 ? at(first[0]) : rest;
   }
 
-  /// The listed segments that may add `least`, or the best `count` of them. In no order.
-  int[] reaching(long least, int count) {
-    int[] all = places().filter(place -> gains.getLong(place) >= least).toArray();
+  /// The listed segments that may be as good as `last`, or the best `count` of them. In no order.
+  int[] upTo(Entry last, int count) {
+    int[] all = places().filter(place -> order.compare(at(place), last) <= 0).toArray();
     int[] chosen = all.length <= count ? all : first(count, IntStream.of(all));
     return IntStream.of(chosen).map(segments::getInt).toArray();
   }
