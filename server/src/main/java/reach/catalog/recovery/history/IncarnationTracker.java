@@ -344,7 +344,11 @@ public final class IncarnationTracker implements AutoCloseable {
         .map(
             "the catalog has lost its data, and will not start afresh because %s still holds some of the cluster's. Restore the voters' disks, or empty every node's, run `reach init` and load the data again."
                 ::formatted)
-        .or(() -> followed.isDone() ? Optional.empty() : Optional.of(BLANK));
+        .or(() -> followed.isDone() ? Optional.empty() : Optional.of(awaitsInit()));
+  }
+
+  private String awaitsInit() {
+    return BLANK + voterWaits.map(" Besides, %s"::formatted).orElse("");
   }
 
   private Optional<String> compare(History current, boolean included, boolean servable)
@@ -382,7 +386,8 @@ public final class IncarnationTracker implements AutoCloseable {
   private void report(Optional<String> cause) {
     Optional<String> message = cause.map(text -> text + SEE);
     if (!message.equals(obstacle)) {
-      message.ifPresent(cause.equals(Optional.of(BLANK)) ? LOG::warn : LOG::error);
+      // Every new cluster is blank for a while.
+      message.ifPresent(cause.orElse("").startsWith(BLANK) ? LOG::warn : LOG::error);
     }
     obstacle = message;
   }
