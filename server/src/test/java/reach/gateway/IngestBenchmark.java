@@ -73,7 +73,7 @@ final class IngestBenchmark {
       for (int row = batch * ROWS; row < (batch + 1) * ROWS; row++) {
         int segment = random.nextInt(segments);
         csv.append("vendor" + segment % 199 + "/topic" + segment % 53 + "/" + segment);
-        long household = 100_000_000 + row / degree;
+        long household = 100_000_000L + row / degree;
         String digest = hex.toHexDigits(household * 0x9e3779b97f4a7c15L).repeat(4);
         csv.append("," + (letterCase.isEmpty() ? "hh" + household : digest) + "\n");
       }
