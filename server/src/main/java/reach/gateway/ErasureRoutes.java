@@ -3,6 +3,8 @@ package reach.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.base.Checks.require;
 
+import reach.base.DigestCases;
+import reach.api.DigestSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +46,7 @@ record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
     IdRules rules = BatchOptions.idRules(exchange);
     List<String> households = idempotency.parseLists(ERASURE).ids("households");
     require(!households.isEmpty(), "households must list at least one ID");
-    List<List<Household>> spellings = spellings(households, rules);
+    List<List<Household>> spellings = rules == null ? verbatim(households, backend.manifest().digests(exchange.deadline())) : spellings(households, rules);
     List<Household> all = spellings.stream().flatMap(List::stream).distinct().toList();
     Saved saved =
         idempotency.append(
@@ -71,12 +73,7 @@ record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
   /// The households that each distinct ID stands for. A digest or UUID is erased in both cases,
   /// since the cluster may hold either. An ID that a tool seems to have changed is refused, as it
   /// would erase nobody.
-  ///
-  /// @param rules null if the IDs are meant as written
-  private static List<List<Household>> spellings(List<String> ids, @Nullable IdRules rules) {
-    if (rules == null) {
-      return ids.stream().distinct().map(id -> List.of(Household.of(id))).toList();
-    }
+  private static List<List<Household>> spellings(List<String> ids, IdRules rules) {
     for (int at = 0; at < ids.size(); at++) {
       byte[] bytes = ids.get(at).getBytes(UTF_8);
       Artifact artifact = rules.inHousehold(bytes, 0, bytes.length);
@@ -92,6 +89,22 @@ record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
         .map(id -> Stream.of(id, IdRules.foldDigest(id), IdRules.raiseDigest(id)))
         .map(cases -> cases.distinct().map(Household::of).toList())
         .toList();
+  }
+
+  /// The same for IDs that are meant as written. A batch may still have brought one in folded.
+  private static List<List<Household>> verbatim(List<String> ids, DigestSettings settings) {
+    return ids.stream()
+        .distinct()
+        .map(id -> Stream.of(id, folded(id, settings)).distinct().map(Household::of).toList())
+        .toList();
+  }
+
+  private static String folded(String id, DigestSettings settings) {
+    return switch (settings.caseOf(DigestCases.rounded(id.length()))) {
+      case LOWER -> IdRules.foldDigest(id);
+      case UPPER -> IdRules.raiseDigest(id);
+      case AS_WRITTEN, ONLY_LOWER, ONLY_UPPER, UNKNOWN -> id;
+    };
   }
 
   Reply status(Exchange exchange) {

@@ -53,7 +53,19 @@ class ErasuresTest extends WithGateway {
   }
 
   @Test
+  void aVerbatimErasureAlsoCoversTheCaseToWhichTheClusterFolds() {
+    json(server.post("/v1/digests", "{\"length\": 64, \"case\": \"upper\"}"), 200);
+    json(post("?verbatim_ids=true", "C".repeat(32), "d".repeat(64), "e".repeat(40)), 200);
+    assertThat(erased())
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.of("C".repeat(32), "c".repeat(32), "d".repeat(64), "D".repeat(64), "e".repeat(40))
+                .map(id -> Household.of(id).position())
+                .toList());
+  }
+
+  @Test
   void aDigestIsErasedInBothCasesUnlessItIsMeantAsWritten() {
+    json(server.post("/v1/digests", "{\"length\": 32, \"case\": \"as_written\"}"), 200);
     json(post("?verbatim_ids=true", "C".repeat(32)), 200);
     json(post("", "a".repeat(32), "B".repeat(64), "h-Ab"), 200);
     assertThat(erased())
