@@ -50,18 +50,29 @@ class Reach:
         """
         body = io.StringIO()
         csv.writer(body).writerows([("segment", "household", "op"), *rows])
-        # Every attempt has the same key, so the batch takes effect once.
-        headers = {"Content-Type": "text/csv", "Idempotency-Key": str(uuid.uuid4())}
         path = "/v1/batches?verbatim_ids=true" if verbatim_ids else "/v1/batches"
+        return self.change(path, body.getvalue(), {"Content-Type": "text/csv"}, marks)["snapshot"]
+
+    def change(self, path, body, headers, marks=None):
+        # Every attempt has the same key, so the change takes effect once.
+        headers = {**headers, "Idempotency-Key": str(uuid.uuid4())}
         began = self.mark()
         for overtaken, seen in enumerate(marks or itertools.chain([began], iter(self.mark, None))):
             # The fence keeps a copy that is held up on its way from undoing a later change.
             headers["Reach-Fence"] = f"seen={seen}, began={min(began, seen)}, overtaken={overtaken}"
             try:
-                return self.post(path, body.getvalue(), headers)["snapshot"]
+                return self.post(path, body, headers)
             except Refused as refusal:
                 if refusal.status != 412:
                     raise
+
+    def digests(self):
+        """The cluster's lengths of digest or UUID, and the case of each."""
+        return self.call("/v1/digests", None, {})
+
+    def set_digest_case(self, length, case, force=False):
+        """Allows a length of digest, and sets its case to lower, upper or as_written. For operators."""
+        return self.change("/v1/digests", json.dumps({"length": length, "case": case, "force": force}), {})
 
     def plan(self, **question):
         return self.post("/v1/plans", json.dumps(question), {})
