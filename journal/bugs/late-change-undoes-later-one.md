@@ -70,7 +70,8 @@ then is forgotten. A program that repeats a key in a new call, with a new `began
 **A change with no fence that a proxy holds.** A gateway gets the same bytes at the same time on an open connection, whether they were sent just now or before the
 later change. In the first case they must be saved. So no fix is possible, short of refusing every request without a fence, which would break released programs.
 
-`LateCopiesTest.aHeldAddWithNoFenceUndoesNothing` is expected to fail.
+It is a [stated limit](../../docs/api.md#fences). Refusing unfenced changes only once a cluster has had a removal would let one team's first replacement stop another's feed.
+`LateCopiesTest.aHeldAddWithNoFenceTakesEffectWhenItArrivesAndSoUndoesALaterRemoval` shows it.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# After about 80 restores in a line, a backup could not be restored (partly open)
+# After about 80 restores in a line, a backup could not be restored
 
 **Found by** an independent test of backups, which restored each cluster from the last one's backup.
 
@@ -8,9 +8,11 @@
 
 **Fix.** A restore takes the next origin again, and only the skip is random. That allows about 1,000 restores in a line, which is 19 years of weekly drills.
 
-**Still open.** The numbers do run out. Starting again from low numbers was dropped: backups and their erasures are ordered by them, and so is `min_snapshot`.
+**Second fix.** The numbers still ran out. Starting low again had been dropped, on the wrong guess that backups and their erasures are ordered by numbers alone. They go by series first, and a restored
+cluster begins a new series. So the restore of a backup past 2^52 now takes the first origin, and a backup whose numbers had run out can be restored. Only an old `min_snapshot` suffers: it gets 422. Commands of earlier releases replay to the numbers that they gave.
+Requiring `cluster` with every pin would need no skips at all, but would break every program that pins.
 
 **Cost.** None. The stated chance that an old pin names other data never counted the origin.
 
-**Tests.** `SnapshotNumbersTest.manyGenerationsOfRestoresStayWithinWhatJavaScriptHolds` now makes 800, and fails with the random origin. It had made 60. `soDoThousands` is expected to fail.
+**Tests.** `SnapshotNumbersTest.thousandsOfRestoresInALineStayWithinWhatJavaScriptHolds` makes 2,000, and was expected to fail before the second fix.
 `restoresOfOneBackupUseOtherNumbers` replaces a test that counted the origins.
