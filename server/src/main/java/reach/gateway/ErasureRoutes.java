@@ -3,8 +3,6 @@ package reach.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.base.Checks.require;
 
-import reach.base.DigestCases;
-import reach.api.DigestSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +10,10 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.api.BatchOption;
+import reach.api.DigestSettings;
 import reach.api.Erasure;
 import reach.base.Deadline;
+import reach.base.DigestCases;
 import reach.base.IdRules;
 import reach.base.IdRules.Artifact;
 import reach.base.Reason;
@@ -46,7 +46,10 @@ record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
     IdRules rules = BatchOptions.idRules(exchange);
     List<String> households = idempotency.parseLists(ERASURE).ids("households");
     require(!households.isEmpty(), "households must list at least one ID");
-    List<List<Household>> spellings = rules == null ? verbatim(households, backend.manifest().digests(exchange.deadline())) : spellings(households, rules);
+    List<List<Household>> spellings =
+        rules == null
+            ? verbatim(households, backend.manifest().digests(exchange.deadline()))
+            : spellings(households, rules);
     List<Household> all = spellings.stream().flatMap(List::stream).distinct().toList();
     Saved saved =
         idempotency.append(

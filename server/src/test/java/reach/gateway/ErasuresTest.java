@@ -58,7 +58,8 @@ class ErasuresTest extends WithGateway {
     json(post("?verbatim_ids=true", "C".repeat(32), "d".repeat(64), "e".repeat(40)), 200);
     assertThat(erased())
         .containsExactlyInAnyOrderElementsOf(
-            Stream.of("C".repeat(32), "c".repeat(32), "d".repeat(64), "D".repeat(64), "e".repeat(40))
+            Stream.of(
+                    "C".repeat(32), "c".repeat(32), "d".repeat(64), "D".repeat(64), "e".repeat(40))
                 .map(id -> Household.of(id).position())
                 .toList());
   }
