@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import reach.api.BatchOption;
 import reach.api.DigestSettings;
 import reach.api.Erasure;
@@ -35,6 +34,8 @@ record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
   /// The answer to a committed erasure waits this long for the shards' count.
   private static final Duration FINDING_TIME = Duration.ofSeconds(10);
 
+  private static final long UNKNOWN = -1;
+
   /// IDs are held to a batch's rules, with the same waivers, so any that was loaded can be erased.
   Reply erase(Exchange exchange) {
     var idempotency =
@@ -57,19 +58,21 @@ record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
             idempotency.request(new ChangeRequest.Erase()),
             exchange.deadline());
     long snapshot = saved.snapshot();
-    Integer found = found(spellings, all, snapshot, exchange.deadline().atMost(FINDING_TIME));
+    Deadline finding = exchange.deadline().atMost(FINDING_TIME);
+    long agreed = idempotency.agreed(found(spellings, all, snapshot, finding));
+    Integer found = agreed == UNKNOWN ? null : (int) agreed;
     return Idempotency.reply(saved, new Erasure(ids.idOf(snapshot), snapshot, found));
   }
 
   /// How many of the IDs the cluster knew just before an erasure, in any spelling. It is asked
   /// afterwards, so that shards which are away never hold an erasure up.
-  private @Nullable Integer found(
+  private long found(
       List<List<Household>> spellings, List<Household> all, long erasure, Deadline deadline) {
     try {
       Set<Household> known = backend.queries().known(all, erasure - 1, deadline);
-      return (int) spellings.stream().filter(id -> id.stream().anyMatch(known::contains)).count();
+      return spellings.stream().filter(id -> id.stream().anyMatch(known::contains)).count();
     } catch (Refusal _) {
-      return null;
+      return UNKNOWN;
     }
   }
 

@@ -163,6 +163,13 @@ final class Idempotency {
     return new Saved(backend.manifest().settle(key, refusal, exchange::deadline), true);
   }
 
+  /// A figure for the answer to a saved change, which its copies could find differently. The first
+  /// that any of them offers is the one that all give.
+  long agreed(long figure) {
+    IdempotencyKey key = key();
+    return key == null ? figure : backend.manifest().note(key, figure, exchange.deadline());
+  }
+
   private @Nullable IdempotencyKey key() {
     if (name == null || repeated != null) {
       return repeated;
@@ -177,8 +184,8 @@ final class Idempotency {
     return reply(saved, Map.of("snapshot", saved.snapshot()));
   }
 
-  /// The answer to a change. Nothing but its snapshot is remembered, so the body must follow from
-  /// that and the request, for a replay to equal the first answer.
+  /// The answer to a change. Only its snapshot and an [#agreed] figure are remembered, so the body
+  /// must follow from those and the request, for a replay to equal the first answer.
   static Reply reply(Saved saved, Object body) {
     return reply(saved, 200, body);
   }

@@ -3,7 +3,6 @@ package reach.solver;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
@@ -29,11 +28,6 @@ public interface Queries {
 
   /// The sizes of segments at the newest snapshot.
   SizeQuery.Total total(RoaringBitmap segments, Deadline deadline);
-
-  /// How many of a few thousand distinct households have a pair at the newest snapshot.
-  ///
-  /// @param snapshot null for the newest
-  int held(List<Household> households, @Nullable Long snapshot, Deadline deadline);
 
   /// Those of some distinct households that had a pair, or were erased, at a committed snapshot.
   Set<Household> known(List<Household> households, long snapshot, Deadline deadline);

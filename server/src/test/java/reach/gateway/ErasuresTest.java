@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
 import static reach.gateway.TestGateway.problem;
 
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.util.Arrays;
 import java.util.List;
@@ -91,6 +92,23 @@ class ErasuresTest extends WithGateway {
     server.knownAt = snapshot -> snapshot == 0 ? known : Set.of();
     var answer = json(post("", "h-1", "h-1", "h-2", "a".repeat(32), "B".repeat(32)), 200);
     assertThat(answer.get("found").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  void aReplayRepeatsTheFirstCountWhateverTheShardsNowSay() {
+    var request =
+        server
+            .request("/v1/erasures")
+            .header("Idempotency-Key", "k")
+            .POST(BodyPublishers.ofString("{\"households\": [\"h-1\"]}"));
+    server.knownAt = _ -> Set.of(Household.of("h-1"));
+    var first = json(server.send(request), 200);
+    server.knownAt =
+        _ -> {
+          throw new Refusal(Reason.SNAPSHOT_EXPIRED, "it is no longer kept");
+        };
+    assertThat(json(server.send(request), 200)).isEqualTo(first);
+    assertThat(first.get("found").asInt()).isOne();
   }
 
   @Test

@@ -31,7 +31,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
@@ -107,9 +106,6 @@ final class TestGateway implements AutoCloseable, Queries {
   volatile Runnable beforeAnswer = () -> {};
   volatile Runnable beforeAppend = () -> {};
   volatile Runnable beforeTotal = () -> {};
-  final List<Household> storedEarlier = new CopyOnWriteArrayList<>();
-  final List<Household> storedLater = new CopyOnWriteArrayList<>();
-  volatile Runnable beforeHeld = () -> {};
   final RoaringBitmap empty = new RoaringBitmap();
 
   private final AtomicLong nonces = new AtomicLong();
@@ -317,18 +313,6 @@ final class TestGateway implements AutoCloseable, Queries {
     beforeTotal.run();
     RoaringBitmap present = RoaringBitmap.andNot(segments, empty);
     return new SizeQuery.Total(present, present.getLongCardinality() * segmentSize);
-  }
-
-  @Override
-  public int held(List<Household> households, @Nullable Long snapshot, Deadline deadline) {
-    beforeHeld.run();
-    return (int)
-        households.stream()
-            .filter(
-                each ->
-                    storedEarlier.contains(each)
-                        || (snapshot == null && storedLater.contains(each)))
-            .count();
   }
 
   @Override
