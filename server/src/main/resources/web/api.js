@@ -1,7 +1,9 @@
 // Calls the gateway that served the page, with the token that this browser remembers.
 
 const TOKEN_KEY = "reach.token";
-const TIMEOUT_MS = 35_000;
+const USUAL_TIMEOUT_MS = 30_000;
+/** The page waits this much longer than the gateway, so that it hears the gateway's reason. */
+const GRACE_MS = 5_000;
 const ID_BYTES = 256;
 
 /** A refusal. `status` is 0 when the gateway did not answer. */
@@ -28,7 +30,7 @@ async function call(path, body, signal) {
       method: body ? "POST" : "GET",
       headers: { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json" },
       body: body && JSON.stringify(body),
-      signal: AbortSignal.any([AbortSignal.timeout(TIMEOUT_MS), ...(signal ? [signal] : [])]),
+      signal: AbortSignal.any([AbortSignal.timeout((body?.timeout_ms ?? USUAL_TIMEOUT_MS) + GRACE_MS), ...(signal ? [signal] : [])]),
     });
     text = await response.text();
   } catch {

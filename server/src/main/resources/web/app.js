@@ -214,6 +214,11 @@ function countExactly() {
   if (!answer.exact) run(() => ({ ...question, exact: true }), { isPinned, keepsPlan: true });
 }
 
+function prove() {
+  const { question, isPinned } = shown;
+  run(() => ({ ...question, prove: true }), { isPinned, keepsPlan: true });
+}
+
 async function share() {
   const link = toLink(shown.question);
   const fits = link.length <= LONGEST_LINK;
@@ -289,6 +294,7 @@ byId("cancel").addEventListener("click", (event) => {
 byId("share").addEventListener("click", share);
 byId("download").addEventListener("click", () => downloadPlan(shown.answer));
 byId("exact").addEventListener("click", countExactly);
+byId("prove").addEventListener("click", prove);
 byId("sign-out").addEventListener("click", () => {
   api.token.forget();
   location.assign(location.pathname);

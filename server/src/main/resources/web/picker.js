@@ -1,5 +1,5 @@
 // A box that collects segment IDs, and perhaps prefixes, with a search as you type.
-// It follows the ARIA combobox pattern: arrows move, Enter adds and Escape closes.
+// It follows the ARIA combobox pattern: arrows move, Enter or Tab chooses, and Escape closes.
 
 import { Chips, labelOf } from "./chips.js";
 import { interpret, pastedEntries, typedEntry } from "./entered.js";
@@ -181,8 +181,11 @@ export class Picker {
       const next = event.key === "ArrowDown" ? this.#active + 1 : Math.max(0, this.#active) - 1;
       if (this.options.hidden) this.#suggest();
       else if (total > 0) this.#highlight((next + total) % total);
-    } else if (event.key === "Enter" && this.#active >= 0) {
-      this.#choose(this.#choices[this.#active]);
+    } else if ((event.key === "Enter" || event.key === "Tab") && this.#active >= 0) {
+      const choice = this.#choices[this.#active];
+      this.#choose(choice);
+      // Tab goes on to the next box, unless it has only opened a folder.
+      if (event.key === "Tab" && !choice.isFolder) return;
     } else if (event.key === "Enter" && this.isTyping) {
       this.commit();
     } else if (event.key === "Escape") {

@@ -4,12 +4,18 @@ import { Chart } from "./chart.js";
 import { byId, count, element, fill, number, printable, quoted } from "./text.js";
 
 const UNMATCHED_SHOWN = 200;
+/** How far an estimate of the largest segments' reach may be off. The answer gives no bounds for it. */
+const COMPARISON_ERROR = 0.02;
 
 let chart;
 
 function rowsOf(answer) {
   let reach = 0;
   return answer.segments.map((pick, index) => ({ ...pick, rank: index + 1, reach: (reach += pick.gain) }));
+}
+
+function isTooClose({ exact, reach_low: low, reach_high: high, comparison: { largest_reach: largest } }) {
+  return !exact && low <= largest / (1 - COMPARISON_ERROR) && largest / (1 + COMPARISON_ERROR) <= high;
 }
 
 function lift(reach, largestReach) {
@@ -19,8 +25,8 @@ function lift(reach, largestReach) {
   return `${percent > 0 ? "+" : "−"}${number(Number(Math.abs(percent).toFixed(1)))}%`;
 }
 
-function tableRow(row, largestGain) {
-  const gain = element("td", number(row.gain), "gain");
+function tableRow(row, largestGain, mark) {
+  const gain = element("td", mark + number(row.gain), "gain");
   gain.style.setProperty("--bar", `${(100 * row.gain) / largestGain}%`);
   const tr = element("tr");
   tr.append(
@@ -28,7 +34,7 @@ function tableRow(row, largestGain) {
     element("td", printable(row.id), "id"),
     element("td", number(row.size), "size"),
     gain,
-    element("td", number(row.reach)),
+    element("td", mark + number(row.reach)),
   );
   return tr;
 }
@@ -54,15 +60,20 @@ export function showPlan(answer, k, isPinned) {
     "share-reached": `${share.toFixed(1)}%`,
     "share-note": `of ${about}${count(target, "household")}`,
     "lift-title": `Against the ${number(k)} largest`,
-    lift: lift(answer.reach, largestReach),
+    lift: isTooClose(answer) ? "Too close to tell" : lift(answer.reach, largestReach),
     "lift-note": `They reach ${about}${number(largestReach)}`,
+    floor: `These picks reach at least ${(100 * answer.quality_floor).toFixed(1)}% of what the best possible choice would.`,
+    proof: `${answer.proved ? "Proved" : "Tested, but not proved"}: they reach at least 95% as many as counting every segment exactly and taking the best at each step.`,
     snapshot: answer.snapshot,
     "snapshot-note": isPinned ? "Pinned by the link" : "The newest when it ran",
     "band-note": answer.exact ? "" : "The band is the total’s 99.9% margin, scaled along the curve.",
   });
+  byId("lift").classList.toggle("words", isTooClose(answer));
   byId("exact").setAttribute("aria-disabled", answer.exact);
+  byId("prove").hidden = answer.proved;
+  byId("estimated").hidden = answer.exact;
   const largestGain = Math.max(1, ...rows.map((row) => row.gain));
-  byId("picks").replaceChildren(...rows.map((row) => tableRow(row, largestGain)));
+  byId("picks").replaceChildren(...rows.map((row) => tableRow(row, largestGain, answer.exact ? "" : "~")));
   chart ??= new Chart(byId("chart"));
   chart.show(answer, rows);
 }
@@ -74,9 +85,9 @@ function cell(id) {
 }
 
 export function downloadPlan(answer) {
-  const lines = rowsOf(answer).map((row) => [row.rank, cell(row.id), row.size, row.gain, row.reach, answer.snapshot]);
+  const lines = rowsOf(answer).map((row) => [row.rank, cell(row.id), row.size, row.gain, row.reach, answer.snapshot, !answer.exact]);
   // Without the byte-order mark, Excel does not read the file as UTF-8.
-  const csv = ["\ufeffrank,segment,size,gain,reach,snapshot", ...lines, ""].join("\r\n");
+  const csv = ["\ufeffrank,segment,size,gain,reach,snapshot,estimated", ...lines, ""].join("\r\n");
   const href = URL.createObjectURL(new Blob([csv], { type: "text/csv" }));
   Object.assign(element("a"), { href, download: `plan-snapshot-${answer.snapshot}.csv` }).click();
   URL.revokeObjectURL(href);

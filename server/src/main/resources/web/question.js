@@ -1,10 +1,12 @@
-// A question is {k, lists, snapshot?, cluster?, exact?}. `lists` maps each field to its entries, and
+// A question is {k, lists, snapshot?, cluster?, exact?, prove?}. `lists` maps each field to its entries, and
 // an entry is {text, isPrefix}. This file turns one into a request, and into a link and back.
 
 const FIELDS = ["pool", "exclude", "include", "all_of", "any_of", "also_any_of", "none_of"];
 const PREFIX = "_prefix";
+/** A proof can take far longer than a plan, and Cancel ends it sooner. */
+const PROOF_TIMEOUT_MS = 300_000;
 
-export function toRequest({ k, lists, snapshot, cluster, exact }) {
+export function toRequest({ k, lists, snapshot, cluster, exact, prove }) {
   const texts = (field, isPrefix = false) =>
     lists[field].filter((entry) => entry.isPrefix === isPrefix).map((entry) => entry.text);
   const selection = (field) => ({ prefixes: texts(field, true), segments: texts(field) });
@@ -18,6 +20,8 @@ export function toRequest({ k, lists, snapshot, cluster, exact }) {
     snapshot,
     cluster,
     exact,
+    prove,
+    timeout_ms: prove ? PROOF_TIMEOUT_MS : undefined,
     compare: true,
   };
 }
@@ -45,11 +49,12 @@ function meansAlternatives(index, lists) {
 }
 
 /** The question goes in the fragment, which a browser sends to no server. */
-export function toLink({ k, lists, snapshot, cluster, exact }) {
+export function toLink({ k, lists, snapshot, cluster, exact, prove }) {
   const fields = new URLSearchParams({ k });
   if (snapshot !== undefined) fields.set("snapshot", snapshot);
   if (cluster) fields.set("cluster", cluster);
   if (exact) fields.set("exact", "true");
+  if (prove) fields.set("prove", "true");
   for (const field of FIELDS) {
     for (const { text, isPrefix } of lists[field]) fields.append(isPrefix ? field + PREFIX : field, text);
   }
@@ -68,6 +73,7 @@ export function fromLink(fields) {
     snapshot: fields.has("snapshot") ? Number(fields.get("snapshot")) : undefined,
     cluster: fields.get("cluster") ?? undefined,
     exact: fields.has("exact"),
+    prove: fields.has("prove"),
     lists: Object.fromEntries(
       FIELDS.map((field) => [field, [...entries(field + PREFIX, true), ...entries(field, false)]]),
     ),

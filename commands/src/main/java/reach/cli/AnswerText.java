@@ -7,12 +7,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import reach.api.PlanAnswer;
 import reach.api.ReachAnswer;
 
 /// Answers as lines of text, for people and for spreadsheets.
 public final class AnswerText {
   private static final int UNMATCHED_SHOWN = 10;
+
+  /// How far an estimate of the largest segments' reach may be off. The answer gives no bounds for
+  /// it.
+  private static final double COMPARISON_ERROR = 0.02;
 
   private AnswerText() {}
 
@@ -24,7 +29,14 @@ public final class AnswerText {
     int linesBefore = lines.size();
     if (!plan.segments().isEmpty()) {
       long largest = plan.segments().stream().mapToLong(PlanAnswer.Pick::size).max().orElse(0);
-      int width = Math.max("reach".length(), grouped(Math.max(largest, plan.reach())).length());
+      String mark = plan.exact() ? "" : "~";
+      int width =
+          IntStream.of(
+                  "reach".length(),
+                  grouped(largest).length(),
+                  (mark + grouped(plan.reach())).length())
+              .max()
+              .orElseThrow();
       int rankWidth = String.valueOf(plan.segments().size()).length();
       String row = "%" + rankWidth + "s" + ("  %" + width + "s").repeat(3) + "  %s";
       lines.add(row.formatted("#", "size", "gain", "reach", "segment"));
@@ -35,11 +47,14 @@ public final class AnswerText {
             row.formatted(
                 lines.size() - linesBefore,
                 grouped(pick.size()),
-                grouped(pick.gain()),
-                grouped(reach),
+                mark + grouped(pick.gain()),
+                mark + grouped(reach),
                 Terminal.printable(pick.id())));
       }
       lines.add("");
+      if (!plan.exact()) {
+        lines.add("~ marks an estimate. A small gain can be far off, and --exact counts it.");
+      }
     }
     lines.addAll(summary(plan, k));
     return lines;
@@ -60,14 +75,21 @@ public final class AnswerText {
   }
 
   static List<String> csv(PlanAnswer plan) {
-    List<String> lines = new ArrayList<>(List.of("rank,segment,size,gain,reach,snapshot"));
+    List<String> lines =
+        new ArrayList<>(List.of("rank,segment,size,gain,reach,snapshot,estimated"));
     long reach = 0;
     for (PlanAnswer.Pick pick : plan.segments()) {
       reach += pick.gain();
       lines.add(
-          "%s,%s,%s,%s,%s,%s"
+          "%s,%s,%s,%s,%s,%s,%s"
               .formatted(
-                  lines.size(), cell(pick.id()), pick.size(), pick.gain(), reach, plan.snapshot()));
+                  lines.size(),
+                  cell(pick.id()),
+                  pick.size(),
+                  pick.gain(),
+                  reach,
+                  plan.snapshot(),
+                  !plan.exact()));
     }
     return lines;
   }
@@ -114,11 +136,14 @@ public final class AnswerText {
       lines.add(
           String.format(
               Locale.ROOT,
-              "That is %.1f%% of the target's %s. Buying the %s largest would reach %s.",
+              "That is %.1f%% of the target's %s. Buying the %s largest would reach %s%s.",
               percent,
               (plan.exact() ? "" : "estimated ") + grouped(comparison.targetHouseholds()),
               grouped(k),
-              (plan.exact() ? "" : "about ") + grouped(comparison.largestReach())));
+              (plan.exact() ? "" : "about ") + grouped(comparison.largestReach()),
+              isTooClose(plan, comparison.largestReach())
+                  ? ", which is too close to tell from the plan"
+                  : ""));
     }
     if (plan.cluster() != null && picked > 0) {
       lines.add(
@@ -126,6 +151,12 @@ public final class AnswerText {
               .formatted(plan.snapshot(), plan.cluster()));
     }
     return lines;
+  }
+
+  private static boolean isTooClose(PlanAnswer plan, long largestReach) {
+    return !plan.exact()
+        && plan.reachLow() <= largestReach / (1 - COMPARISON_ERROR)
+        && largestReach / (1 + COMPARISON_ERROR) <= plan.reachHigh();
   }
 
   /// A spreadsheet runs `=1+1` and turns `007` into 7. After an apostrophe, both stay text.

@@ -67,13 +67,27 @@ class CommandsTest {
         .isEqualTo(
             """
             #    size    gain   reach  segment
-            1  12,000   1,200   1,200  cars "é"
-            2     900     200   1,400  =1+1
-            3     100     100   1,500  a\\u001b[2J\\u009b
+            1  12,000  ~1,200  ~1,200  cars "é"
+            2     900    ~200  ~1,400  =1+1
+            3     100    ~100  ~1,500  a\\u001b[2J\\u009b
 
+            ~ marks an estimate. A small gain can be far off, and --exact counts it.
             Reach: 1,500 households (1,490 to 1,510, with 99.9% confidence) on snapshot 8
             That is 50.0% of the target's estimated 3,000. Buying the 3 largest would reach about 1,300.
             """);
+  }
+
+  @Test
+  void exactGainsAreNotMarkedAsEstimates() throws IOException {
+    String exact = PLAN.replace("\"exact\":false", "\"exact\":true");
+    assertThat(run(new PlanCommand(), 200, exact).out()).contains("1,200").doesNotContain("~");
+    assertThat(run(new PlanCommand(), 200, exact, "--csv").out()).contains(",1400,8,false\n");
+  }
+
+  @Test
+  void aDifferenceFromTheLargestInsideTheMarginIsSaidToBe() throws IOException {
+    assertThat(run(new PlanCommand(), 200, PLAN.replace("1300", "1520")).out())
+        .contains("about 1,520, which is too close to tell from the plan.");
   }
 
   @Test
@@ -142,10 +156,10 @@ class CommandsTest {
   void csvHoldsNoFormula() throws IOException {
     assertThat(run(new PlanCommand(), 200, PLAN, "--csv").out().lines())
         .containsExactly(
-            "rank,segment,size,gain,reach,snapshot",
-            "1,\"cars \"\"é\"\"\",12000,1200,1200,8",
-            "2,\"'=1+1\",900,200,1400,8",
-            "3,\"a\\u001b[2J\\u009b\",100,100,1500,8");
+            "rank,segment,size,gain,reach,snapshot,estimated",
+            "1,\"cars \"\"é\"\"\",12000,1200,1200,8,true",
+            "2,\"'=1+1\",900,200,1400,8,true",
+            "3,\"a\\u001b[2J\\u009b\",100,100,1500,8,true");
   }
 
   @Test

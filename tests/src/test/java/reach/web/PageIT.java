@@ -22,6 +22,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.Keys;
 import picocli.CommandLine;
 import reach.api.ReachRequest;
@@ -154,6 +156,66 @@ class PageIT {
   }
 
   @Test
+  void tabTakesTheHighlightedSuggestionAndGoesOn() {
+    browser.find("#exclude").sendKeys("cars/");
+    browser.awaitText("#exclude-options", "cars/new");
+    browser.press(Keys.ARROW_DOWN, Keys.ARROW_DOWN, Keys.TAB, "cars/used");
+    run(2);
+    browser.awaitText("#reach", "150");
+    assertThat(browser.texts("[data-field=exclude] .chips bdi")).containsExactly("cars/new");
+    assertThat(browser.texts("#picks .id")).containsExactly("cars/used", "cars/copy");
+  }
+
+  @Test
+  void tabOnAFolderOpensItAndAddsNothing() {
+    browser.find("#include").click();
+    browser.awaitText("#include-options", "geo/");
+    browser.press(Keys.ARROW_DOWN, Keys.TAB, "u");
+    eventually(
+        () -> assertThat(browser.texts("#include-options bdi")).containsExactly("cars/used"));
+    assertThat(browser.texts(".chips bdi")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, 1020, Too close to tell",
+    "false, 975, Too close to tell",
+    "false, 1040, −3.8%",
+    "false, 960, +4.2%",
+    "true, 1010, −1%"
+  })
+  void onlyADifferenceOutsideTheMarginIsALossOrAGain(boolean exact, int largest, String shown) {
+    changeAnswers(
+        """
+        exact: %s, reach: 1000, reach_low: 990, reach_high: 1010,
+        comparison: {target_households: 2000, largest_reach: %d}"""
+            .formatted(exact, largest));
+    run(2);
+    browser.awaitText("#lift", shown);
+    browser.script("document.querySelector('.figures').style.width = '190px'");
+    assertThat(browser.fits("#lift")).isTrue();
+  }
+
+  @Test
+  void aPlanThatIsOnlyTestedSaysSoAndCanBeProved() {
+    changeAnswers("proved: false, quality_floor: 0.714");
+    run(2);
+    browser.awaitText("#floor", "at least 71.4% of what the best possible choice would");
+    browser.awaitText("#proof", "Tested, but not proved");
+
+    browser.intercept(
+        "v1/plans",
+        "(url, init) => { document.body.dataset.asked = init.body; return realFetch(url, init); }");
+    browser.find("#prove").click();
+    browser.awaitText("#proof", "Proved: they reach at least 95%");
+    assertThat(browser.find("body").getDomAttribute("data-asked"))
+        .contains("\"prove\":true", "\"snapshot\":" + client.snapshot());
+    assertThat(browser.find("#prove").isDisplayed()).isFalse();
+    browser.find("#share").click();
+    assertThat(browser.find("#link").getDomProperty("value")).contains("prove=true");
+  }
+
+  @Test
   void pastedListBecomesSegments() {
     browser.paste("#pool", "cars/copy\r\n\r\ncars/used\r\n");
     run(5);
@@ -177,8 +239,8 @@ class PageIT {
         () ->
             assertThat(Files.readAllLines(csv))
                 .containsExactly(
-                    "\uFEFFrank,segment,size,gain,reach,snapshot",
-                    "1,\"'" + HOSTILE + "\",30,30,30," + snapshot));
+                    "\uFEFFrank,segment,size,gain,reach,snapshot,estimated",
+                    "1,\"'" + HOSTILE + "\",30,30,30," + snapshot + ",false"));
   }
 
   @Test
@@ -505,11 +567,7 @@ class PageIT {
 
   @Test
   void restoredClustersSnapshotAndAGreatReachFitTheirCards() {
-    browser.intercept(
-        "v1/plans",
-        """
-        async (url, init) => Response.json(
-          {...await (await realFetch(url, init)).json(), snapshot: 2 ** 44, reach: 300000000})""");
+    changeAnswers("snapshot: 2 ** 44, reach: 300000000");
     run(1);
     browser.awaitText("#snapshot", "17592186044416");
     browser.script("document.querySelector('.figures').style.width = '190px'");
@@ -543,6 +601,12 @@ class PageIT {
     browser.find("#pool").sendKeys("wide");
     run(1);
     browser.awaitText("#reach-note", " to ");
+    assertThat(browser.find("#picks .gain").getText()).startsWith("~");
+    browser.awaitText("#estimated", "~ marks an estimate");
+    browser.find("#download").click();
+    Path csv = folder.resolve("plan-snapshot-" + client.snapshot() + ".csv");
+    eventually(() -> assertThat(Files.readAllLines(csv).getLast()).endsWith(",true"));
+
     browser.intercept("v1/plans", "async () => new Response('', {status: 503})");
     browser.find("#exact").click();
     browser.awaitText("#problem", "No answer this time");
@@ -552,6 +616,7 @@ class PageIT {
     browser.find("#problem-action").click();
     browser.awaitText("#reach-note", "Counted exactly");
     assertThat(browser.find("#reach").getText()).isEqualTo("1,800,000");
+    assertThat(browser.find("#plan").getText()).doesNotContain("~");
   }
 
   @Test
@@ -569,6 +634,14 @@ class PageIT {
     browser.awaitText("#problem", "has expired");
     browser.find("#problem-action").click();
     browser.awaitText("#picks .id", "cars/new");
+  }
+
+  /// Overwrites some fields of the gateway's plans, which are given as in a JavaScript object.
+  private static void changeAnswers(String fields) {
+    browser.intercept(
+        "v1/plans",
+        "async (url, init) => Response.json({...await (await realFetch(url, init)).json(), %s})"
+            .formatted(fields));
   }
 
   private static void run(int k) {
