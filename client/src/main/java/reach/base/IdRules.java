@@ -78,6 +78,7 @@ public final class IdRules {
   private static final Artifact[] ARTIFACTS = Artifact.values();
   private static final int QUOTED_CHARACTERS = 60;
   private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
+  private static final long TOP_BITS = EACH_BYTE << 7;
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final boolean[] STARTS_ARTIFACT = setOf(" \"'`[{(<#\\=-_:");
@@ -85,11 +86,6 @@ public final class IdRules {
   private static final boolean[] STARTS_NULL_WORD = setOf("nNuiI");
   private static final int LONGEST_NULL_WORD = "undefined".length();
   private static final int LONGEST_DATE = "25-Dec".length();
-
-  private static final byte LOWER_CASE = DigestCases.LOWER;
-  private static final byte UPPER_CASE = DigestCases.UPPER;
-  private static final byte NOT_HEXADECIMAL = 4;
-  private static final byte[] HEXADECIMAL_CASE = hexadecimalCases();
 
   private final boolean allowsPadding;
   private final Set<String> allowedSegments;
@@ -171,11 +167,38 @@ public final class IdRules {
     if (length < DigestCases.SHORTEST) {
       return 0;
     }
-    int cases = 0;
-    for (int at = from; at < from + length && cases < NOT_HEXADECIMAL; at++) {
-      cases |= HEXADECIMAL_CASE[bytes[at] & 0xFF];
+    long lower = 0;
+    long upper = 0;
+    int end = from + length;
+    for (int at = from; at < end; at += Long.BYTES) {
+      long word = (long) WORD.get(bytes, Math.min(at, end - Long.BYTES));
+      long small = within(word, 'a', 'f');
+      long capitals = within(word, 'A', 'F');
+      if (((small | capitals | within(word, '0', '9') | within(word, '-', '-')) & ~word)
+          != TOP_BITS) {
+        return 0;
+      }
+      lower |= small;
+      upper |= capitals;
     }
-    return cases < NOT_HEXADECIMAL ? cases : 0;
+    return (lower == 0 ? 0 : DigestCases.LOWER) | (upper == 0 ? 0 : DigestCases.UPPER);
+  }
+
+  /// Puts a digest or UUID in [DigestCases#LOWER] or [DigestCases#UPPER] case, in place.
+  public static void putInCase(int letterCase, byte[] bytes, int from, int length) {
+    // Of its characters only the letters have bit 6, and only capitals lack bit 5.
+    long toRaise = letterCase == DigestCases.UPPER ? EACH_BYTE << 6 : 0;
+    int end = from + length;
+    for (int next = from; next < end; next += Long.BYTES) {
+      int at = Math.min(next, end - Long.BYTES);
+      long word = (long) WORD.get(bytes, at);
+      WORD.set(bytes, at, (word | (EACH_BYTE << 5)) ^ ((word & toRaise) >> 1));
+    }
+  }
+
+  /// Sets the top bit of each of eight ASCII characters that is in a range.
+  private static long within(long word, char first, char last) {
+    return (word + (0x80 - first) * EACH_BYTE) & ~(word + (0x7F - last) * EACH_BYTE) & TOP_BITS;
   }
 
   /// A quick test that passes nearly every real ID, and none that a rule matches.
@@ -221,7 +244,7 @@ public final class IdRules {
       long word = (long) WORD.get(bytes, Math.min(at, end - Long.BYTES));
       outside |= (word - ' ' * EACH_BYTE) | (word + EACH_BYTE) | word;
     }
-    return (outside & (EACH_BYTE << 7)) == 0;
+    return (outside & TOP_BITS) == 0;
   }
 
   private static boolean isDigit(byte next) {
@@ -232,19 +255,5 @@ public final class IdRules {
     boolean[] set = new boolean[256];
     characters.chars().forEach(character -> set[character] = true);
     return set;
-  }
-
-  private static byte[] hexadecimalCases() {
-    byte[] cases = new byte[256];
-    for (int next = 0; next < cases.length; next++) {
-      if (next >= 'a' && next <= 'f') {
-        cases[next] = LOWER_CASE;
-      } else if (next >= 'A' && next <= 'F') {
-        cases[next] = UPPER_CASE;
-      } else if (next != '-' && !isDigit((byte) next)) {
-        cases[next] = NOT_HEXADECIMAL;
-      }
-    }
-    return cases;
   }
 }

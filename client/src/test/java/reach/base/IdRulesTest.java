@@ -1,8 +1,10 @@
 package reach.base;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
@@ -60,6 +62,37 @@ class IdRulesTest {
     assertAll(null, upper, "1".repeat(32), "abc", upper);
     assertAll(null, DIGEST, "aB".repeat(16), "123e4567-e89b-12d3-a456-426614174000");
     assertThat(Stream.of(upper, "ABC").map(IdRules::foldDigest)).containsExactly(DIGEST, "ABC");
+  }
+
+  @Test
+  void everyByteAtEveryPlaceOfADigestIsJudgedAndFoldedAsTextWouldBe() {
+    for (int length = 32; length <= 41; length++) {
+      for (int at = 1; at <= length; at++) {
+        for (int odd = 0; odd < 256; odd++) {
+          byte[] bytes = new byte[length + 2];
+          Arrays.fill(bytes, 1, length + 1, (byte) "9-fA".charAt(length % 4));
+          bytes[at] = (byte) odd;
+          expectAsText(bytes, length);
+        }
+      }
+    }
+  }
+
+  /// @param bytes an ID between two zeros
+  private static void expectAsText(byte[] bytes, int length) {
+    String text = new String(bytes, ISO_8859_1);
+    String lower = text.toLowerCase(Locale.ROOT);
+    String upper = text.toUpperCase(Locale.ROOT);
+    int cases =
+        (text.equals(upper) ? 0 : DigestCases.LOWER) | (text.equals(lower) ? 0 : DigestCases.UPPER);
+    boolean isDigest = text.matches("\0[\\p{XDigit}-]+\0");
+    assertThat(IdRules.digestCase(bytes, 1, length)).isEqualTo(isDigest ? cases : 0);
+    if (isDigest) {
+      IdRules.putInCase(DigestCases.UPPER, bytes, 1, length);
+      assertThat(new String(bytes, ISO_8859_1)).isEqualTo(upper);
+      IdRules.putInCase(DigestCases.LOWER, bytes, 1, length);
+      assertThat(new String(bytes, ISO_8859_1)).isEqualTo(lower);
+    }
   }
 
   @Test

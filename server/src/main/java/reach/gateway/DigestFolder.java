@@ -44,7 +44,7 @@ final class DigestFolder {
       targets[kind] = (byte) (1 + choose(DigestCases.rounded(length), written));
     }
     if (targets[kind] > 1) {
-      putInCase(targets[kind] - 1, bytes, from, from + length);
+      IdRules.putInCase(targets[kind] - 1, bytes, from, length);
     }
     if (!removes && (added >>> shift & 1) == 0 && showsItsLength(bytes, from, length)) {
       added |= 1L << shift;
@@ -96,13 +96,5 @@ final class DigestFolder {
       }
     }
     return length == rounded;
-  }
-
-  /// Of a digest's characters only the letters have bit 6, and only capitals lack bit 5.
-  private static void putInCase(int target, byte[] bytes, int from, int to) {
-    int capitals = target == DigestCases.UPPER ? 0x40 : 0;
-    for (int at = from; at < to; at++) {
-      bytes[at] = (byte) ((bytes[at] | 0x20) ^ ((bytes[at] & capitals) >> 1));
-    }
   }
 }
