@@ -124,7 +124,13 @@ public final class Judge {
       broken.add("%s is %d and the truth %d".formatted(claim, answer.reach(), reach));
     }
     if (quality < LEAST_QUALITY) {
-      broken.add("the picks reach %d and greedy %d".formatted(one.reach(), one.greedy()));
+      String claim = answer.proved() ? "the picks are called proved, but" : "the picks";
+      broken.add("%s reach %d and greedy %d".formatted(claim, one.reach(), one.greedy()));
+    }
+    // The best plan reaches at least as much as greedy's, and as the picks themselves.
+    if (answer.qualityFloor() > Math.min(1, quality)) {
+      broken.add(
+          "quality_floor is %s and the quality %s".formatted(answer.qualityFloor(), quality));
     }
     if (unfilled >= MOST_LEFT_UNFILLED) {
       broken.add("filling the plan would raise %d to %d".formatted(one.reach(), one.filled()));

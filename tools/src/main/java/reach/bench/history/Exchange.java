@@ -1,5 +1,7 @@
 package reach.bench.history;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ public record Exchange(
     long waitMicros,
     @Nullable Answer answer) {
 
+  /// @param qualityFloor 0 from a release that claims none
   /// @param picks segment numbers; null if they were dropped to keep the history small
   public record Answer(
       long snapshot,
@@ -30,6 +33,8 @@ public record Exchange(
       long reachLow,
       long reachHigh,
       boolean exact,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) double qualityFloor,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean proved,
       PlanAnswer.Effort effort,
       @Nullable List<Integer> picks) {
 
@@ -40,12 +45,15 @@ public record Exchange(
           plan.reachLow(),
           plan.reachHigh(),
           plan.exact(),
+          plan.qualityFloor(),
+          plan.proved(),
           plan.sketch(),
           IntArrayList.toList(plan.segments().stream().mapToInt(pick -> source.find(pick.id()))));
     }
 
     Answer withoutPicks() {
-      return new Answer(snapshot, reach, reachLow, reachHigh, exact, effort, null);
+      return new Answer(
+          snapshot, reach, reachLow, reachHigh, exact, qualityFloor, proved, effort, null);
     }
   }
 

@@ -55,20 +55,40 @@ class JudgeTest {
 
   @Test
   void doubtDoesNotExcuseAPlanThatStopsShort() {
-    Question question =
-        IntStream.range(0, 100)
-            .mapToObj(new Workload(data)::question)
-            .filter(asked -> asked.request().k() == 300 && asked.kind() == QueryClass.NO_GIANTS)
-            .findFirst()
-            .orElseThrow();
+    Question question = longPlan();
     assertThat(broken(question, model.plan(question.request()).subList(0, 3)))
         .anyMatch(promise -> promise.contains("filling"));
   }
 
+  @Test
+  void claimsAboveThePicksQualityAreBrokenPromises() {
+    Question question = longPlan();
+    List<Pick> picks = model.plan(question.request());
+    assertThat(broken(question, picks, 0.9, true)).isEmpty();
+    assertThat(broken(question, picks.subList(0, 3), 0.9, true))
+        .anyMatch(promise -> promise.contains("quality_floor is 0.9"))
+        .anyMatch(promise -> promise.contains("called proved"));
+  }
+
+  private Question longPlan() {
+    return IntStream.range(0, 100)
+        .mapToObj(new Workload(data)::question)
+        .filter(asked -> asked.request().k() == 300 && asked.kind() == QueryClass.NO_GIANTS)
+        .findFirst()
+        .orElseThrow();
+  }
+
   private List<String> broken(Question question, List<Pick> picks) {
+    return broken(question, picks, 0, false);
+  }
+
+  private List<String> broken(Question question, List<Pick> picks, double floor, boolean proved) {
     long reach = picks.stream().mapToLong(Pick::gain).sum();
     var effort = new PlanAnswer.Effort(1, 1, 0, 0, 0, 0);
-    var plan = new PlanAnswer(SNAPSHOT, reach, reach, reach, true, picks, effort, null);
+    var plan =
+        new PlanAnswer(
+            SNAPSHOT, reach, reach, reach, true, floor, proved, picks, effort, null, List.of(),
+            false, null);
     var answer = Exchange.Answer.of(plan, data);
     return judge
         .judge(new Exchange(Mix.STANDARD, question.number(), question.kind(), 0, 0, answer))
