@@ -15,6 +15,7 @@ import reach.api.IdLimits;
 import reach.base.Words;
 import reach.client.FileErrors;
 import reach.load.LineEnd;
+import reach.load.ListShape;
 
 /// Lists of segment IDs, from the command line and from files with one ID a line.
 final class IdLists {
@@ -80,6 +81,11 @@ final class IdLists {
       throw FileErrors.cannotRead(file.toString(), e);
     }
     require(!ids.isEmpty(), file + " lists no segments");
+    // pandas gives a column with no name the header 0, and segments are often numbered.
+    require(
+        !ids.getFirst().equals("0") || !ListShape.mayBeHeader(ids),
+        file
+            + ": its first line, 0, may be a header; remove it, or move it down if it is a segment");
     return ids;
   }
 }

@@ -8,10 +8,8 @@ import java.io.InputStream;
 public final class LineEnd extends FilterInputStream {
   private boolean inLine;
   private boolean ended;
-  private int lastLength;
-  private int leastLength = Integer.MAX_VALUE;
-  private boolean lengthsHaveFallen;
-  private boolean lastIdIsShort;
+  private int idLength = -1;
+  private boolean lengthsDiffer;
 
   public LineEnd(InputStream in) {
     super(in);
@@ -24,18 +22,14 @@ public final class LineEnd extends FilterInputStream {
 
   /// Notes the ID that a line ends in.
   public void noteId(String id) {
-    boolean falls = id.length() < lastLength;
-    lastIdIsShort = falls && (!lengthsHaveFallen || id.length() < leastLength);
-    lengthsHaveFallen |= falls;
-    lastLength = id.length();
-    leastLength = Math.min(leastLength, lastLength);
+    lengthsDiffer |= idLength >= 0 && id.length() != idLength;
+    idLength = id.length();
   }
 
-  /// Whether the text stopped inside a line, on an ID that is shorter than all the others, or the
-  /// first to be shorter than the one before. Many programs end no last line, so that alone is no
-  /// sign of a cut.
+  /// Whether the text stopped inside a line, and nothing shows that its last ID is whole. Many
+  /// programs end no last line, so IDs that all have one length are taken to show it.
   public boolean mayCutId() {
-    return isMissing() && lastIdIsShort;
+    return isMissing() && lengthsDiffer;
   }
 
   /// Call it once all has been read.

@@ -352,18 +352,27 @@ class CommandsTest {
   }
 
   @Test
-  void anUnendedListIsTakenIfItsLastIdIsAsLongAsAny() throws IOException {
-    String whole = Files.writeString(folder.resolve("a.txt"), "15\r\n1502").toString();
+  void anUnendedListIsTakenIfItsIdsHaveOneLength() throws IOException {
+    String whole = Files.writeString(folder.resolve("a.txt"), "1501\r\n1502").toString();
 
     assertThat(run(new EraseCommand(), 200, "{\"erasure\":\"e\",\"snapshot\":9}", whole).request())
-        .isEqualTo("{\"households\":[\"15\",\"1502\"]}");
-    var segments = new TreeSet<>(List.of("15", "1502", "7"));
+        .isEqualTo("{\"households\":[\"1501\",\"1502\"]}");
+    var segments = new TreeSet<>(List.of("1501", "1502", "7"));
     run(
         new DeleteCommand(),
         request -> deletingTwoAtMost(segments, request),
         "--segment-file",
         whole);
     assertThat(segments).containsExactly("7");
+  }
+
+  @Test
+  void aHeaderThatPandasWroteDeletesNoSegment() throws IOException {
+    String list = Files.writeString(folder.resolve("a.txt"), "0\n7101\n7102\n").toString();
+
+    Run refused = run(new DeleteCommand(), 200, "{\"snapshot\":9}", "--segment-file", list);
+    assertThat(refused.request()).isEmpty();
+    assertThat(refused.err()).contains("may be a header");
   }
 
   /// Gives this answer to the first request for a path, and 401 to the rest.

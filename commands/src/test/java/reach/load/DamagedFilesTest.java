@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DamagedFilesTest {
   private static final String TEXT = "segment,household\na,h-10\na,h-21\n";
@@ -139,40 +138,28 @@ class DamagedFilesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "a,7\na,1500\na,1501\na,15",
+        "a,999\na,1000\na,100",
+        "a,1502\na,15\na,1503\na,16",
+        "a,15\na,150",
         "a,1500\na,151\na,1501\na,15",
         "a,1500\n \n,\na,1501\na,15",
         "a,7\nsegment,household\na,1500\na,1501\na,15"
       })
-  void removalRefusesAnUnendedIdThatBreaksTheListsLengths(String rows) {
+  void removalRefusesAnUnendedListOfMixedLengths(String rows) {
     assertThat(Loaded.text("segment,household\n" + rows, "--remove").refusal())
         .contains("--unended-line");
   }
 
   @Test
-  void removalTakesAnUnendedLastIdOfALengthThatCanBeExpected() {
-    assertThat(Loaded.text("segment,household\na,1502\na,15\na,1503\na,16", "--remove").saved())
-        .hasSize(4);
-    assertThat(Loaded.text("segment,household\na,15\na,1502", "--remove").saved())
-        .containsExactly("-a>15", "-a>1502");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "it looks like a whole list from a program that ends no last line",
-      withExceptions = AssertionError.class)
-  void removalRefusesACutIdOfALengthThatCanBeExpected() {
+  void removalTakesAnUnendedListOfOneLengthThoughItsLastIdMayHaveBeenLonger() {
     String cut = "segment,household\na,999\na,100";
-    assertThat(Loaded.text(cut, "--remove").report().succeeded()).isFalse();
+    assertThat(Loaded.text(cut, "--remove").saved()).containsExactly("-a>999", "-a>100");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "text that is cut at a line's end is a valid, shorter file",
-      withExceptions = AssertionError.class)
-  void replacementRefusesTextThatIsCutAtALineEnd() {
+  void textThatIsCutAtALineEndPassesForAShorterExport() {
     byte[] cut = TEXT.substring(0, TEXT.indexOf("a,h-21")).getBytes(UTF_8);
-    assertThat(replacing(cut).report().succeeded()).isFalse();
+    assertThat(replacing(cut).saved()).containsExactly("a>h-10");
   }
 
   /// A limit: without checksums, the damaged file is one that the writer could have made.
