@@ -11,6 +11,7 @@ import random
 import sys
 import time
 import urllib.error
+import urllib.parse
 import urllib.request
 import uuid
 
@@ -43,14 +44,17 @@ class Reach:
         """The cluster's count of changes, by which a fence says when a change was sent."""
         return self.fence()["mark"]
 
-    def ingest(self, rows, marks=None, verbatim_ids=False):
+    def ingest(self, rows, marks=None, verbatim_ids=False, allow_segments=()):
         """Saves (segment, household, op) rows, whole or not at all, and returns their snapshot.
 
         `marks` gives the mark for each attempt. By default each is read just before it.
+        `allow_segments` are meant as written, though they look like mistakes, as "NA" does.
         """
         body = io.StringIO()
         csv.writer(body).writerows([("segment", "household", "op"), *rows])
-        path = "/v1/batches?verbatim_ids=true" if verbatim_ids else "/v1/batches"
+        query = [("verbatim_ids", "true")] if verbatim_ids else []
+        query += [("allow_segment", segment) for segment in allow_segments]
+        path = "/v1/batches" + ("?" + urllib.parse.urlencode(query) if query else "")
         return self.change(path, body.getvalue(), {"Content-Type": "text/csv"}, marks)["snapshot"]
 
     def change(self, path, body, headers, marks=None):
