@@ -98,7 +98,7 @@ class DataEngineersWeekIT extends WithModel {
         Stream.generate(() -> "h" + random.nextInt(HOUSEHOLDS))
             .limit(1_000)
             .collect(Collectors.toSet());
-    launch("erase", write(String.join("\n", list))).succeeded();
+    launch("erase", write(String.join("\n", list) + "\n")).succeeded();
     optedOut.addAll(list);
     model.values().forEach(households -> households.removeAll(optedOut));
   }
