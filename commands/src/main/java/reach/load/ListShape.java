@@ -31,6 +31,9 @@ public final class ListShape {
   private static final Pattern PLAIN_ID =
       Pattern.compile(".+@.+|[\\p{XDigit}-]{16,}|\\p{L}{0,2}\\W?\\d{3,}");
 
+  /// A digest or UUID after its source's name, as in `idfa:6d92078a-…`.
+  private static final Pattern SOURCED_ID = Pattern.compile("\\w+[:|][\\p{XDigit}-]{16,}");
+
   /// A long number that starts with no year, after any word. No tool names a column so.
   private static final Pattern NUMBERED_ID = Pattern.compile("[\\p{L}_-]+(?!20)\\d{4,}");
 
@@ -78,7 +81,11 @@ public final class ListShape {
     return switch (shape) {
       case CODE -> isShort(id, rowsAbove);
       case WORD -> isRare(shape) && !(random && id.length() >= lengths[0] - 2);
-      case LABEL -> isRare(shape) && count(IdShape.WORD) <= MOST_STRAYS && !isAsRandom(id);
+      case LABEL ->
+          isRare(shape)
+              && count(IdShape.WORD) <= MOST_STRAYS
+              && !isAsRandom(id)
+              && !SOURCED_ID.matcher(id).matches();
       case PHRASE ->
           count(shape) <= MOST_PHRASES
               && (startsWithCode || count(shape) <= size / 2)
@@ -98,6 +105,7 @@ public final class ListShape {
     var rest = new ListShape(others);
     if (others.isEmpty()
         || PLAIN_ID.matcher(first).matches()
+        || SOURCED_ID.matcher(first).matches()
         || NUMBERED_ID.matcher(first).matches()
         || rest.isAsRandom(first)) {
       return false;
@@ -124,7 +132,7 @@ public final class ListShape {
 
   /// Past the first rows, a 0 may start the numbers of another source.
   private boolean isShort(String id, long rowsAbove) {
-    if (id.length() >= usualLeast) {
+    if (id.length() + 2 > usualLeast) {
       return false;
     }
     return (usualLeast >= SHORTEST_DIGEST
@@ -144,7 +152,10 @@ public final class ListShape {
       return false;
     }
     int longest = lengths[lengths.length - 1];
-    return longest - lengths[0] <= 2 && id.length() >= lengths[0] && id.length() <= longest;
+    int slack = lengths[0] > 2 * LONG_CODE && IdShape.of(id) == IdShape.CODE ? 1 : 0;
+    return longest - lengths[0] <= 2
+        && id.length() >= lengths[0] - slack
+        && id.length() <= longest + slack;
   }
 
   private int count(IdShape shape) {

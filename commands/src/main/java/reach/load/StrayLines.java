@@ -119,9 +119,19 @@ final class StrayLines {
   /// Whether the segment vouches for its row, whatever the household is like. No note has a path.
   private boolean isOfTheList(String segment) {
     return columns.isStored(columns.segment())
-        && (segment.indexOf('/') >= 0
+        && (areNumberedAlike(segment, lastSegment)
+            || segment.indexOf('/') >= 0
             || segment.equals(lastSegment)
             || shape.codes() < FEWEST_BESIDE_SEGMENTS);
+  }
+
+  /// As `s7` and `s12` are. It spares such rows the look at their household.
+  private static boolean areNumberedAlike(String one, String other) {
+    return endsInDigit(one) && endsInDigit(other) && one.charAt(0) == other.charAt(0);
+  }
+
+  private static boolean endsInDigit(String id) {
+    return !id.isEmpty() && Character.isDigit(id.charAt(id.length() - 1));
   }
 
   private boolean isAmongFirstRows(String segment, String household) {

@@ -201,6 +201,7 @@ class StrayLinesTest {
             _ -> Long.toString(random.nextLong() >>> 1, 36),
             _ -> digest(8),
             n -> Integer.toHexString(0xA0000 + n * 3),
+            n -> (n % 10_000 == 4 ? "idfa:" : "") + uuid(),
             n -> n % 3 == 0 ? uuid() : digest(64),
             n -> n % 500 == 499 ? "X" + n : Integer.toString(20_000 - n));
     for (IntFunction<String> kind : kinds) {
@@ -215,9 +216,11 @@ class StrayLinesTest {
     String text =
         "segment,household\n"
             + lines(3_000, n -> (n % 2 == 0 ? "cars," : "new vans,") + digest(64))
-            + "cars,ann\nacme/boats,7\n#sale,"
+            + "cars,ann\nacme/boats,7\ns1,"
+            + digest(64)
+            + "\ns22,bob\n#sale,"
             + digest(64);
-    assertThat(Loaded.text(text).saved()).hasSize(3_003);
+    assertThat(Loaded.text(text).saved()).hasSize(3_005);
   }
 
   @Test

@@ -93,7 +93,8 @@ class CorrectionsIT extends WithModel {
       String load = client.openLoad().load();
       client.stage(
           load, "segment,household\nnew,h1\nnew,h19999\n".getBytes(UTF_8), TIMEOUT, Set.of());
-      String printed = launch("erase", write("\uFEFF" + String.join("\r\n", erased) + "\r\n")).succeeded();
+      String printed =
+          launch("erase", write("\uFEFF" + String.join("\r\n", erased) + "\r\n")).succeeded();
       erasure = printed.substring(printed.indexOf("erasure-")).strip();
       assertThat(printed).contains("Found 19,000 of 19,000");
       assertThat(launch("erase", write("h19997\nh77777\n")).succeeded()).contains("Found 1 of 2");
