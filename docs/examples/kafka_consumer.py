@@ -175,7 +175,7 @@ class Copier:
         rows = list(self.rows_of(messages))
         while rows:
             try:
-                self.reach.ingest(rows, self.marks(messages), self.options.verbatim_ids)
+                self.reach.ingest(rows, self.marks(messages), self.options.verbatim_ids, self.options.allow_segment)
                 return
             except Refused as refusal:
                 if not refusal.bad_rows:
@@ -278,6 +278,7 @@ def read_options():
     parser.add_argument("--ignore-field", metavar="NAME", action="append", default=[], help="it changes no pair")
     parser.add_argument("--key-case", choices=["lower", "upper", "any"], default="lower", help="of digests in keys")
     parser.add_argument("--unordered", action="store_true", help="take one pair's changes from several partitions")
+    parser.add_argument("--allow-segment", metavar="ID", action="append", default=[], help="it is meant, as NA may be")
     parser.add_argument("--verbatim-ids", action="store_true", help="save every ID as it is written")
     return parser.parse_args()
 

@@ -67,6 +67,13 @@ class KafkaConsumerIT extends WithCluster {
   }
 
   @Test
+  void anAllowedSegmentIsSavedAndAMissingHouseholdStillIsNot() throws Exception {
+    publish(0, message("NA", "h1", "add"), message("NA", "NULL", "add"));
+    copyThrough("2", "--allow-segment", "NA");
+    assertThat(count("NA")).isEqualTo(1);
+  }
+
+  @Test
   void anotherClustersOffsetsAreCopiedOnceOnRequestWhenItsConsumersHaveStopped() throws Exception {
     publish(0, message("s", "read", "add"), message("s", "new", "add"));
     publish(1);
