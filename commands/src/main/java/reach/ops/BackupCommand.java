@@ -29,8 +29,14 @@ public final class BackupCommand implements Runnable {
   @Option(
       names = "--take-over",
       description =
-          "Become the place's newest backup even if that hides another cluster's, and let prunes delete those.")
+          "Take the place from the cluster that made its newest backup, and let prunes delete that one's. Needed once.")
   private boolean takeOver;
+
+  @Option(
+      names = "--new-place",
+      description =
+          "Use a folder that has lost this cluster's earlier backups, or the mount that they went to. Needed once.")
+  private boolean newPlace;
 
   @Option(names = BackupOrder.PLAIN_OPTION, description = BackupOrder.PLAIN)
   private boolean unencrypted;
@@ -44,6 +50,9 @@ public final class BackupCommand implements Runnable {
     }
     if (takeOver) {
       order.put("take_over", true);
+    }
+    if (newPlace) {
+      order.put("new_place", true);
     }
     try (ReachClient client = connection.open()) {
       JsonNode backup = BackupOrder.await(client, "/v1/backups", order, command.getErr());

@@ -51,7 +51,7 @@ public final class PruneCommand implements Runnable {
         spec.commandLine()
             .getOut()
             .printf(
-                "Snapshot %1$d is kept too, as it has more pairs than the newest, and is another cluster's last backup or the last before a roll-back."
+                "Snapshot %1$d is kept too, as it is another cluster's last backup or the last before a roll-back, and the place was never taken over."
                     + " Restore it with --snapshot %1$d --series %2$d, or give it up with `reach backup --take-over`.%n",
                 list.snapshot(), list.series());
       }

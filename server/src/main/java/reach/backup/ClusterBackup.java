@@ -51,6 +51,8 @@ final class ClusterBackup {
   private final Coordinator.Context node;
   private final Location location;
   private final boolean takeOver;
+  private final boolean newPlace;
+  private final Optional<KnownMounts.Notes> folderNotes;
   private final Archive archive;
   private final Job job;
   private final int groups;
@@ -66,23 +68,30 @@ final class ClusterBackup {
     this.job = job;
     location = order.location();
     takeOver = order.insist();
+    newPlace = order.newPlace();
     groups = node.host().config().sharding().groups();
-    checkMount();
+    var _ = checkMount();
     generation = Generation.join(archive);
     // From here on, the generation goes away with the mount.
-    checkMount();
+    folderNotes = checkMount();
   }
 
-  private void checkMount() {
+  private Optional<KnownMounts.Notes> checkMount() {
     if (!location.namesFolder()) {
-      return;
+      return Optional.empty();
     }
     try {
-      KnownMounts.in(node.host().config().data())
-          .check(Path.of(location.place()).normalize(), takeOver);
+      return Optional.of(
+          KnownMounts.ofThisMachine(this::firstRemembered)
+              .check(Path.of(location.place()).normalize(), archive.isEmpty(), newPlace));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private Optional<String> firstRemembered(List<String> notes) {
+    int number = Math.toIntExact(ask(new Command.FindBackupFolder(notes)));
+    return number == 0 ? Optional.empty() : Optional.of(notes.get(number - 1));
   }
 
   static Result run(Coordinator.Context node, Order order, Job job) {
@@ -101,18 +110,17 @@ final class ClusterBackup {
 
   private Result saveNewest() {
     var _ = job.insist(node.manifest()::head);
-    Restore restore = node.manifest().layout().view().restore();
-    Restore.requireWhole(restore);
+    Restore.requireWhole(node.manifest().layout().view().restore());
     String cluster = clusterName();
     var start = new Succession(archive, cluster);
-    if (!takeOver) {
-      start.requireNotSuperseded();
-    }
     // Read after the lists, so that only a roll-back can put it behind one of them.
     ManifestReader.Head head = job.insist(node.manifest()::head);
     long snapshot = head.snapshot();
     long abandoned =
         start.abandonedSeries(snapshot, earlier -> ask(new Command.FindBackup(earlier)) > 0);
+    if (!takeOver) {
+      start.requireOwner(abandoned);
+    }
     // Names are committed before the blocks that use them, so this brings all that are needed.
     node.syncNames(job);
     Optional<Backup> previous = start.previous();
@@ -128,11 +136,7 @@ final class ClusterBackup {
     if (!clusterName().equals(cluster)) {
       throw new Refusal(Reason.SNAPSHOT_EXPIRED, "the catalog lost commits during the backup");
     }
-    // Another cluster may have been backed up meanwhile.
-    var end = new Succession(archive, cluster);
     ManifestReader.ActiveSpec active = head.specAt(snapshot);
-    long pairs = saved.stream().mapToLong(Backup.Group::pairs).sum();
-    String restoredFrom = restore == null ? "" : restore.backup();
     var backup =
         new Backup(
             Backup.FORMAT,
@@ -142,16 +146,13 @@ final class ClusterBackup {
             active.spec(),
             names,
             saved,
-            end.formerClusters(),
-            takeOver ? List.of() : end.unreplaced(pairs, restoredFrom, abandoned),
+            takeOver ? List.of() : start.unreplaced(),
             null,
             job.insist(node.manifest()::digests));
-    if (!takeOver) {
-      end.requireNotSuperseded();
-      end.requireFilled(pairs, restoredFrom, abandoned);
-    }
     var _ = ask(new Command.NoteBackup(snapshot));
-    ListName list = archive.finish(backup, generation, abandoned);
+    ListName list = archive.finish(backup, generation, abandoned, takeOver);
+    folderNotes.ifPresent(
+        notes -> ask(new Command.NoteBackupFolders(notes.noted(), notes.forgotten())));
     readBackOwn(List.of(), list);
     LOG.info("Backed up {} to {}", list.id(), location.place());
     return new Result(

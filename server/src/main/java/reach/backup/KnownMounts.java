@@ -8,62 +8,93 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.io.SafeFiles;
 
-/// The mounts that a gateway's backups have gone to, or that its machine should have. If one is
-/// away on every node, as it is when they share a machine, all see the same bare folder, and only
-/// these tell it from the place.
+/// Tells a place from the bare folder under its mount. If the mount is away on every node, as it is
+/// when they share a machine, all see the same folder, and reading back finds nothing wrong.
 ///
-/// @param memory has an empty file for each mount point
-/// @param table the system's list of mounts. Only Linux has it, and without it nothing is known.
+/// @param remembered finds the first of some notes that the catalog has from earlier backups
+/// @param table the system's list of mounts, which only Linux has
 /// @param planned the system's list of the mounts that it should have
-record KnownMounts(Path memory, Path table, Path planned) {
+/// @param root a folder on the machine's own disk
+record KnownMounts(
+    Function<List<String>, Optional<String>> remembered, Path table, Path planned, Path root) {
   private static final Pattern OCTAL = Pattern.compile("\\\\[0-3][0-7]{2}");
 
-  static KnownMounts in(Path data) {
+  /// These begin the catalog's notes, and a path follows.
+  private static final String MOUNT = "mount ";
+
+  private static final String PLACE = "place ";
+
+  /// What the catalog should remember and forget once the backup is finished.
+  record Notes(List<String> noted, List<String> forgotten) {}
+
+  static KnownMounts ofThisMachine(Function<List<String>, Optional<String>> remembered) {
     return new KnownMounts(
-        data.resolve("backup-mounts"), Path.of("/proc/self/mounts"), Path.of("/etc/fstab"));
+        remembered, Path.of("/proc/self/mounts"), Path.of("/etc/fstab"), Path.of("/"));
   }
 
-  /// Refuses if a known mount above this place is away, and remembers those that it is on.
+  /// Refuses if the place seems to have lost its mount.
   ///
-  /// @param forget whether the place is meant to have moved
-  void check(Path place, boolean forget) throws IOException {
-    if (Files.notExists(table)) {
-      return;
-    }
+  /// @param empty whether it has no backup
+  /// @param newPlace whether the operator says that it is meant to be as it is
+  Notes check(Path place, boolean empty, boolean newPlace) throws IOException {
     Path real = realPath(place);
-    List<String> mounted = mountPoints(table);
-    List<String> expected = plannedNear(place, real);
-    for (Path folder : upFrom(real).toList()) {
-      byte[] key = folder.toString().getBytes(UTF_8);
-      Path note = memory.resolve(UUID.nameUUIDFromBytes(key).toString());
-      if (mounted.contains(folder.toString())) {
-        if (Files.notExists(note)) {
-          Files.createDirectories(memory);
-          SafeFiles.replace(note, new byte[0]);
-        }
-      } else if (forget) {
-        Files.deleteIfExists(note);
-      } else if (expected.contains(folder.toString())) {
+    List<String> mounted = Files.exists(table) ? mountPoints(table) : List.of();
+    List<String> folders = upFrom(real).map(Path::toString).toList();
+    List<String> bare = folders.stream().takeWhile(folder -> !mounted.contains(folder)).toList();
+    List<String> absentMounts = bare.stream().map(MOUNT::concat).toList();
+    List<String> noted = new ArrayList<>(List.of(PLACE + place));
+    folders.stream().skip(bare.size()).limit(1).map(MOUNT::concat).forEach(noted::add);
+    if (newPlace) {
+      return new Notes(noted, absentMounts);
+    }
+    if (!mounted.isEmpty()) {
+      requireListedMounts(place, real, bare);
+    }
+    boolean ownDisk = device(existingPart(real)).equals(device(root));
+    // Backups on a mount show that it is there, even if another gateway mounts it at another depth.
+    List<String> suspects = new ArrayList<>(empty || ownDisk ? absentMounts : List.of());
+    if (empty && ownDisk) {
+      suspects.add(PLACE + place);
+    }
+    Optional<String> known = suspects.isEmpty() ? Optional.empty() : remembered.apply(suspects);
+    if (known.isPresent()) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          "%s. Mount it, or if %s is meant to be as it is now, add --new-place once."
+              .formatted(describe(known.get()), place));
+    }
+    return new Notes(noted, List.of());
+  }
+
+  private static String describe(String note) {
+    return note.startsWith(MOUNT)
+        ? note.substring(MOUNT.length()) + " is not mounted, as it was for earlier backups"
+        : note.substring(PLACE.length())
+            + " has no backup, though this cluster has made one there, so perhaps it is not mounted";
+  }
+
+  private void requireListedMounts(Path place, Path real, List<String> bare) throws IOException {
+    for (String point : plannedNear(place, real)) {
+      if (bare.contains(point)) {
         throw new Refusal(
             Reason.CONFLICT,
             "%s is not mounted, though %s lists it. Mount it, or take it out of that list."
-                .formatted(folder, planned));
-      } else if (Files.exists(note)) {
-        throw new Refusal(
-            Reason.CONFLICT,
-            "%s is not mounted, as it was for earlier backups. Mount it, or if %s is meant to be without it, add --take-over."
-                .formatted(folder, place));
+                .formatted(point, planned));
       }
     }
+  }
+
+  private static Object device(Path path) throws IOException {
+    return Files.getAttribute(path, "unix:dev");
   }
 
   /// The real paths of the listed mounts that share a name with the place's folders. Others are not
@@ -82,8 +113,12 @@ record KnownMounts(Path memory, Path table, Path planned) {
 
   /// Its end need not exist.
   private static Path realPath(Path path) throws IOException {
-    Path existing = upFrom(path.toAbsolutePath()).filter(Files::exists).findFirst().orElseThrow();
+    Path existing = existingPart(path);
     return existing.toRealPath().resolve(existing.relativize(path.toAbsolutePath()));
+  }
+
+  private static Path existingPart(Path path) {
+    return upFrom(path.toAbsolutePath()).filter(Files::exists).findFirst().orElseThrow();
   }
 
   private static List<String> mountPoints(Path list) throws IOException {

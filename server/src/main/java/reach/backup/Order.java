@@ -8,15 +8,17 @@ import reach.archive.Location;
 /// @param id tells it from other orders, so that a repeat asks how it stands
 /// @param snapshot for a restore, the backup to use in place of the newest
 /// @param series for a restore, which of the backups with that number
-/// @param insist for a backup, whether it may hide another cluster's; for a restore, whether to do
-///   without later erasures that cannot be read
+/// @param insist for a backup, whether it may take the place from another cluster; for a restore,
+///   whether to do without later erasures that cannot be read
+/// @param newPlace for a backup, whether its folder may be without its earlier backups or mount
 public record Order(
     Kind kind,
     String id,
     Location location,
     @Nullable Long snapshot,
     @Nullable Long series,
-    boolean insist) {
+    boolean insist,
+    boolean newPlace) {
   public enum Kind {
     BACKUP,
     RESTORE

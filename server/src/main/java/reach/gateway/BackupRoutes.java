@@ -29,10 +29,22 @@ record BackupRoutes(Backend.Backups backups) {
               "session_token", TEXT));
 
   private static final String TAKE_OVER = "take_over";
+  private static final String NEW_PLACE = "new_place";
   private static final String SKIP_ERASURES = "skip_unreadable_erasures";
 
   static final Fields BACKUP =
-      new Fields(Map.of("id", TEXT, "place", TEXT, "s3", S3, TAKE_OVER, new JsonBody.Flag()));
+      new Fields(
+          Map.of(
+              "id",
+              TEXT,
+              "place",
+              TEXT,
+              "s3",
+              S3,
+              TAKE_OVER,
+              new JsonBody.Flag(),
+              NEW_PLACE,
+              new JsonBody.Flag()));
   static final Fields RESTORE =
       new Fields(
           Map.of(
@@ -66,7 +78,13 @@ record BackupRoutes(Backend.Backups backups) {
     boolean insist = body.flag(kind == Order.Kind.BACKUP ? TAKE_OVER : SKIP_ERASURES);
     var order =
         new Order(
-            kind, body.text("id"), location, body.whole("snapshot"), body.whole("series"), insist);
+            kind,
+            body.text("id"),
+            location,
+            body.whole("snapshot"),
+            body.whole("series"),
+            insist,
+            body.flag(NEW_PLACE));
     if (exchange.senderHasGone()) {
       throw new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
     }

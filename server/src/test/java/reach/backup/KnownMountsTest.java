@@ -1,91 +1,155 @@
 package reach.backup;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KnownMountsTest {
   private static final String ROOT = "/dev/root / ext4 rw 0 0\n";
 
-  @Test
-  void aPlaceWhoseMountIsAwayIsRefusedUntilItReturnsOrIsForgotten(@TempDir Path temp)
-      throws IOException {
-    Path mount = Files.createDirectory(temp.toRealPath().resolve("a share"));
-    Path place = Files.createSymbolicLink(temp.resolve("link"), mount).resolve("reach");
-    String both = ROOT + "nas:/x %s nfs rw 0 0\n".formatted(mount.toString().replace(" ", "\\040"));
-    Path table = Files.writeString(temp.resolve("mounts"), both);
-    var mounts = new KnownMounts(temp.resolve("memory"), table, temp.resolve("fstab"));
-    mounts.check(place, false);
+  /// As the machine's own disk, it puts every folder of the test on another device.
+  private static final Path ELSEWHERE = Path.of("/dev");
 
-    Files.writeString(table, ROOT);
-    assertThatThrownBy(() -> mounts.check(place, false))
-        .hasMessageContaining(mount + " is not mounted");
-    Files.writeString(table, both);
-    mounts.check(place, false);
+  private final Set<String> catalog = new HashSet<>();
+  private Path temp;
+  private Path share;
+  private Path table;
+  private Path fstab;
+  private Path ownDisk;
 
-    Files.writeString(table, ROOT);
-    mounts.check(place, true);
-    mounts.check(place, false);
+  @BeforeEach
+  void makeAMachine(@TempDir Path folder) throws IOException {
+    temp = folder.toRealPath();
+    share = Files.createDirectory(temp.resolve("a share"));
+    table = Files.writeString(temp.resolve("mounts"), ROOT);
+    fstab = temp.resolve("fstab");
+    ownDisk = temp;
   }
 
-  @Test
-  void aMountThatWasNeverSeenIsExpectedIfTheMachineListsIt(@TempDir Path temp) throws IOException {
-    Path mount = Files.createDirectory(temp.toRealPath().resolve("a share"));
-    String escaped = mount.toString().replace(" ", "\\040");
-    Path table = Files.writeString(temp.resolve("mounts"), "");
-    Path planned =
-        Files.writeString(
-            temp.resolve("fstab"),
-            ROOT
-                + "\n# %s\n#nas:/y %1$s nfs\n//nas/z /odd\\x cifs\n".formatted(temp)
-                + "  nas:/x\t%s/  nfs nofail 0 0\n".formatted(escaped));
-    var mounts = new KnownMounts(temp.resolve("memory"), table, planned);
-    assertThatThrownBy(() -> mounts.check(mount.resolve("reach"), false))
-        .hasMessageContaining(mount + " is not mounted");
-    mounts.check(temp.resolve("local"), false);
-
-    Files.writeString(table, "nas:/x " + escaped + " nfs rw 0 0\n");
-    mounts.check(mount.resolve("reach"), false);
+  private void mount(Path point) throws IOException {
+    Files.writeString(table, ROOT + "nas:/x %s nfs rw 0 0\n".formatted(escaped(point)));
+    ownDisk = ELSEWHERE;
   }
 
-  @Test
-  void theListMayNameItThroughALink(@TempDir Path temp) throws IOException {
-    Path mount = Files.createDirectories(temp.toRealPath().resolve("var/mnt/share"));
-    Path listed = Files.createSymbolicLink(temp.resolve("mnt"), mount.getParent()).resolve("share");
-    var mounts =
+  private void unmount() throws IOException {
+    Files.writeString(table, ROOT);
+    ownDisk = temp;
+  }
+
+  private static String escaped(Path point) {
+    return point.toString().replace(" ", "\\040");
+  }
+
+  /// Each time by a new gateway, so only the catalog remembers.
+  private void backUp(Path place, boolean empty, boolean newPlace) throws IOException {
+    KnownMounts.Notes notes =
         new KnownMounts(
-            temp.resolve("memory"),
-            Files.writeString(temp.resolve("mounts"), ROOT),
-            Files.writeString(temp.resolve("fstab"), "nas:/x " + listed + " nfs\n"));
-    assertThatThrownBy(() -> mounts.check(listed, false)).hasMessageContaining("not mounted");
-    assertThatThrownBy(() -> mounts.check(mount, false)).hasMessageContaining("not mounted");
+                asked -> asked.stream().filter(catalog::contains).findFirst(),
+                table,
+                fstab,
+                ownDisk)
+            .check(place, empty, newPlace);
+    notes.forgotten().forEach(catalog::remove);
+    catalog.addAll(notes.noted());
+  }
+
+  private void backUpToEmpty(Path place) throws IOException {
+    backUp(place, true, false);
   }
 
   @Test
-  @ExpectedToFail(value = "it looks like a local folder", withExceptions = AssertionError.class)
-  void aMountThatIsNeitherListedNorSeenIsMissed(@TempDir Path temp) throws IOException {
-    Path bare = Files.createDirectory(temp.resolve("share"));
-    Path table = Files.writeString(temp.resolve("mounts"), ROOT);
-    var mounts = new KnownMounts(temp.resolve("memory"), table, table);
-    assertThatThrownBy(() -> mounts.check(bare.resolve("reach"), false))
-        .hasMessageContaining("is not mounted");
+  void aPlaceWhoseMountIsAwayIsRefusedUntilItReturnsOrIsDeclaredNew() throws IOException {
+    Path place = Files.createSymbolicLink(temp.resolve("link"), share).resolve("reach");
+    mount(share);
+    backUpToEmpty(place);
+
+    unmount();
+    assertThatThrownBy(() -> backUpToEmpty(place))
+        .hasMessageContainingAll(share + " is not mounted", "--new-place");
+    assertThatThrownBy(() -> backUp(place, false, false)).hasMessageContaining("is not mounted");
+    mount(share);
+    backUp(place, false, false);
+
+    unmount();
+    backUp(place, true, true);
+    backUp(place, false, false);
+    backUpToEmpty(share.resolve("other"));
   }
 
   @Test
-  void aMountIsKnownForEveryFolderUnderItAndNoOther(@TempDir Path temp) throws IOException {
-    Path mount = Files.createDirectory(temp.toRealPath().resolve("share"));
-    Path table = Files.writeString(temp.resolve("mounts"), ROOT + "nas:/x " + mount + " nfs rw\n");
-    var mounts = new KnownMounts(temp.resolve("memory"), table, temp.resolve("fstab"));
-    mounts.check(mount.resolve("january"), false);
+  void aFolderOnTheMachinesOwnDiskThatHasLostItsBackupsMustBeDeclaredNew() throws IOException {
+    backUpToEmpty(share);
+    backUp(share, false, false);
+    assertThatThrownBy(() -> backUpToEmpty(share))
+        .hasMessageContainingAll("has no backup", "--new-place");
+    backUp(share, true, true);
+  }
 
-    Files.writeString(table, ROOT);
-    assertThatThrownBy(() -> mounts.check(mount.resolve("february"), false))
-        .hasMessageContaining(mount + " is not mounted");
-    mounts.check(mount.resolveSibling("share2"), false);
+  @Test
+  void aBlankDiskAtTheSameMountNeedsNoFlag() throws IOException {
+    mount(share);
+    backUpToEmpty(share);
+    backUpToEmpty(share);
+    assertThat(catalog).containsExactlyInAnyOrder("mount " + share, "place " + share);
+  }
+
+  @Test
+  void aMountIsKnownForEveryFolderUnderItAndNoOther() throws IOException {
+    mount(share);
+    backUpToEmpty(share.resolve("january"));
+
+    unmount();
+    assertThatThrownBy(() -> backUpToEmpty(share.resolve("february")))
+        .hasMessageContaining(share + " is not mounted");
+    backUpToEmpty(share.resolveSibling("a share2"));
+  }
+
+  @Test
+  void aMountOnAnotherMountIsMissedOnlyIfItsBackupsAreGone() throws IOException {
+    mount(share);
+    backUpToEmpty(share);
+
+    mount(temp);
+    assertThatThrownBy(() -> backUpToEmpty(share)).hasMessageContaining(share + " is not mounted");
+    backUp(share, false, false);
+  }
+
+  @Test
+  void aMountThatWasNeverSeenIsExpectedIfTheMachineListsIt() throws IOException {
+    Files.writeString(
+        fstab,
+        ROOT
+            + "\n# %s\n#nas:/y %1$s nfs\n//nas/z /odd\\x cifs\n".formatted(temp)
+            + "  nas:/x\t%s/  nfs nofail 0 0\n".formatted(escaped(share)));
+    assertThatThrownBy(() -> backUpToEmpty(share.resolve("reach")))
+        .hasMessageContaining(share + " is not mounted");
+    backUpToEmpty(temp.resolve("local"));
+
+    mount(share);
+    backUpToEmpty(share.resolve("reach"));
+  }
+
+  @Test
+  void theMachineMayListAMountThroughALink() throws IOException {
+    Path mount = Files.createDirectories(temp.resolve("var/mnt/share"));
+    Path listed = Files.createSymbolicLink(temp.resolve("mnt"), mount.getParent()).resolve("share");
+    Files.writeString(fstab, "nas:/x " + listed + " nfs\n");
+    assertThatThrownBy(() -> backUpToEmpty(listed)).hasMessageContaining("not mounted");
+    assertThatThrownBy(() -> backUpToEmpty(mount)).hasMessageContaining("not mounted");
+  }
+
+  /// A limit: it is the same input as a first backup that is meant to be local.
+  @Test
+  void aFirstBackupToAMountThatIsAbsentAndUnlistedGoesToTheLocalFolder() throws IOException {
+    backUpToEmpty(share);
+    assertThat(catalog).containsExactlyInAnyOrder("mount /", "place " + share);
   }
 }

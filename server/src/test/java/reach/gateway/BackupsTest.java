@@ -52,9 +52,12 @@ class BackupsTest extends WithGateway {
         {"id": "1", "place": "s3://a/b", "snapshot": 4, "series": 2,
          "s3": {"access_key_id": "key", "secret_access_key": "secret"}}""");
     var location = new Location("s3://a/b", new S3Access("", "us-east-1", "key", "secret", ""));
-    assertThat(orders).containsExactly(new Order(Order.Kind.RESTORE, "1", location, 4L, 2L, false));
+    assertThat(orders)
+        .containsExactly(new Order(Order.Kind.RESTORE, "1", location, 4L, 2L, false, false));
     server.post("/v1/backups", "{\"id\": \"1\", \"place\": \"/a\", \"take_over\": true}");
-    assertThat(orders.getLast().insist()).isTrue();
+    assertThat(orders.getLast()).returns(true, Order::insist).returns(false, Order::newPlace);
+    server.post("/v1/backups", "{\"id\": \"1\", \"place\": \"/a\", \"new_place\": true}");
+    assertThat(orders.getLast()).returns(false, Order::insist).returns(true, Order::newPlace);
   }
 
   @Test

@@ -55,9 +55,14 @@ public final class Archive implements AutoCloseable {
   /// reusable in it. [Pruning] explains the steps.
   ///
   /// @param abandoned from [Succession#abandonedSeries]
-  public ListName finish(Backup backup, Generation generation, long abandoned) {
+  /// @param takeOver whether it may follow a backup that is not [its cluster's][Succession]
+  public ListName finish(Backup backup, Generation generation, long abandoned, boolean takeOver) {
     generation.requireOpen(this);
     List<ListName> earlier = lists();
+    if (!takeOver) {
+      // The same lists name the backup, so it never begins a series after a newer owner's.
+      Succession.requireOwner(name, earlier, backup.cluster(), abandoned);
+    }
     ListName list = ListName.next(earlier, backup, abandoned);
     byte[] content = backup.toBytes();
     put(Copy.SPARE.path(list), content);
@@ -132,6 +137,11 @@ public final class Archive implements AutoCloseable {
                             snapshot == null ? "" : " of snapshot " + snapshot,
                             series == null ? "" : " in series " + series,
                             lists.reversed().stream().limit(10).map(ListName::snapshot).toList())));
+  }
+
+  /// Whether it has no finished backup.
+  public boolean isEmpty() {
+    return lists().isEmpty();
   }
 
   /// The finished backups, oldest first.

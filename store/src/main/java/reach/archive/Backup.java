@@ -3,6 +3,7 @@ package reach.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,9 +22,10 @@ import reach.sketch.SketchSpec;
 ///
 /// @param cluster the name that the cluster's answers gave
 /// @param segmentNames the pages of [SavedNames], in order
-/// @param formerClusters the other clusters that used the place before this backup
-/// @param unreplaced the paths of other clusters' lists that a prune must keep beside this one
+/// @param unreplaced the paths of lists that a prune must keep beside this one. 0.6.0 let a cluster
+///   follow a larger one unasked, and named that one's last backup here.
 /// @param digestCases what version 2 has in place of `digests`
+@JsonIgnoreProperties("former_clusters") // Version 2 has it.
 public record Backup(
     int format,
     String cluster,
@@ -32,7 +34,6 @@ public record Backup(
     SketchSpec spec,
     List<Chunk> segmentNames,
     List<Group> groups,
-    List<String> formerClusters,
     List<String> unreplaced,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCases digestCases,
     DigestSettings digests) {
@@ -43,7 +44,6 @@ public record Backup(
   private static final int CHECKSUM_LINE = 65;
 
   public Backup {
-    formerClusters = requireNonNullElse(formerClusters, List.of());
     unreplaced = requireNonNullElse(unreplaced, List.of());
     digests =
         requireNonNullElse(

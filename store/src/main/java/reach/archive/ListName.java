@@ -98,11 +98,6 @@ public record ListName(long series, long snapshot, String cluster, long turn, St
     return "snapshot %d (backup %s) of cluster %s".formatted(snapshot, digest, cluster);
   }
 
-  /// Whether an [#id] is that of a backup of the same cluster.
-  boolean sharesClusterWith(String id) {
-    return id.endsWith(" of cluster " + cluster);
-  }
-
   String path() {
     return Copy.FINAL.path(this);
   }

@@ -44,8 +44,8 @@ class ArchiveTest {
 
   @Test
   void aSlowBackupDoesNotHideANewerOneThatOvertookIt() {
-    archive.finish(backup("a", 100), Generation.join(archive), 0);
-    archive.finish(backup("a", 99), Generation.join(archive), 0);
+    archive.finish(backup("a", 100), Generation.join(archive), 0, false);
+    archive.finish(backup("a", 99), Generation.join(archive), 0, false);
     assertThat(archive.find(null)).isEqualTo(backup("a", 100));
     assertThat(archive.find(99L)).isEqualTo(backup("a", 99));
     assertThatThrownBy(() -> archive.find(98L)).hasMessageContaining("[100, 99]");
@@ -53,8 +53,8 @@ class ArchiveTest {
 
   @Test
   void aRebuiltClusterHasTheNewestBackupThoughItsSnapshotsAreLower() {
-    archive.finish(backup("b", 100), Generation.join(archive), 0);
-    archive.finish(backup("a", 3), Generation.join(archive), 0);
+    archive.finish(backup("b", 100), Generation.join(archive), 0, false);
+    archive.finish(backup("a", 3), Generation.join(archive), 0, true);
     assertThat(archive.find(null)).isEqualTo(backup("a", 3));
   }
 
@@ -67,8 +67,8 @@ class ArchiveTest {
 
   @Test
   void damageToAnyByteOfTheNewestListIsRefusedByName() throws IOException {
-    archive.finish(backup("a", 1), Generation.join(archive), 0);
-    archive.finish(backup("a", 2), Generation.join(archive), 0);
+    archive.finish(backup("a", 1), Generation.join(archive), 0, false);
+    archive.finish(backup("a", 2), Generation.join(archive), 0, false);
     Path list = newestList();
     byte[] sound = Files.readAllBytes(list);
     for (int at = 0; at < sound.length; at++) {
@@ -88,7 +88,7 @@ class ArchiveTest {
 
   @Test
   void aListUnderAnotherOnesNameOrOfALaterFormatIsRefused() throws IOException {
-    archive.finish(backup("a", 2), Generation.join(archive), 0);
+    archive.finish(backup("a", 2), Generation.join(archive), 0, false);
     Files.write(newestList(), backup("a", 1).toBytes());
     assertThatThrownBy(() -> archive.find(null)).hasMessageContaining("the list of snapshot 1");
     Files.write(newestList(), Backup.sealed("{\"format\":4,\"more\":0}".getBytes(UTF_8)));
@@ -131,7 +131,7 @@ class ArchiveTest {
     Generation generation = Generation.join(archive);
     assertThatThrownBy(() -> new ChunkWriter(local, generation, List.of()).save(new byte[1]))
         .hasMessageContaining("is not shared");
-    assertThatThrownBy(() -> local.finish(backup("a", 1), generation, 0))
+    assertThatThrownBy(() -> local.finish(backup("a", 1), generation, 0, false))
         .hasMessageContaining("unmounted");
     assertThat(own).isEmptyDirectory();
   }

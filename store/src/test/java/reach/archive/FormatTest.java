@@ -58,7 +58,8 @@ class FormatTest {
       var writer = new ChunkWriter(archive, generation, old.segmentNames());
       Chunk names = writer.save(archive.load(old.segmentNames().getFirst()));
       assertThat(writer.sentBytes()).isZero();
-      archive.finish(TestBackups.list(old.cluster(), 9, List.of(names), List.of()), generation, 0);
+      archive.finish(
+          TestBackups.list(old.cluster(), 9, List.of(names), List.of()), generation, 0, false);
 
       assertThat(new Pruning(archive).run(1))
           .isEqualTo(new Pruning.Result(List.of(9L), List.of(), 1, 3));

@@ -36,7 +36,7 @@ class LaterErasuresTest {
     List<Chunk> erased = Stream.of(pages).map(page -> writer.save(page.getBytes(UTF_8))).toList();
     var group = new Backup.Group("n0", store, 0, 0, erased);
     return archive.finish(
-        TestBackups.list("a", snapshot, List.of(), List.of(group)), generation, 0);
+        TestBackups.list("a", snapshot, List.of(), List.of(group)), generation, 0, false);
   }
 
   private List<String> pagesOf(LaterErasures later) {

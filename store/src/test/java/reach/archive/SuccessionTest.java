@@ -11,9 +11,12 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reach.api.DigestSettings;
+import reach.base.Json;
 import reach.sketch.SketchSpec;
+import tools.jackson.databind.node.ObjectNode;
 
 /// Backups that follow each other in one place, of one cluster or several.
 class SuccessionTest {
@@ -25,11 +28,16 @@ class SuccessionTest {
     archive = new Location(place.toString(), null).open();
   }
 
-  private ListName backUp(String cluster, long snapshot, long pairs) {
-    return backUp(cluster, snapshot, pairs, "");
+  private ListName backUp(String cluster, long snapshot) {
+    return backUp(cluster, snapshot, false, new Succession(archive, cluster).unreplaced());
   }
 
-  private ListName backUp(String cluster, long snapshot, long pairs, String restoredFrom) {
+  private ListName takeOver(String cluster, long snapshot) {
+    return backUp(cluster, snapshot, true, List.of());
+  }
+
+  private ListName backUp(
+      String cluster, long snapshot, boolean takeOver, List<String> unreplaced) {
     Generation generation = Generation.join(archive);
     var writer = new ChunkWriter(archive, generation, List.of());
     Chunk store = new SavedStore(cluster, List.of()).save(writer);
@@ -42,153 +50,113 @@ class SuccessionTest {
             1,
             SketchSpec.DEFAULT,
             List.of(),
-            List.of(new Backup.Group("n0", store, pairs, 0, List.of())),
-            new Succession(archive, cluster).formerClusters(),
-            new Succession(archive, cluster).unreplaced(pairs, restoredFrom, abandoned),
+            List.of(new Backup.Group("n0", store, snapshot, 0, List.of())),
+            unreplaced,
             null,
             DigestSettings.NEW),
         generation,
-        abandoned);
-  }
-
-  private void requireFilled(String cluster, long pairs) {
-    new Succession(archive, cluster).requireFilled(pairs, "", 0);
+        abandoned,
+        takeOver);
   }
 
   private void damage(ListName list, ListName.Copy copy) throws IOException {
     Files.writeString(place.resolve(copy.path(list)), "damaged");
   }
 
-  @Test
-  void aClusterThatIsNotFilledDoesNotHideAnothersBackup() {
-    requireFilled("new", 0);
-    backUp("old", 5, 1_000);
-    assertThatThrownBy(() -> requireFilled("new", 0)).hasMessageContaining("cluster is empty");
-    assertThatThrownBy(() -> requireFilled("new", 99)).hasMessageContaining("--take-over");
-    requireFilled("new", 100);
-    requireFilled("old", 0);
-    new Succession(archive, "new").requireFilled(1, archive.locate(null, null).id(), 0);
+  /// A backup here has as many pairs as its snapshot's number.
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3, 21, 2_000})
+  void aStrangerOfAnySizeDoesNotGetAnothersBackupsPruned(long size) {
+    backUp("first", 21);
+    assertThatThrownBy(() -> backUp("stranger", size))
+        .hasMessageContainingAll("belongs to cluster first", "--take-over");
+    assertThat(new Pruning(archive).run(1).kept()).containsExactly(21L);
+    backUp("first", 22);
   }
 
   @Test
-  void anotherClustersLastBackupOutlivesPrunesUntilTheNewOneHasAsManyPairs() {
-    backUp("old", 50, 1_000);
-    backUp("old", 60, 1_000);
-    for (long snapshot = 1; snapshot <= 3; snapshot++) {
-      backUp("new", snapshot, 333 * snapshot);
-      Pruning.Result result = new Pruning(archive).run(1);
-      assertThat(result.kept()).containsExactly(60L, snapshot);
-      assertThat(result.unreplaced()).map(ListName::snapshot).containsExactly(60L);
-      archive.find(60L).groups().getFirst().chunks(archive).forEach(archive::load);
+  void aPlaceIsTakenOverOnceAndThenRefusesItsFormerOwner() {
+    backUp("old", 50);
+    takeOver("new", 1);
+    for (long snapshot = 2; snapshot <= 3; snapshot++) {
+      backUp("new", snapshot);
+      assertThatThrownBy(() -> backUp("old", 60)).hasMessageContaining("belongs to cluster new");
+      assertThat(new Pruning(archive).run(1).kept()).containsExactly(snapshot);
     }
-    backUp("new", 4, 1_000);
-    backUp("new", 5, 10);
-    assertThat(new Pruning(archive).run(1).kept()).containsExactly(5L);
   }
 
   @Test
-  void itOutlivesASecondNewClusterAndADamagedListButNotItsOwnRestore() throws IOException {
-    String old = backUp("old", 60, 1_000).id();
-    backUp("second", 1, 200);
-    backUp("third", 2, 300);
-    ListName damaged = backUp("third", 3, 300);
-    damage(damaged, ListName.Copy.FINAL);
-    damage(damaged, ListName.Copy.SPARE);
-    backUp("third", 4, 300);
-    assertThat(new Pruning(archive).run(1).kept()).containsExactly(60L, 4L);
-    backUp("restored", 100, 900, old);
-    assertThat(new Pruning(archive).run(1).kept()).containsExactly(100L);
+  void aBackupFailsIfThePlaceIsTakenOverWhileItRuns() {
+    backUp("old", 50);
+    new Succession(archive, "old").requireOwner(0);
+    Generation generation = Generation.join(archive);
+    ListName taken = takeOver("new", 1);
+    Backup late = TestBackups.list("old", 60, List.of(), List.of());
+    assertThatThrownBy(() -> archive.finish(late, generation, 0, false))
+        .hasMessageContaining("belongs to cluster new");
+    assertThat(archive.locate(null)).isEqualTo(taken);
   }
 
   @Test
-  void aRestoreOfTheSmallerBackupAfterARollBackDoesNotReplaceTheLarger() {
-    backUp("a", 21, 1_000);
-    backUp("restored", 100, 200, backUp("a", 3, 200).id());
-    assertThat(new Pruning(archive).run(1).kept()).containsExactly(21L, 100L);
-  }
-
-  @Test
-  void aRestoreDoesNotReplaceALargerBackupThatItsSourceMadeAfterwards() {
-    String first = backUp("old", 50, 500).id();
-    backUp("old", 60, 1_000);
-    backUp("restored", 100, 500, first);
-    assertThat(new Pruning(archive).run(1).kept()).containsExactly(60L, 100L);
-  }
-
-  @Test
-  void anEmptyBackupThatIsAlreadyThereDoesNotOpenTheWayForMore() {
-    backUp("old", 5, 1_000);
-    backUp("new", 1, 0);
-    assertThatThrownBy(() -> requireFilled("new", 0)).hasMessageContaining("cluster is empty");
-  }
-
-  @Test
-  void aListThatCannotBeReadIsNotTakenForAbsent() throws IOException {
-    ListName list = backUp("old", 5, 1_000);
+  void aListThatCannotBeReadStillNamesTheOwner() throws IOException {
+    ListName list = backUp("old", 5);
     damage(list, ListName.Copy.FINAL);
-    assertThatThrownBy(() -> requireFilled("new", 0)).hasMessageContaining("has 1,000 pairs");
-    requireFilled("new", 1_000);
     damage(list, ListName.Copy.SPARE);
-    assertThatThrownBy(() -> requireFilled("new", 0))
-        .hasMessageContainingAll("cluster is empty", "cannot be read");
-    requireFilled("old", 1_000);
+    assertThatThrownBy(() -> backUp("new", 9)).hasMessageContaining("belongs to cluster old");
+    backUp("old", 6);
   }
 
   @Test
-  void aClusterDoesNotHideItsSuccessorEvenOnceItsOwnBackupsArePruned() {
-    backUp("old", 5, 1_000);
-    new Succession(archive, "new").requireNotSuperseded();
-    for (int snapshot = 1; snapshot <= 3; snapshot++) {
-      backUp("new", snapshot, 1_000);
-      assertThatThrownBy(new Succession(archive, "old")::requireNotSuperseded)
-          .hasMessageContaining("cluster new has been backed up");
-      new Succession(archive, "new").requireNotSuperseded();
-      var _ = new Pruning(archive).run(1);
-    }
-  }
-
-  @Test
-  void aClusterThatIsRolledBackHasTheNewestBackupThoughItsSnapshotsAreLower() {
-    ListName first = backUp("a", 11, 1_000);
-    backUp("a", 21, 1_000);
-    var rolledBack = new Succession(archive, "a");
-    assertThatThrownBy(
-            () -> rolledBack.requireFilled(0, "", rolledBack.abandonedSeries(0, _ -> true)))
-        .hasMessageContaining("cluster is empty");
-    assertThatThrownBy(
-            () -> rolledBack.requireFilled(99, "", rolledBack.abandonedSeries(3, _ -> true)))
-        .hasMessageContaining("has 1,000 pairs");
-    backUp("a", 3, 100);
-    backUp("a", 4, 1_000);
+  void aClusterThatIsRolledBackMustTakeOverAndThenHasTheNewestBackup() {
+    ListName first = backUp("a", 11);
+    backUp("a", 21);
+    assertThatThrownBy(() -> backUp("a", 3)).hasMessageContaining("rolled back");
+    takeOver("a", 3);
+    backUp("a", 4);
     assertThat(erasuresAfter(first, false)).containsExactly(4L, 3L, 21L);
     assertThat(new Pruning(archive).run(2).kept()).containsExactly(3L, 4L);
   }
 
   @Test
-  void theLastBackupFromBeforeARollBackOutlivesPrunesWhileItIsLarger() {
-    backUp("a", 21, 1_000);
-    backUp("a", 3, 500);
-    backUp("a", 30, 600);
-    assertThat(new Pruning(archive).run(1).kept()).containsExactly(21L, 30L);
+  void aRollBackIsSeenEvenOnceTheClusterHasPassedItsLastBackupsNumber() {
+    backUp("a", 21);
+    var next = new Succession(archive, "a");
+    assertThatThrownBy(() -> next.requireOwner(next.abandonedSeries(30, _ -> false)))
+        .hasMessageContaining("rolled back to before snapshot 21");
   }
 
   @Test
-  void aKeptBackupCanBeNamedThoughANewerOneHasItsNumber() {
-    ListName old = backUp("old", 3, 1_000);
-    ListName newer = backUp("new", 3, 500);
+  void aBackupThatAnEarlierReleaseKeptOutlivesPrunesUntilThePlaceIsTakenOver() throws IOException {
+    ListName old = backUp("old", 60);
+    backUp("new", 1, true, List.of(old.path()));
     assertThat(new Pruning(archive).run(1).unreplaced()).containsExactly(old);
+    ListName damaged = backUp("new", 2);
+    damage(damaged, ListName.Copy.FINAL);
+    damage(damaged, ListName.Copy.SPARE);
+    backUp("new", 3);
+    assertThat(new Pruning(archive).run(1).kept()).containsExactly(60L, 3L);
+    archive.find(60L).groups().getFirst().chunks(archive).forEach(archive::load);
+
+    takeOver("new", 4);
+    assertThat(new Pruning(archive).run(1).kept()).containsExactly(4L);
+  }
+
+  @Test
+  void aListThatNamesFormerClustersIsStillRead() throws IOException {
+    ListName list = backUp("a", 5);
+    Backup backup = archive.read(list);
+    var json = (ObjectNode) Json.MAPPER.readTree(Json.write(backup));
+    json.putArray("former_clusters").add("old");
+    Files.write(place.resolve(list.path()), Backup.sealed(Json.write(json)));
+    assertThat(archive.read(list)).isEqualTo(backup);
+  }
+
+  @Test
+  void aBackupCanBeNamedThoughANewerOneHasItsNumber() {
+    ListName old = backUp("old", 3);
+    ListName newer = takeOver("new", 3);
     assertThat(archive.locate(3L, old.series())).isEqualTo(old);
     assertThat(archive.locate(3L, null)).isEqualTo(newer);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "it looks like a cluster that was loaded again",
-      withExceptions = AssertionError.class)
-  void aLargerStrangerDoesNotGetAnothersBackupsPruned() {
-    backUp("first", 21, 1_000);
-    backUp("stranger", 3, 2_000);
-    assertThat(new Pruning(archive).run(1).kept()).contains(21L);
   }
 
   private List<Long> erasuresAfter(ListName restored, boolean skipUnreadable) {
@@ -200,10 +168,10 @@ class SuccessionTest {
 
   @Test
   void laterErasuresComeFromEveryLaterBackupAndAreNeverSkippedUnasked() throws IOException {
-    ListName first = backUp("old", 5, 1_000);
-    backUp("old", 6, 1_000);
-    ListName last = backUp("old", 7, 1_000);
-    ListName newest = backUp("new", 2, 1_000);
+    ListName first = backUp("old", 5);
+    backUp("old", 6);
+    ListName last = backUp("old", 7);
+    ListName newest = takeOver("new", 2);
     assertThat(erasuresAfter(newest, false)).isEmpty();
     damage(last, ListName.Copy.FINAL);
     assertThat(erasuresAfter(first, false)).containsExactly(2L, 7L, 6L);

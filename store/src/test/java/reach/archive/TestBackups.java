@@ -70,7 +70,6 @@ final class TestBackups {
         names,
         groups,
         List.of(),
-        List.of(),
         null,
         DigestSettings.NEW);
   }
@@ -91,7 +90,7 @@ final class TestBackups {
       Chunk store = new SavedStore("a/0", List.of(new SavedStore.File("f", chunks))).save(writer);
       Chunk names = writer.save("names".getBytes(UTF_8));
       var group = new Backup.Group("n0", store, 0, 0, List.of());
-      archive.finish(list("a", snapshot, List.of(names), List.of(group)), generation, 0);
+      archive.finish(list("a", snapshot, List.of(names), List.of(group)), generation, 0, false);
     } catch (Refusal refusal) {
       generation.requireOpen(archive);
       throw refusal;

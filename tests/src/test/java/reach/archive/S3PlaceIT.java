@@ -47,7 +47,6 @@ class S3PlaceIT {
         List.of(),
         List.of(),
         List.of(),
-        List.of(),
         null,
         DigestSettings.NEW);
   }
@@ -63,7 +62,7 @@ class S3PlaceIT {
                     .client()
                     .putObject(put -> put.bucket(S3Server.BUCKET).key(key), RequestBody.empty()));
     try (Archive archive = open("/many/")) {
-      archive.finish(backup(5_000), Generation.join(archive), 0);
+      archive.finish(backup(5_000), Generation.join(archive), 0, false);
       assertThat(archive.find(null)).isEqualTo(backup(5_000));
     }
   }
@@ -106,9 +105,9 @@ class S3PlaceIT {
     try (Archive longer = open("/week12");
         Archive shorter = open("/week1");
         Archive root = open("")) {
-      longer.finish(backup(1), Generation.join(longer), 0);
+      longer.finish(backup(1), Generation.join(longer), 0, false);
       assertThatThrownBy(() -> shorter.find(null)).hasMessageContaining("there is no backup");
-      root.finish(backup(2), Generation.join(root), 0);
+      root.finish(backup(2), Generation.join(root), 0, false);
       assertThat(root.find(null).snapshot()).isEqualTo(2);
       assertThat(longer.find(null).snapshot()).isEqualTo(1);
     }

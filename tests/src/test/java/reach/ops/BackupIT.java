@@ -77,7 +77,7 @@ class BackupIT extends WithModel {
       assertThat(launch("status").out()).doesNotContain("is being restored");
       assertThat(withS3("restore", "--from", PLACE, "--snapshot", older).err())
           .contains("no backup of snapshot " + older);
-      withS3("backup", "--to", PLACE).succeeded();
+      withS3("backup", "--to", PLACE, "--take-over").succeeded();
       assertThat(withS3("restore", "--from", PLACE).err()).contains("not empty");
       assertThat(foldersNamed("restoring")).isEmpty();
     }

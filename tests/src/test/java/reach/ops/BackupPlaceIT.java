@@ -2,6 +2,7 @@ package reach.ops;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
@@ -56,7 +57,7 @@ class BackupPlaceIT extends WithCluster {
     try (ReachClient client = client()) {
       client.ingest("segment,household,op\na,a-2,remove\n".getBytes(UTF_8));
     }
-    assertThat(run("backup", "--to", place).err()).contains("this cluster is empty");
+    assertThat(run("backup", "--to", place).err()).contains("belongs to cluster");
 
     startAfresh();
     // The reason to restore the older backup is that the newer is damaged.
@@ -96,16 +97,35 @@ class BackupPlaceIT extends WithCluster {
 
     startAfresh();
     ingest("c");
-    run("backup", "--to", place).succeeded();
-    assertThat(Outcome.of("prune", place, "--keep", 1).succeeded())
-        .contains("Deleted 0 backups", "another cluster's last backup");
+    assertThat(run("backup", "--to", place).err()).contains("belongs to cluster", "--take-over");
+    assertThat(run("backup", "--to", place, "--new-place").err()).contains("--take-over");
+    assertThat(Outcome.of("prune", place, "--keep", 1).succeeded()).contains("Deleted 0 backups");
 
     run("backup", "--to", place, "--take-over").succeeded();
+    ingest("d");
+    run("backup", "--to", place).succeeded();
     assertThat(Outcome.of("prune", place, "--keep", 1).succeeded()).contains("Deleted 2 backups");
   }
 
   @Test
-  void norDoesOneThatWasRolledBackAndHasPassedItsLastBackupsNumber() throws Exception {
+  void aFolderThatHasLostItsBackupsIsRefusedUntilItIsDeclaredNew() throws Exception {
+    assumeThat(Files.getAttribute(temp, "unix:dev"))
+        .isEqualTo(Files.getAttribute(Path.of("/"), "unix:dev"));
+    Path place = temp.resolve("place");
+    up("--port", TestPorts.reserve(), "--nodes", 1).succeeded();
+    ingest("a");
+    run("backup", "--to", place).succeeded();
+
+    Files.move(place, temp.resolve("away"));
+    assertThat(run("backup", "--to", place).err()).contains("has no backup", "--new-place");
+    assertThat(run("backup", "--to", place, "--take-over").err()).contains("--new-place");
+    assertThat(place).doesNotExist();
+    run("backup", "--to", place, "--new-place").succeeded();
+    run("backup", "--to", place).succeeded();
+  }
+
+  @Test
+  void aRolledBackClusterIsRefusedEvenOnceItHasPassedItsLastBackupsNumber() throws Exception {
     Path place = temp.resolve("place");
     up("--port", TestPorts.reserve(), "--nodes", 1).succeeded();
     ingest("a");
@@ -121,7 +141,7 @@ class BackupPlaceIT extends WithCluster {
     for (int batch = 0; batch < 3; batch++) {
       ingest("a");
     }
-    run("backup", "--to", place).succeeded();
+    assertThat(run("backup", "--to", place).err()).contains("rolled back", "--take-over");
     assertThat(Outcome.of("prune", place, "--keep", 1).succeeded()).contains("Deleted 0 backups");
   }
 

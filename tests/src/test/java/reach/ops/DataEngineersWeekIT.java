@@ -68,7 +68,7 @@ class DataEngineersWeekIT extends WithModel {
     kill(0, 1, 2);
     SafeFiles.deleteTree(dir());
     up("--port", TestPorts.reserve(), "--nodes", 3, "--groups", 3, "--shards", 7).succeeded();
-    assertThat(run("backup", "--to", place).err()).contains("this cluster is empty");
+    assertThat(run("backup", "--to", place).err()).contains("belongs to cluster");
     run("restore", "--from", place).succeeded();
     assertMatchesModel();
     assertIsRestored(plan, spec);
@@ -79,7 +79,8 @@ class DataEngineersWeekIT extends WithModel {
     try (ReachClient client = client()) {
       long newest = client.snapshot();
       assertThat(newest).isGreaterThan(1L << 40);
-      assertThat(run("backup", "--to", place).succeeded()).startsWith("Saved snapshot " + newest);
+      assertThat(run("backup", "--to", place, "--take-over").succeeded())
+          .startsWith("Saved snapshot " + newest);
     }
   }
 

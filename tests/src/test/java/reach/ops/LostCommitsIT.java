@@ -66,7 +66,7 @@ class LostCommitsIT extends WithRollback {
     Files.move(data(3), temp.resolve("ahead"));
     up().succeeded();
     ingest("other");
-    launch("backup", "--to", place).succeeded();
+    launch("backup", "--to", place, "--take-over").succeeded();
 
     assertRefused(lost);
     Promised kept = promised();
