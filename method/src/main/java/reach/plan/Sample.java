@@ -28,7 +28,12 @@ final class Sample {
   /// @param households those that no fixed pick covers
   /// @param weight what each of them counts for
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-  record Column(int[] households, float weight) {}
+  record Column(int[] households, float weight) {
+    /// What it would add as the first pick.
+    float size() {
+      return weight * households.length;
+    }
+  }
 
   /// Receives the columns of a read, in order. Each method says whether to go on.
   interface Reader {
@@ -242,6 +247,11 @@ final class Sample {
     index = new HouseholdIndex();
     numbers = new PageNumbers(index);
     fixedRead = 0;
+  }
+
+  /// Whether it has no household, as after [#clear].
+  boolean isCleared() {
+    return index.size() == 0;
   }
 
   /// Drops every column but these.

@@ -113,16 +113,16 @@ final class WholeTarget {
   ///
   /// @param households a guess at the target's size
   static Optional<Outcome> plan(Context context, double households) {
+    return plan(context, households, maxPairs(context));
+  }
+
+  /// The same, for a read that may go on until it has `maxPairs` or the memory for rows is full.
+  static Optional<Outcome> plan(Context context, double households, int maxPairs) {
     Problem problem = context.problem;
     for (int cap = context.firstCap(); ; ) {
       WholeTarget target =
           new WholeTarget(
-              context,
-              problem.pool().filter(),
-              cap,
-              households,
-              problem.meanDegree(),
-              maxPairs(context));
+              context, problem.pool().filter(), cap, households, problem.meanDegree(), maxPairs);
       if (!target.read()) {
         return Optional.empty();
       }
