@@ -1,6 +1,6 @@
 # Digests in two cases counted twice, and an erasure missed half
 
-Fixed, apart from small batches after a first one that shares no household with what an earlier release stored.
+This is the design of 0.6.0. [A fixed setting](../digests.md) has replaced it, with its tests.
 
 **Found by** the project's own records, and shown on real nodes by an independent test of the known losses.
 
