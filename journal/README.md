@@ -8,10 +8,10 @@ then. [The manual](../README.md#documentation) describes it as it is. [Bugs](#bu
 | Picking segments | [screening](screening.md), [greedy](greedy.md), [shortlists](shortlists.md), [the review that screening replaced](accuracy.md) |
 | A plan's cost | [plan cost](plan-cost.md), [dear plans](dear-plans.md), [narrow targets](narrow-targets.md), [plans at once](plans-at-once.md), [the path through the shards](shard-path.md), [reads under ingest](live-reads.md), [deep data](deep-data.md), [fan-out](fan-out.md), [standing sizes](standing-sizes.md), [the stream](stream.md), [standing sketch](standing-sketch.md), [admission](admission.md), [cold JVMs](cold-jvms.md), [runs on a cluster](cluster-runs.md) |
 | The store | [any order of arrival](store.md), [what a change costs](change-cost.md), 0.3.0's [layout](storage-layout.md) and [merging](merging.md), [production's density](production-density.md), [memory limit](memory-limit.md), [replicas that outgrow memory](dense-replicas.md), [opening what 0.3.0 stored](migration.md) |
-| The log and repairs | [log fan-out](log-fan-out.md), [truncation](truncation.md), [the tail of acknowledgements](ack-tail.md), [the cost of ingest](ingest-cost.md), [repair without room](repair-without-room.md), [evening out](evening-out.md), [hedging](hedging.md), [one hedger](one-hedger.md) |
-| Changing data | [retries and corrections](idempotency.md), [replacing a long list](corrections.md), [backup and restore](backup.md) |
-| The catalog | [starting a voter](catalog-gate.md), [load](catalog-load.md), [slow leaders](slow-leaders.md), [old disks](old-disks.md), [histories](histories.md), [restores and outages](restores-and-outages.md), [segment numbers](segment-numbers.md) |
-| Interfaces | [loading](loading.md), [reading batches](csv-parsing.md), [unmatched names](unmatched-and-cluster-names.md), [running nodes](running-nodes.md) |
+| The log and repairs | [log fan-out](log-fan-out.md), [truncation](truncation.md), [the tail of acknowledgements](ack-tail.md), [the cost of ingest](ingest-cost.md), [repair without room](repair-without-room.md), [evening out](evening-out.md), [hedging](hedging.md), [one hedger](one-hedger.md), [replicas that cannot serve](replicas-that-cannot-serve.md) |
+| Changing data | [retries and corrections](idempotency.md), [replacing a long list](corrections.md), [backup and restore](backup.md), [a backup place's owner](backup-place-owner.md), [guards](guards.md), [digests](digests.md) |
+| The catalog | [starting a voter](catalog-gate.md), [load](catalog-load.md), [slow leaders](slow-leaders.md), [old disks](old-disks.md), [histories](histories.md), [restores and outages](restores-and-outages.md), [segment numbers](segment-numbers.md), [founding](founding.md), [the metrics token](metrics-token.md) |
+| Interfaces | [loading](loading.md), [stray lines](stray-lines.md), [folders and formats](folders-and-formats.md), [the Kafka consumer](kafka-consumer.md), [reading batches](csv-parsing.md), [unmatched names](unmatched-and-cluster-names.md), [running nodes](running-nodes.md) |
 | Testing | [fault tests](fault-tests.md), [simulation](simulation.md), [the workload](workload.md) |
 | The code | [the server's size](server-size.md) |
 | Past figures | [the baseline](00-baseline.md), [going up in size](scale.md), [0.3.0](figures-0.3.0.md) |
@@ -61,21 +61,21 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Score bands beside many segments of twice their size got 93.6% of greedy](bugs/picks-of-twice-the-size-hide-rivals.md)
 - [Beside a large pick, a pool of over 16M pairs was not followed](bugs/large-pool-beside-a-large-pick.md)
 - [In a huge pool, greedy was followed only up to 4.2M pairs](bugs/huge-pool-is-not-followed.md)
-- [Score bands that are too many to hold can get under 95% of greedy (open)](bugs/pool-too-large-to-hold.md)
-- [Near ties whose racers are too large to count got 76% to 82% of greedy (partly open)](bugs/racers-too-large-to-count.md)
+- [Score bands that are too many to hold can get under 95% of greedy](bugs/pool-too-large-to-hold.md)
+- [Near ties whose racers are too large to count got 76% to 82% of greedy](bugs/racers-too-large-to-count.md)
 - [Following greedy in a target with long rows scanned 837M pairs](bugs/long-rows-are-read-for-each-page.md)
 - [Bounding greedy gave most of 80 plans among unrelated segments a 429](bugs/unrelated-segments-pay-for-the-bound.md)
 - [Counting near ties cut plans from 90 a second to 17](bugs/counting-ties-was-too-dear.md)
 - [Candidates outside the target kept a plan from following greedy](bugs/field-is-guessed-too-large.md)
 - [Small unrelated segments hid whole families of score bands](bugs/test-of-overlaps-had-no-power.md)
-- [Most of 80 plans among topics or regions got a 429 (partly open)](bugs/topics-pay-for-the-bound.md)
+- [Most of 80 plans among topics or regions got a 429](bugs/topics-pay-for-the-bound.md)
 - [A small dense region hid families of score bands](bugs/dense-region-lends-power.md)
 - [A plan ignored a field that was given in the query](bugs/question-ignores-its-query.md)
-- [One family of bands among thousands of unrelated segments gave 83% of greedy (partly open)](bugs/lone-family-hides.md)
-- [A small cluster refuses a burst of plans sooner than 0.5.0 did (open)](bugs/test-of-overlaps-slows-bursts.md)
+- [One family of bands among thousands of unrelated segments gave 83% of greedy](bugs/lone-family-hides.md)
+- [A small cluster refuses a burst of plans sooner than 0.5.0 did](bugs/test-of-overlaps-slows-bursts.md)
 - [A family that took few of a plan's slots gave 85% of greedy](bugs/small-family-hides.md)
 - [Plans among regions of unequal size were read whole](bugs/unequal-regions-read-whole.md)
-- [Slight overlaps with its neighbours hide a small family (open)](bugs/neighbours-hide-a-small-family.md)
+- [Slight overlaps with its neighbours hide a small family](bugs/neighbours-hide-a-small-family.md)
 
 ### Segment names
 
@@ -123,8 +123,10 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [One copy's missing part ended another's mend](bugs/bad-parts-end-a-mend.md)
 - [A group whose move was lost was never served again](bugs/lost-move-strands-a-group.md)
 - [An `accept-loss` that 0.5.0 left accepted a loss at the upgrade](bugs/older-releases-acceptance-accepts-a-loss.md)
-- [After an accepted loss, empty replicas counted as copies, and the whole ones were deleted (partly open)](bugs/empty-replicas-displace-whole-ones.md)
-- [A move back sticks on a folder that cannot be read (open)](bugs/move-back-sticks-on-an-unreadable-folder.md)
+- [After an accepted loss, empty replicas counted as copies, and the whole ones were deleted](bugs/empty-replicas-displace-whole-ones.md)
+- [A move back sticks on a folder that cannot be read](bugs/move-back-sticks-on-an-unreadable-folder.md)
+- [A leader that died just after a checkpoint never rejoined](bugs/voter-never-rejoins-after-checkpoint.md)
+- [A voter in a read-only folder lost its guard against old disks](bugs/voter-runs-without-members-folder.md)
 
 ### Late and repeated requests
 
@@ -138,6 +140,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A stalled upload got a final 400](bugs/stalled-upload-gets-final-refusal.md)
 - [A gateway's first requests could get a bare 500](bugs/first-requests-get-500.md)
 - [Two copies of a keyed setting were both answered as the first](bugs/two-copies-of-a-setting-are-both-first.md)
+- [A held request made a token after its revocation got 404](bugs/held-token-outlives-its-revocation.md)
 
 ### Files and connectors
 
@@ -193,7 +196,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Batches in flight while a guessed case was corrected were still told to change their case](bugs/batch-in-flight-gets-blind-advice.md)
 - [Ordering files by year-last dates reordered folders that had loaded rightly](bugs/dates-reorder-numbered-files.md)
 - [The advice for parts with two list separators joined segments](bugs/separator-advice-joins-segments.md)
-- [Taking over Kafka offsets can race the old cluster's consumer (open)](bugs/go-on-from-races-the-old-consumer.md)
+- [Taking over Kafka offsets can race the old cluster's consumer](bugs/go-on-from-races-the-old-consumer.md)
 
 ### Backups
 
@@ -216,7 +219,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Two backups of one cluster passed for one](bugs/two-backups-pass-for-one.md)
 - [A restore that had no room hung](bugs/restore-with-no-room-hangs.md)
 - [A place that was rarely used took the cluster for rolled back](bugs/rarely-used-place-sees-a-roll-back.md)
-- [After about 80 restores in a line, a backup could not be restored (partly open)](bugs/restores-use-up-the-numbers.md)
+- [After about 80 restores in a line, a backup could not be restored](bugs/restores-use-up-the-numbers.md)
 
 ### Memory
 
@@ -261,6 +264,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A gateway that was cut off from the leader could not learn the history or the era](bugs/new-gateway-cut-from-the-leader.md)
 - [Counts waited up to 30 s with the deputies cut off](bugs/replica-polls-only-deputies.md)
 - [A gateway that was behind a mended change log answered no query again](bugs/gateway-behind-a-mended-log.md)
+- [The loss of one rack in three stopped ingest](bugs/one-rack-stops-ingest.md)
 
 ### Access
 
@@ -271,7 +275,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A silent node held up a revocation for over 3 s in a large cluster](bugs/revocation-waits-longer-in-a-large-cluster.md)
 - [A copy of a revocation was confirmed without the wait for a silent node](bugs/replayed-revocation-does-not-wait.md)
 - [A paused leader holds up a revocation for over 3 s](bugs/revocation-waits-for-election-and-old-leader.md)
-- [Behind a firewall that rejects, a revoked token reads one node's metrics (open)](bugs/rejecting-firewall-passes-for-stopped-voters.md)
+- [Behind a firewall that rejects, a revoked token reads one node's metrics](bugs/rejecting-firewall-passes-for-stopped-voters.md)
 
 ### The page
 
@@ -288,6 +292,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [`check` passed an overwritten name log, and a damaged half-converted replica](bugs/check-passes-damage.md)
 - [No node started where `/tmp` was mounted `noexec`](bugs/noexec-temporary-folder-stops-nodes.md)
 - [A halted catalog raised no critical alert](bugs/halted-catalog-raises-no-critical-alert.md)
+- [`configure` accepted edits that did nothing](bugs/configure-ignores-edits.md)
 
 ### The manual
 
