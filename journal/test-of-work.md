@@ -1,0 +1,41 @@
+# A test of work
+
+## The problem
+
+Fixes to the planner in 0.6.0 took the benchmark's p99 from 1.9 s to 27 s, and every test passed. The planner's tests checked quality on catalogs built for them, and a few checked the cost of one plan.
+None asked the benchmark's questions. A timed test would fail at random on a busy machine, so this one counts.
+
+`WorkTest` reads only `sketch.rounds`, `scanned_pairs` and `bytes` from the answers. It names no step or budget of the planner, so it outlives a rewrite.
+
+## Data on which the regression shows
+
+Each row has the figure of `57980ba2`'s planner over that of its successor (`0dd86008` and the commits of the next hour), on 100 questions of the standard mix. Above 1, the test would catch it.
+
+| data | wide: p99 pairs | p99 bytes | deep: p99 pairs | p99 bytes |
+|---|---|---|---|---|
+| 20M pairs | 0.7 | 2.0 | 1.0 | 1.5 |
+| 60M wide and 150M deep pairs | 0.9 | 2.3 | 1.0 | 1.1 |
+| 40M pairs, and 20M live ones | 1.8 | 6.5 | 8.2 | 1.0 |
+| 40M wide and 80M deep pairs, 20M live ones, and half the default sample: chosen | 2.6 | 6.7 | 3.1 | 1.1 |
+
+**I expected size to bring the regression out, and it was the live pairs.** They add new households with one or two segments each, and new segments, as the benchmark does while its planners ask.
+With the chosen data `57980ba2` breaks five budgets of wide data's standard mix, and five of deep data's.
+
+40M deep pairs are 12,000 households, so no plan is picked on a sample. With the default spec that takes 150M pairs of each shape with long rows, and the test took 160 s. With half the sample, 60M to 120M do, and it takes 110 s.
+Scaling down the planner's own `Budgets` would allow far less data, but would tie the test to this planner. The test also fails if no plan of a shape is picked on a sample. On flat data only 4 in 100 are, and the rest sample only for their screens.
+
+## Counts that repeat
+
+Rounds and bytes repeated from the start. Pairs scanned differed by up to 7% at the mean between runs.
+
+| cause | remedy |
+|---|---|
+| A store remembers targets for each snapshot, so a question gained from whichever ran before it. | Each question has a snapshot of its own, as during ingest. I took this for the whole cause, and it was not. |
+| A store chooses between lists and rows by what it has cached. The caches' sizes depend on the heap, the cores and a random share, and threads that read ahead fill them in any order. | `LsmStore.openRepeatable` has fixed limits and no caches. |
+
+Two runs with different heaps and memtables then agreed in every digit. Asking one question at a time would have kept the caches, but not their sizes, and would take about three times as long. A wider slack would have hidden a real rise of that size.
+
+## What it misses
+
+- The solver's own processor time, which was [most of one part of the regression](bugs/test-of-overlaps-slows-bursts.md).
+- The p99 of 100 questions is the second dearest, and of the 20 with new targets the dearest. A change in what is sampled can move those by more than the slack, in either direction.
