@@ -33,7 +33,8 @@ A leading `_` or `.` means "no data" to Spark, and nothing to a writer that name
 | Load `_NULL_`, and skip the rest | Mends one case. pyarrow writes `_x/` for the value `_x`. |
 | Skip with a note | A nightly `--replace` still drops households, and exits with 0. |
 | Load whatever holds pairs | Loads staging folders and old copies. |
-| **Judge a hidden file as any other, and refuse it if it may hold pairs** | Chosen. Only known marks, staging folders and plainly old copies are skipped. A name that those lists lack costs a refusal, never data. |
+| Judge a hidden file as any other, and refuse it if it may hold pairs | A name alone was enough, so `_README.txt`, `_log.txt`, `.pig_header` and `.RData` stopped a load. Of 82 folders with a hidden file that held no pairs, it refused 31 that 0.6.0 loads. |
+| **Refuse it if both its name and its first bytes are like data** | Chosen. 9 of the 82 are refused, all beside bare lists, where any text may be IDs. Known marks, staging folders and plainly old copies are skipped whatever they hold. |
 
 ## Names that prove too little
 

@@ -64,22 +64,52 @@ enum FileKind {
     if (!Files.isRegularFile(file) || Files.size(file) == 0) {
       return OTHER;
     }
-    var input = new Input.Stored(file.toString(), file, Files.size(file), true);
+    Input input = stored(file);
+    return ofContent(name, start(input), new Schema(input, options));
+  }
+
+  /// Most hidden files are logs, locks and settings, so both the name and the first bytes must be
+  /// like those of data.
+  static boolean mayBeHiddenData(Path file, ReadOptions options) throws IOException {
+    String name = Folder.name(file).replaceFirst("^[._]", "");
+    if (OTHER_NAME.matcher(name).matches()
+        || DESCRIPTION.matcher(name).matches()
+        || !(DATA_NAME.matcher(name).matches()
+            || LIKE_DATA.matcher(name).matches()
+            || isJson(name))) {
+      return false;
+    }
+    Input input = stored(file);
+    return mayHoldPairs(start(input), new Schema(input, options));
+  }
+
+  private static Input stored(Path file) throws IOException {
+    return new Input.Stored(file.toString(), file, Files.size(file), true);
+  }
+
+  private static byte[] start(Input input) throws IOException {
     try (InputStream in = input.open()) {
-      return ofContent(name, in.readNBytes(Format.START_BYTES), new Schema(input, options));
+      return in.readNBytes(Format.START_BYTES);
     }
   }
 
+  private static boolean isJson(String name) {
+    return name.matches("(?is).*\\.json");
+  }
+
+  /// Without its zeros and its mark, UTF-16 shows its ASCII names.
+  private static String text(byte[] start) {
+    return new String(start, UTF_8).replace("\0", "").replace("\uFFFD", "");
+  }
+
   private static FileKind ofContent(String name, byte[] start, Schema schema) {
-    // Without its zeros and its mark, UTF-16 shows its ASCII names.
-    String text = new String(start, UTF_8).replace("\0", "").replace("\uFFFD", "");
     // Some tools give a marker's name to the data itself, which has more than one line.
-    boolean isOneLine = text.strip().lines().count() <= 1;
+    boolean isOneLine = text(start).strip().lines().count() <= 1;
     if (MARKER.matcher(name).matches() && start.length <= LONGEST_MARKER && isOneLine) {
       return OTHER;
     }
     boolean isDescription = DESCRIPTION.matcher(name).matches();
-    if (name.matches("(?is).*\\.json") && Format.of(start) == Format.JSON_LINES) {
+    if (isJson(name) && Format.of(start) == Format.JSON_LINES) {
       // One object alone may describe the columns, unless the file is numbered as a part is.
       int fewestRows = name.matches("(?s).*\\d.*") && !isDescription ? 1 : 2;
       var json = JsonRows.Start.of(start);
@@ -87,13 +117,13 @@ enum FileKind {
         return DATA;
       }
     }
-    return !isDescription
-            && (LIKE_DATA.matcher(name).matches() || mayHoldPairs(start, text, schema))
+    return !isDescription && (LIKE_DATA.matcher(name).matches() || mayHoldPairs(start, schema))
         ? MAY_HOLD_PAIRS
         : OTHER;
   }
 
-  private static boolean mayHoldPairs(byte[] start, String text, Schema schema) {
+  private static boolean mayHoldPairs(byte[] start, Schema schema) {
+    String text = text(start);
     return switch (Format.of(start)) {
       case EMPTY -> false;
       case PARQUET, GZIP, ZSTD, TAR, UNSUPPORTED -> true;

@@ -55,7 +55,7 @@ record HiddenFiles(Path folder, ReadOptions options, Consumer<String> notes) {
   private Path toSkip(Path file) throws IOException {
     Optional<Path> known =
         hiddenFolder(file, STAGING).or(() -> hiddenFolder(file, OLD_COPIES).filter(this::isNoId));
-    if (known.isEmpty() && FileKind.of(file, false, options) != FileKind.OTHER) {
+    if (known.isEmpty() && FileKind.mayBeHiddenData(file, options)) {
       throw Inputs.refusal(
           ("%s may hold pairs, but %s is hidden by its first character; rename it, move it away, or"
                   + " name the files to load. In a partition's value, write a / as %%2F")

@@ -44,6 +44,28 @@ class FolderTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {"_log.txt", "_COMPLETE_20270106", ".venv/top_level.txt", ".cache/0.csv.lock"})
+  void aHiddenFileThatNamesNoColumnsIsSkippedWithANote(String path) throws IOException {
+    write("pairs.csv", HEADER + "a,h1\n");
+    write(path, "started\nfinished\n");
+    Loaded loaded = Loaded.files(folder);
+    assertThat(loaded.saved()).containsExactly("a>h1");
+    assertThat(loaded.report().notes()).singleElement().asString().contains(path, "skipped");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".env", ".keep", "_DONE", "_README.txt", ".pig_header", ".dvc/tmp/lock"})
+  void aHiddenFileWithNoDataFilesNameIsSkippedThoughAnyTextCouldBeIds(String path)
+      throws IOException {
+    write("segment=cars/x.csv", "h1\n");
+    write("segment=cars/" + path, "household\n");
+    Loaded loaded = Loaded.files(folder);
+    assertThat(loaded.saved()).containsExactly("cars>h1");
+    assertThat(loaded.report().notes()).singleElement().asString().contains(path, "skipped");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"tech/.net", "tech/_old", "geo/_unknown/day=1"})
   void theRestOfAValueIsNoHiddenFolderWhateverItsFilesAreCalled(String value) throws IOException {
     write("segment=cars/x.csv", "household\nh1\n");
