@@ -52,6 +52,17 @@ The second set was random lists of 22 kinds of ID, with 3 to 6,000 rows, as a ba
 
 Two kinds are still refused often, since each has two readings. One is a bare list of user names whose first has no digit, as before. The other is a short list of numbers with one or two IDs of letters alone. The other 16 kinds were refused in at most 3% of lists of up to eight lines, and never in longer ones.
 
+A third set had 56 kinds of ID, with 3 to 200,000 rows, and was written apart from the rules. Of 1,176 correct files, 34 that 0.6.0 loads were refused. Most of the large ones had random IDs of several lengths.
+
+| refused wrongly | the change |
+|---|---|
+| A token such as `xXVOCxN1874XZepWvdHlOw` or `_BTrz3IIJxME0gYRD5Gn9qJZje`, as a header or a label | No name changes more than five times from a small letter to a capital, or between a letter and a digit. |
+| A cookie that starts with `--`, among cookies of 20 to 28 characters | Random codes may differ in length if all are long. |
+| `db48dc26` above unpadded hexadecimal numbers, and `zoe_xie85` above user names | A code within the lengths of random ones is a header only if it is numbered 0 or 1, as a first column is. |
+| `pets,bob` below `news,h4` | Among codes that short, a word beside a segment with no path is a household. `audience,subscriber` then loads too. |
+
+On a new draw, with up to 30,000 rows, 15 were refused. Each has one or two IDs of another shape, such as `crm:41` among UUIDs, or is a bare list of up to 12 lines.
+
 ## Cost
 
 Seconds of CPU for `./reach load --check`, run alternately on three cores of a busy machine:

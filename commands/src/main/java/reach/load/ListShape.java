@@ -24,6 +24,7 @@ public final class ListShape {
   private static final int MOST_STEMS = 20;
   private static final int STEMS_COMPARED = 500;
   private static final int LONG_CODE = 5;
+  private static final int LONG_RANDOM_CODE = 16;
   private static final int SHORTEST_DIGEST = 32;
   private static final Pattern NAME = Pattern.compile("[\\p{L} '-]+");
 
@@ -32,7 +33,17 @@ public final class ListShape {
       Pattern.compile(".+@.+|[\\p{XDigit}-]{16,}|\\p{L}{0,2}\\W?\\d{3,}");
 
   /// A digest or UUID after its source's name, as in `idfa:6d92078a-…`.
-  private static final Pattern SOURCED_ID = Pattern.compile("\\w+[:|][\\p{XDigit}-]{16,}");
+  private static final Pattern SOURCED_ID = Pattern.compile("\\$?\\w+[:|][\\p{XDigit}-]{16,}");
+
+  /// Where a capital follows a small letter, or a digit meets a letter.
+  private static final Pattern SEAM =
+      Pattern.compile("[a-z](?=[A-Z])|[A-Za-z](?=\\d)|\\d(?=[A-Za-z])");
+
+  /// `HashedEmailAddressSha256` has four seams, and 22 random characters have about nine.
+  private static final int MOST_SEAMS_IN_NAME = 5;
+
+  /// What tools call a first column, such as `V1`, `f0_` or `column00`.
+  private static final Pattern FIRST_COLUMN = Pattern.compile("\\D*0?[01]\\D*");
 
   /// A long number that starts with no year, after any word. No tool names a column so.
   private static final Pattern NUMBERED_ID = Pattern.compile("[\\p{L}_-]+(?!20)\\d{4,}");
@@ -80,12 +91,12 @@ public final class ListShape {
     IdShape shape = IdShape.of(id);
     return switch (shape) {
       case CODE -> isShort(id, rowsAbove);
-      case WORD -> isRare(shape) && !(random && id.length() >= lengths[0] - 2);
+      case WORD -> isRare(shape) && !(random && id.length() >= lengths[0] - 2) && !isGenerated(id);
       case LABEL ->
           isRare(shape)
               && count(IdShape.WORD) <= MOST_STRAYS
               && !isAsRandom(id)
-              && !SOURCED_ID.matcher(id).matches();
+              && !isGenerated(id);
       case PHRASE ->
           count(shape) <= MOST_PHRASES
               && (startsWithCode || count(shape) <= size / 2)
@@ -105,7 +116,7 @@ public final class ListShape {
     var rest = new ListShape(others);
     if (others.isEmpty()
         || PLAIN_ID.matcher(first).matches()
-        || SOURCED_ID.matcher(first).matches()
+        || isGenerated(first)
         || NUMBERED_ID.matcher(first).matches()
         || rest.isAsRandom(first)) {
       return false;
@@ -116,6 +127,9 @@ public final class ListShape {
     IdShape shape = IdShape.of(first);
     if (shape != IdShape.CODE && shape != IdShape.LABEL) {
       return rest.count(shape) * 2 < others.size();
+    }
+    if (shape == IdShape.CODE && rest.spans(first, 0) && !FIRST_COLUMN.matcher(first).matches()) {
+      return false;
     }
     Function<String, String> family = id -> IdShape.of(id) == IdShape.WORD ? "" : IdShape.stem(id);
     Map<String, Long> families = others.stream().collect(groupingBy(family, counting()));
@@ -130,6 +144,18 @@ public final class ListShape {
     return !families.containsKey(family.apply(first)) && regular * 2 > others.size();
   }
 
+  /// Whether a line is too scrambled for a column's name or a note, whatever the list is like.
+  private static boolean isGenerated(String id) {
+    return SOURCED_ID.matcher(id).matches()
+        || (id.chars().noneMatch(next -> next == ' ' || next == ':' || next == '=')
+            && SEAM.matcher(id).results().count() > MOST_SEAMS_IN_NAME);
+  }
+
+  /// Whether the codes are long enough to have come from a program.
+  boolean hasLongCodes() {
+    return usualLeast >= LONG_CODE;
+  }
+
   /// Past the first rows, a 0 may start the numbers of another source.
   private boolean isShort(String id, long rowsAbove) {
     if (id.length() + 2 > usualLeast) {
@@ -138,7 +164,7 @@ public final class ListShape {
     return (usualLeast >= SHORTEST_DIGEST
             && id.length() < SHORTEST_DIGEST / 2
             && !PLAIN_ID.matcher(id).matches())
-        || (id.equals("0") && usualLeast >= LONG_CODE && hasZero)
+        || (id.equals("0") && hasLongCodes() && hasZero)
         || (rowsAbove > MOST_STRAYS && id.equals(Long.toString(rowsAbove)));
   }
 
@@ -146,16 +172,22 @@ public final class ListShape {
     return count(shape) <= MOST_STRAYS && codes > Math.max(MOST_STRAYS, 2 * count(shape) - 1);
   }
 
-  /// Whether the codes are random, and all about as long as this one.
+  /// Whether the codes are random, and as long as this one. They must all be long, or of about one
+  /// length, since a name would otherwise fit among them.
   private boolean isAsRandom(String id) {
     if (!random || id.contains(" ")) {
       return false;
     }
-    int longest = lengths[lengths.length - 1];
     int slack = lengths[0] > 2 * LONG_CODE && IdShape.of(id) == IdShape.CODE ? 1 : 0;
-    return longest - lengths[0] <= 2
+    return (lengths[0] >= LONG_RANDOM_CODE || lengths[lengths.length - 1] - lengths[0] <= 2)
+        && spans(id, slack);
+  }
+
+  /// Whether the codes are random, and this one's length is within theirs.
+  private boolean spans(String id, int slack) {
+    return random
         && id.length() >= lengths[0] - slack
-        && id.length() <= longest + slack;
+        && id.length() <= lengths[lengths.length - 1] + slack;
   }
 
   private int count(IdShape shape) {

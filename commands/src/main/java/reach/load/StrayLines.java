@@ -98,7 +98,7 @@ final class StrayLines {
     if ((mayBeComment || !isOfTheList(segment))
         && shape.isOdd(household, rows)
         && !isSaidToBeAnId(household)
-        && (mayBeComment || !isAmongFirstRows(segment, household))) {
+        && (mayBeComment || !(isAmongFirstRows(segment, household) || isByHand(household)))) {
       throw refusal(
           row,
           written,
@@ -132,6 +132,14 @@ final class StrayLines {
 
   private static boolean endsInDigit(String id) {
     return !id.isEmpty() && Character.isDigit(id.charAt(id.length() - 1));
+  }
+
+  /// Whether it is a name such as `bob`, among pairs such as `cars,h1`.
+  private boolean isByHand(String household) {
+    return columns.isStored(columns.segment())
+        && IdShape.of(household) == IdShape.WORD
+        && !shape.hasLongCodes()
+        && lastSegment.indexOf('/') < 0;
   }
 
   private boolean isAmongFirstRows(String segment, String household) {

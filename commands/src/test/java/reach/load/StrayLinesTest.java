@@ -211,6 +211,44 @@ class StrayLinesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "xXVOCxN1874XZepWvdHlOw",
+        "_BTrz3IIJxME0gYRD5Gn9qJZje",
+        "ID5*ndRIBtKxxiV2PlNmzlPoUNn9_kE2",
+        "$device:07be621e-a6bb-aa75-8f6d-a28a22770328"
+      })
+  void aGeneratedIdIsNoHeaderOrNoteInAnyList(String id) {
+    for (String list : lists(4)) {
+      assertThat(Loaded.text(id + "\n" + list, "--segment=a").saved()).hasSize(5);
+      assertThat(erase(list + id + "\n").saved()).hasSize(5);
+    }
+  }
+
+  @Test
+  void randomIdsOfManyLengthsMayStartWithAnyOfThem() {
+    var encoder = Base64.getUrlEncoder().withoutPadding();
+    String cookies = lines(50, n -> encoder.encodeToString(bytes(15 + n % 7)));
+    String dashed = "--mht32kR9OgGkuIL5dSAmz-E\n";
+    assertThat(Loaded.text(cookies + dashed, "--segment=a").saved()).hasSize(51);
+
+    String numbers = lines(7_000, _ -> Integer.toHexString(random.nextInt()));
+    assertThat(Loaded.text("db48dc26\n" + numbers, "--segment=a").saved()).hasSize(7_001);
+
+    String names = "bo_k7\nann.lee\nmaria\nsam\nchen.wu12\nalice_garcia\nomar.novak88\n";
+    assertThat(Loaded.text("zoe_xie85\n" + names, "--segment=a").saved()).hasSize(8);
+    assertThat(Loaded.text("column0\n" + names, "--segment=a").refusal()).contains("line 1");
+  }
+
+  @Test
+  void pairsThatAreWrittenByHandMayMixWordsWithShortCodes() {
+    String text = "segment,household\nsports,h1\nsports,h2\nnews,h3\nnews,h4\npets,bob\n";
+    assertThat(Loaded.text(text).saved()).endsWith("pets>bob");
+    assertThat(Loaded.text(text.replace("news", "acme/news")).refusal()).contains("line 6");
+    assertThat(Loaded.text(text + "Note,rows were left out\n").refusal()).contains("line 7");
+  }
+
   @Test
   void aKnownSegmentOrAPathVouchesForAnUnusualHousehold() {
     String text =
