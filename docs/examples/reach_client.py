@@ -79,7 +79,9 @@ class Reach:
         return self.change("/v1/digests", json.dumps({"length": length, "case": case, "force": force}), {})
 
     def plan(self, **question):
-        return self.post("/v1/plans", json.dumps(question), {})
+        """Takes the fields of a plan. With prove=True, give it a long timeout_ms."""
+        timeout = question.get("timeout_ms", 30_000) / 1000 + 35
+        return self.call("/v1/plans", json.dumps(question).encode(), {}, timeout=timeout)
 
     def post(self, path, body, headers, retry_seconds=120):
         return self.call(path, body.encode(), headers, retry_seconds)

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,7 +18,10 @@ import reach.bench.exact.ExactGreedy;
 import reach.bench.exact.PairIndex;
 import reach.change.PairBatch;
 import reach.generate.PairSource;
+import reach.question.Question;
+import reach.question.Reply;
 import reach.question.Segments;
+import reach.question.Tally;
 import reach.sketch.Arc;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
@@ -51,7 +56,7 @@ class RaceTest {
 
   /// Each chain's segments overlap only each other, and thousands tie at every step.
   @Test
-  void stepsThatDoNotOverlapAreSettledTogether() throws IOException {
+  void tenThousandTiedStepsTakeFewRounds() throws IOException {
     SetSystem data = new SetSystem();
     for (int chain = 0; chain < 3_000; chain++) {
       int[] households = data.fresh(14);
@@ -60,14 +65,32 @@ class RaceTest {
         data.add("s/%d/%d".formatted(link, chain), Arrays.copyOfRange(households, from, from + 5));
       }
     }
+    assertThat(roundsToFollowGreedy(data, 10_000)).isLessThan(40);
+  }
+
+  /// Drafts get the towns' order wrong. Keeping only the steps before the first mistake takes 29.
+  @Test
+  void stepsThatDoNotOverlapAreSettledTogether() throws IOException {
+    SetSystem data = new SetSystem();
+    Random random = new Random(1);
+    for (int town = 0; town < 300; town++) {
+      int[] households = data.fresh(400);
+      for (int i = 0; i < 20; i++) {
+        data.add("s/%d/%d".formatted(town, i), SetSystem.some(households, 40, random));
+      }
+    }
+    assertThat(roundsToFollowGreedy(data, 2_000)).isLessThan(20);
+  }
+
+  private int roundsToFollowGreedy(SetSystem data, int k) throws IOException {
     PairSource source = data.source();
-    PlanRequest request = Ask.plan(10_000).request();
+    PlanRequest request = Ask.plan(k).request();
     try (OneProcess product = load(source, dir)) {
       var race = new Raced(request, new SourceNames(source), Budgets.of(Ask.seeded(0)));
       Raced.Result result = product.answer(race, Ask.seeded(0));
       assertThat(result.outcome().picks())
           .isEqualTo(new ExactGreedy(new PairIndex(source)).plan(request).picks().toIntArray());
-      assertThat(result.rounds()).isLessThan(60);
+      return result.rounds();
     }
   }
 
@@ -82,6 +105,21 @@ class RaceTest {
     OneProcess product = new OneProcess(dir, new Sharding(3, 3));
     product.add(List.of(batch));
     return product;
+  }
+
+  /// A proof asks the shards for nothing but counts, and its heats as background work.
+  private record CountsOnly(Shards shards) implements Shards.Filter {
+    @Override
+    public List<Reply> ask(List<Question> questions) {
+      assertThat(questions).hasOnlyElementsOfType(Question.Count.class);
+      return shards.ask(questions);
+    }
+
+    @Override
+    public void addUp(Question question, boolean background, Consumer<Tally> receiver) {
+      assertThat(background).isTrue();
+      shards.addUp(question, background, receiver);
+    }
   }
 
   private record Raced(PlanRequest request, Names names, Budgets budgets)
@@ -115,7 +153,7 @@ class RaceTest {
 
     private Result run(Problem problem, Setting setting) {
       Memory memory = new Memory(setting.limit());
-      Source source = new Source(setting.shards(), memory, budgets.pageWeight());
+      Source source = new Source(new CountsOnly(setting.shards()), memory, budgets.pageWeight());
       Arc circle = Arc.whole(setting.spec().seed());
       var counter = new ReachCounter(source, problem.audience(), circle);
       Counts included = counter.exactly(new Segments.Ranked(problem.include()));
