@@ -63,7 +63,7 @@ export function showPlan(answer, k, isPinned) {
     lift: isTooClose(answer) ? "Too close to tell" : lift(answer.reach, largestReach),
     "lift-note": `They reach ${about}${number(largestReach)}`,
     floor: `These picks reach at least ${(100 * answer.quality_floor).toFixed(1)}% of what the best possible choice would.`,
-    proof: `${answer.proved ? "Proved" : "Tested, but not proved"}: they reach at least 95% as many as counting every segment exactly and taking the best at each step.`,
+    proof: `${answer.proved ? "Proved" : "Tested, but not proved"}: they reach at least 95% as much as taking the best next segment at every step would.`,
     snapshot: answer.snapshot,
     "snapshot-note": isPinned ? "Pinned by the link" : "The newest when it ran",
     "band-note": answer.exact ? "" : "The band is the total’s 99.9% margin, scaled along the curve.",
@@ -73,7 +73,7 @@ export function showPlan(answer, k, isPinned) {
   byId("prove").hidden = answer.proved;
   byId("estimated").hidden = answer.exact;
   const largestGain = Math.max(1, ...rows.map((row) => row.gain));
-  byId("picks").replaceChildren(...rows.map((row) => tableRow(row, largestGain, answer.exact ? "" : "~")));
+  byId("picks").replaceChildren(...rows.map((row) => tableRow(row, largestGain, answer.exact ? "" : "≈")));
   chart ??= new Chart(byId("chart"));
   chart.show(answer, rows);
 }

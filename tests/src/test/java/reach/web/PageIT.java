@@ -601,8 +601,8 @@ class PageIT {
     browser.find("#pool").sendKeys("wide");
     run(1);
     browser.awaitText("#reach-note", " to ");
-    assertThat(browser.find("#picks .gain").getText()).startsWith("~");
-    browser.awaitText("#estimated", "~ marks an estimate");
+    assertThat(browser.find("#picks .gain").getText()).startsWith("≈");
+    browser.awaitText("#estimated", "≈ marks an estimate");
     browser.find("#download").click();
     Path csv = folder.resolve("plan-snapshot-" + client.snapshot() + ".csv");
     eventually(() -> assertThat(Files.readAllLines(csv).getLast()).endsWith(",true"));
@@ -616,7 +616,7 @@ class PageIT {
     browser.find("#problem-action").click();
     browser.awaitText("#reach-note", "Counted exactly");
     assertThat(browser.find("#reach").getText()).isEqualTo("1,800,000");
-    assertThat(browser.find("#plan").getText()).doesNotContain("~");
+    assertThat(browser.find("#plan").getText()).doesNotContain("≈");
   }
 
   @Test
