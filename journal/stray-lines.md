@@ -33,10 +33,11 @@ Pairs need more to be refused, since their width already stops most notes: the s
 ## Trials
 
 The first set was 160 small files, modelled on what pandas, Athena, Hive, psql, SQL*Plus, sqlcmd, Excel and people write, over digests, numbers, codes and e-mail addresses. 120 had a stray line, and 40 were meant to load.
-The rules were then changed to fit that set, so the second row is no estimate for other files.
+The rules were then changed to fit that set, so the last row is no estimate for other files.
 
 | rules | loaded a stray line | refused a file that was meant to load |
 |---|---|---|
+| 0.6.0 | 84 | 0 |
 | first form | 34 | 11 |
 | with signs as in `_col0`, a second `0`, long notes, and rows put out of use | 10 | 6 |
 
@@ -83,5 +84,5 @@ Two tries to speed up the check for invalid UTF-8 failed. Skipping it for IDs wi
 
 ## Wrong guess
 
-We expected the code to shrink by hundreds of lines. The rule on titles did take out about 200, but the shapes added more. The signs that the parts of one export give each other (`ListSigns`) were to go too.
+We expected the code to shrink by hundreds of lines. The rule on titles took out about 130, but with the shapes these classes grew by about 320. The signs that the parts of one export give each other (`ListSigns`) were to go too.
 They stay, because without them `Autos,Luxury` would be split in a part whose neighbours use `|`, which 0.6.0 refuses.

@@ -29,8 +29,9 @@ record TextHeader(
   /// Unicode keeps this code out of text, so as the quote it turns quoting off.
   private static final char NO_QUOTE = '\uFFFF';
 
-  /// A comment, or one cell that has a space or ends in a colon.
-  private static final Pattern TITLE = Pattern.compile("#.*|[^{,\t;| ]*( [^,\t;|]*|:)");
+  /// A comment, Excel's line that names the delimiter, or one cell that has a space or ends in a
+  /// colon.
+  private static final Pattern TITLE = Pattern.compile("#.*|sep=.?|[^{,\t;| ]*( [^,\t;|]*|:)");
 
   /// A lone line that may be a column's name. Digits in one say which digest it holds.
   private static final Pattern NAME =

@@ -64,13 +64,14 @@ class SlowPipeTest {
     assertThat(load.join().errors()).isEmpty();
   }
 
-  @Test
-  void aLoneWordWaitsForTheLineThatShowsItToBeAHeader() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"subscriber", "0", "_col0"})
+  void aLoneNameWaitsForTheLineThatShowsItToBeAHeader(String name) throws IOException {
     var load = start(csv -> Loaded.save(csv, saved), "--segment=a");
-    write("subscriber/");
+    write(name + "/");
     linger();
-    write("1/");
-    assertThat(load.join().errors()).singleElement().asString().contains("subscriber");
+    write("4812/");
+    assertThat(load.join().errors()).singleElement().asString().contains(name, "may be a header");
     assertThat(saved).isEmpty();
   }
 

@@ -234,6 +234,7 @@ class TextTest {
         "household,2026\nh1,1500\nh2,1500\n",
         "user.domain,household\ngmail.com,h1\ngmail.com,h2\n",
         "Client name,Acme Motors\n\nhousehold,score,day\nh1,4,1\nh2,4,1\n",
+        "sep=,\nhousehold\nh1\nh2\n",
         "Buyers of 2027,,\nhousehold,score,day\nh1,4,1\nh2,4,1\n",
         "Buyers of 2027\n# from the shop\nhousehold\nh1\nh2\n"
       })
