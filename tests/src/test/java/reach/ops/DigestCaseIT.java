@@ -27,7 +27,7 @@ class DigestCaseIT extends WithCluster {
 
     run("load", "--segment", "b", both).succeeded();
     assertThat(count("a", "b")).isOne();
-    assertThat(run("load", "--segment", "c", md5).err()).contains("reach digests --length 32");
+    assertThat(launch("load", "--segment", "c", md5).err()).contains("reach digests --length 32");
     assertThat(run("digests", "--length", 32, "--case", "as_written").succeeded())
         .containsPattern("32 +as_written.*\n64 +upper");
     run("load", "--segment", "c", md5).succeeded();
