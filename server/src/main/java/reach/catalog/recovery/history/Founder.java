@@ -27,6 +27,8 @@ import reach.runtime.Timing;
 /// log's first takes effect, and the others change nothing.
 final class Founder {
   private static final Logger LOG = LoggerFactory.getLogger(Founder.class);
+  private static final Reply ALREADY_FOUNDED =
+      new Reply(Reason.CONFLICT, "this cluster is already founded, so nothing was changed");
 
   private final Host host;
   private final ManifestMachine machine;
@@ -83,7 +85,7 @@ final class Founder {
     if (!leads.getAsBoolean()) {
       // Voters that have lost too much elect nobody, and the order should not wait for that.
       if (tracker.startedInAHistory()) {
-        return remembered(host.name());
+        return machine.history().isPresent() ? ALREADY_FOUNDED : remembered(host.name());
       }
       throw noLeader();
     }
@@ -122,7 +124,7 @@ final class Founder {
   private Reply outcome(FoundingCall.Request order) {
     return order.key().equals(orders.get(history().orElseThrow(Founder::noLeader)))
         ? Reply.FOUNDED
-        : new Reply(Reason.CONFLICT, "this cluster is already founded, so nothing was changed");
+        : ALREADY_FOUNDED;
   }
 
   private Optional<String> history() {
