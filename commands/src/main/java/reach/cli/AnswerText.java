@@ -94,6 +94,19 @@ public final class AnswerText {
     return lines;
   }
 
+  /// What is shown of a plan, unless it has no pick to judge.
+  static Optional<String> quality(PlanAnswer plan) {
+    if (plan.segments().isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        String.format(
+            Locale.ROOT,
+            "Quality: at least %.1f%% of the best possible reach. 95%% of exact greedy's is %s.",
+            100 * plan.qualityFloor(),
+            plan.proved() ? "proved" : "tested. Add --prove for a proof"));
+  }
+
   static String reach(ReachAnswer answer) {
     String bounds =
         answer.exact()
@@ -145,6 +158,7 @@ public final class AnswerText {
                   ? ", which is too close to tell from the plan"
                   : ""));
     }
+    quality(plan).ifPresent(lines::add);
     if (plan.cluster() != null && picked > 0) {
       lines.add(
           "To repeat this plan, add --snapshot %s --cluster %s"

@@ -121,6 +121,7 @@ public final class PlanCommand implements Callable<Integer> {
         PlanAnswer answer = client.plan(request);
         AnswerText.unmatched(answer).ifPresent(Terminal::note);
         AnswerText.csv(answer).forEach(Terminal::result);
+        AnswerText.quality(answer).ifPresent(Terminal::note);
       } else {
         AnswerText.table(client.plan(request), k).forEach(Terminal::result);
       }

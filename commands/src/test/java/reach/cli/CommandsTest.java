@@ -27,7 +27,8 @@ import reach.client.FakeGateway;
 class CommandsTest {
   private static final String PLAN =
       """
-      {"snapshot":8,"reach":1500,"reach_low":1490,"reach_high":1510,"exact":false,"segments":[\
+      {"snapshot":8,"reach":1500,"reach_low":1490,"reach_high":1510,"exact":false,\
+      "quality_floor":0.861,"segments":[\
       {"id":"cars \\"é\\"","gain":1200,"size":12000},{"id":"=1+1","gain":200,"size":900},\
       {"id":"a\\u001b[2J\\u009b","gain":100,"size":100}],\
       "sketch":{"spec":1,"rounds":2,"sampled_households":9,"pairs":9,"scanned_pairs":9,"bytes":9},\
@@ -74,6 +75,7 @@ class CommandsTest {
             ~ marks an estimate. A small gain can be far off, and --exact counts it.
             Reach: 1,500 households (1,490 to 1,510, with 99.9% confidence) on snapshot 8
             That is 50.0% of the target's estimated 3,000. Buying the 3 largest would reach about 1,300.
+            Quality: at least 86.1% of the best possible reach. 95% of exact greedy's is tested. Add --prove for a proof.
             """);
   }
 
@@ -102,6 +104,14 @@ class CommandsTest {
     Run csv = run(new PlanCommand(), 200, answer, "--csv");
     assertThat(csv.err()).contains(warning);
     assertThat(csv.out()).startsWith("rank,");
+  }
+
+  @Test
+  void qualityIsInTheSummaryAndBesideTheCsv() throws IOException {
+    String answer = planWith("\"proved\": true");
+    String quality = "at least 86.1% of the best possible reach. 95% of exact greedy's is proved.";
+    assertThat(run(new PlanCommand(), 200, answer).out()).contains(quality);
+    assertThat(run(new PlanCommand(), 200, answer, "--csv").err()).contains(quality);
   }
 
   @Test
