@@ -96,6 +96,27 @@ class ProofTest {
     }
   }
 
+  /// The largest segments are all copies. Among the rest, greedy's first pick spoils two better
+  /// ones.
+  @Test
+  void theFloorAllowsForSegmentsThatAreTooSmallToBeListed() throws IOException {
+    SetSystem data = new SetSystem();
+    int[] copied = data.fresh(3_000);
+    for (int copy = 0; copy < 600; copy++) {
+      data.add("copy/" + copy, copied);
+    }
+    int[] rest = data.fresh(4_000);
+    data.add("left", Arrays.copyOf(rest, 2_000))
+        .add("right", Arrays.copyOfRange(rest, 2_000, 4_000));
+    data.add("middle", Arrays.copyOfRange(rest, 950, 3_050)).add("others", data.fresh(20_000));
+    try (Lab lab = new Lab(data.source(), dir)) {
+      PlanRequest request = Ask.plan(3).excluding("others").request();
+      Lab.Score score = lab.score(request, Ask.seeded(0));
+      assertThat(score.trueReach()).isLessThan(7_000);
+      expectTrueClaims(score, 7_000, "three picks");
+    }
+  }
+
   @Test
   void aPlanThatOutgrowsItsSamplesIsStillProved() throws IOException {
     SetSystem data = new SetSystem();
