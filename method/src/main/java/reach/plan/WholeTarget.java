@@ -182,8 +182,8 @@ final class WholeTarget {
     return fits();
   }
 
-  /// A query that finds no room starts again, so the guess is reserved before any read. Beyond that
-  /// it goes by the true size, as where pages end must not decide whether a plan is refused.
+  /// A query that finds no room must wait, so the guess is reserved before any read. Beyond that it
+  /// goes by the true size, as where pages end must not decide whether a plan is refused.
   private void reserve() {
     double guess =
         HeldRows.bytesWithRows(read.households() * read.meanDegree(), read.households(), 0);
