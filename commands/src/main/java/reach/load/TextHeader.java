@@ -33,9 +33,11 @@ record TextHeader(
   /// colon.
   private static final Pattern TITLE = Pattern.compile("#.*|sep=.?|[^{,\t;| ]*( [^,\t;|]*|:)");
 
-  /// A lone line that may be a column's name. Digits in one say which digest it holds.
+  /// A lone line that may be a column's name. Digits in one say which digest it holds, or that a
+  /// tool has numbered it.
   private static final Pattern NAME =
-      Pattern.compile("(?i)([\\p{L}_ -]|md5|sha-?1|sha-?256)+|0|_.*");
+      Pattern.compile(
+          "(?i)([\\p{L}_ -]|md5|sha-?1|sha-?256)+|0|_.*|(?-i:[VX]1)|f0_|(col|column|field)_?0?[01]");
 
   private static final Pattern DATE_OR_PHRASE =
       Pattern.compile(

@@ -65,7 +65,7 @@ class SlowPipeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"subscriber", "0", "_col0"})
+  @ValueSource(strings = {"subscriber", "0", "_col0", "V1", "f0_", "column0"})
   void aLoneNameWaitsForTheLineThatShowsItToBeAHeader(String name) throws IOException {
     var load = start(csv -> Loaded.save(csv, saved), "--segment=a");
     write(name + "/");
