@@ -214,9 +214,11 @@ final class Probes {
       comparePairs(some, places, hits, lacks);
       compared += (long) places.length * places.length / 2;
     }
+    // Pairs that chance named would only blur a clear find.
+    double least = Arrays.stream(lacks).max().orElse(0) / 2;
     Ranking ranking = context.ranking();
     IntStream.range(0, lacks.length)
-        .filter(place -> lacks[place] > 0)
+        .filter(place -> lacks[place] > least)
         .forEach(place -> ranking.add(rows.segment(place), lacks[place], 0));
     return ranking.best(count);
   }

@@ -71,7 +71,7 @@ class DeterminismTest {
 
   /// Such a pool is sampled by whole rows, on arcs that depend on the sum of all sizes.
   @Test
-  void norDoTheyForAHugePool() throws IOException {
+  void layoutChangesNothingForAHugePool() throws IOException {
     Random random = new Random(2);
     segments = 260_000;
     List<Pair> pairs = new ArrayList<>();
@@ -95,7 +95,7 @@ class DeterminismTest {
 
   /// Which segments a full shortlist leaves out must not follow their numbers.
   @Test
-  void norDoTheyWhereShortlistsAreCut() throws IOException {
+  void layoutChangesNothingWhereShortlistsAreCut() throws IOException {
     segments = 4_700;
     List<Pair> pairs = new ArrayList<>();
     for (int i = 0; i < 500 * 30; i++) {
@@ -111,9 +111,9 @@ class DeterminismTest {
   }
 
   /// The target lies in the bands far more than their sizes suggest. Their rows are too many to
-  /// hold, are read twice, or are read once.
+  /// hold under the first budgets.
   @Test
-  void norDoTheyOnExactGreedysPath() throws IOException {
+  void layoutChangesNothingOnExactGreedysPath() throws IOException {
     Random random = new Random(4);
     segments = 3_001;
     List<Pair> pairs = new ArrayList<>();
@@ -130,6 +130,27 @@ class DeterminismTest {
                 held -> new Budgets(20_000, 133, 64, 15_000, held, 1_800_000, 60_000, 1_500, 5_000))
             .toList();
     questions = List.of(plan(30).excluding("s/0", "s/1").allOf("s/0"));
+    compareShardings(pairs, random);
+  }
+
+  /// A large pick thins the sample, so that only probes show the bands' families. Their ties are
+  /// many, and a challenger that beats greedy is the answer.
+  @Test
+  void layoutChangesNothingWhereACrowdIsProbed() throws IOException {
+    Random random = new Random(5);
+    segments = 2_403;
+    List<Pair> pairs = new ArrayList<>();
+    for (int i = 0; i < 45_000; i++) {
+      Household household = Household.of("h" + i);
+      pairs.add(new Pair(household, i % 50 == 0 ? "s/0" : "s/1"));
+      for (int model = 0; i < 15_000 && model < 40; model++) {
+        pairs.add(new Pair(household, "s/" + (2 + 60 * model + random.nextInt(60))));
+      }
+      if (i >= 15_000) {
+        pairs.add(new Pair(household, "s/2402"));
+      }
+    }
+    questions = List.of(plan(41).excluding("s/0", "s/1"), plan(56).excluding("s/1").noneOf("s/0"));
     compareShardings(pairs, random);
   }
 

@@ -327,6 +327,58 @@ enum Trap {
       return Ask.plan(300);
     }
   },
+  /// The best segment shares half of its households with many copies of a larger one, most of which
+  /// is already bought. A cap on rows would hide that half.
+  BEST_BEHIND_COPIES {
+    @Override
+    Ask build(SetSystem data) {
+      int[] bought = data.fresh(9_000);
+      int[] shared = data.fresh(9_000);
+      data.add("bought", bought).add("best", shared, data.fresh(8_800));
+      IntStream.range(0, 70).forEach(i -> data.add("copy/" + i, bought, shared));
+      IntStream.range(0, 3).forEach(i -> data.add("other/" + i, data.fresh(8_900)));
+      return Ask.plan(1).noneOf("bought");
+    }
+  },
+  /// A few of a small target's households are in every segment of a huge pool, and alone there.
+  GIANT_HOUSEHOLDS {
+    @Override
+    Ask build(SetSystem data) {
+      int[] giants = data.fresh(5);
+      int[][] places = new int[400][];
+      Arrays.setAll(places, _ -> data.fresh(4));
+      IntStream.range(0, 250_000).forEach(i -> data.add("giant/" + i, giants));
+      IntStream.range(0, 400).forEach(i -> data.add("place/" + i, places[i]));
+      data.add("target", giants, Arrays.stream(places).flatMapToInt(Arrays::stream).toArray());
+      int[] others = data.fresh(50_000);
+      Random random = new Random(14);
+      IntStream.range(0, 3_000).forEach(i -> data.add("s/" + i, some(others, 60, random)));
+      return Ask.plan(250).allOf("target");
+    }
+  },
+  /// Any near-copies make a best plan, and their columns are far longer than a census suggests.
+  NEAR_COPIES_BESIDE_A_CENSUS {
+    @Override
+    Ask build(SetSystem data) {
+      int[] core = data.fresh(700);
+      IntStream.range(0, 4_000).forEach(i -> data.add("copy/" + i, core, data.fresh(3)));
+      data.add("census", data.fresh(700_000));
+      return Ask.plan(500).from("copy/");
+    }
+  },
+  /// Each large segment is a core and one place. Each county is a little smaller, and has three.
+  COUNTIES_BELOW_PLACES_WITH_A_CORE {
+    @Override
+    Ask build(SetSystem data) {
+      int[] core = data.fresh(190);
+      int[][] places = new int[2_700][];
+      Arrays.setAll(places, i -> data.fresh(i < 330 ? 90 : 89));
+      IntStream.range(0, places.length).forEach(i -> data.add("place/" + i, core, places[i]));
+      IntStream.range(0, 110)
+          .forEach(i -> data.add("county/" + i, Arrays.copyOfRange(places, 3 * i, 3 * i + 3)));
+      return Ask.plan(330);
+    }
+  },
   /// A few picks cover their whole sample, long before they cover everyone.
   SAMPLE_COVERED_EARLY {
     @Override

@@ -1,0 +1,256 @@
+package reach.plan;
+
+import static reach.plan.SetSystem.some;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/// Data on which exact greedy wins a tie that no sample shows, and goes on to a family of segments
+/// that hardly overlap. Each returns its questions. They are small only so that they run quickly.
+enum HardCatalog {
+  /// Three rows cover the target, and a column that crosses them is three households smaller.
+  ROWS_AND_COLUMNS {
+    @Override
+    List<Ask> build(SetSystem data) {
+      int row = 130_000;
+      data.add("others", data.fresh(2 * row));
+      int[] homes = data.fresh(3 * row);
+      addBands(data, "m/row/", homes, 3);
+      int[] cuts = {0, row / 3 - 1, row * 7 / 12, row * 3 / 4};
+      for (int i = 0; i < 3; i++) {
+        int column = i;
+        data.add(
+            "m/column/" + i,
+            IntStream.range(0, homes.length)
+                .filter(place -> place % row >= cuts[column] && place % row < cuts[column + 1])
+                .map(place -> homes[place])
+                .toArray());
+      }
+      data.add("target", homes);
+      return List.of(from(3).allOf("target"));
+    }
+  },
+  /// The family fills its city, and towns that each overlap the city a little take most slots.
+  FAMILY_AMONG_NEIGHBOURS {
+    @Override
+    List<Ask> build(SetSystem data) {
+      int[] city = addUnrelated(data, 80_000, 800, 4_000);
+      addFamily(data, city, 4_000, 4, 22);
+      Random random = new Random(2);
+      for (int town = 0; town < 300; town++) {
+        data.add("m/town/" + town, data.fresh(1_180 - town / 2), some(city, 24, random));
+      }
+      return List.of(from(130), from(200));
+    }
+  },
+  /// The first picks are no members of the family. With a target, no pick need be one.
+  FAMILY_BEHIND_DECOYS {
+    @Override
+    List<Ask> build(SetSystem data) {
+      addFamily(data, addUnrelated(data, 240_000, 3_000, 1_500), 1_500, 20, 70);
+      IntStream.range(0, 6).forEach(i -> data.add("m/decoy/" + i, data.fresh(1_600 + 90 * i)));
+      data.add("bought", data.fresh(50));
+      return List.of(from(76), from(76).noneOf("bought"));
+    }
+  },
+  /// Each region has two halves, and look-alikes whose sizes favour the wrong side.
+  HALVES_IN_MANY_REGIONS {
+    @Override
+    List<Ask> build(SetSystem data) {
+      return addRegions(data, 150, 2, 24, 700);
+    }
+  },
+  CROWDED_HALVES {
+    @Override
+    List<Ask> build(SetSystem data) {
+      return addRegions(data, 7, 2, 200, 5_000);
+    }
+  },
+  REGIONAL_QUINTILES {
+    @Override
+    List<Ask> build(SetSystem data) {
+      return addRegions(data, 20, 5, 100, 1_200);
+    }
+  },
+  /// Markets of falling size, each with national segments that just tie with it.
+  UNEQUAL_MARKETS {
+    @Override
+    List<Ask> build(SetSystem data) {
+      Random random = new Random(4);
+      int[] homes = data.fresh(250_000);
+      for (int market = 0, start = 0; market < 100; market++) {
+        int size = (int) (4_000 * Math.pow(0.988, market));
+        data.add("m/market/" + market, Arrays.copyOfRange(homes, start, start + size));
+        for (int i = 0; i < 15 && market < 40; i++) {
+          data.add("m/national/" + market + "/" + i, some(homes, size, random));
+        }
+        start += size;
+      }
+      return List.of(from(50), from(100));
+    }
+  },
+  /// A tenth of each band's households belong to other bands of its model.
+  STALE_BANDS {
+    @Override
+    List<Ask> build(SetSystem data) {
+      return addStaleBands(data, 0.1, 1);
+    }
+  },
+  VERY_STALE_BANDS {
+    @Override
+    List<Ask> build(SetSystem data) {
+      return addStaleBands(data, 0.3, 1);
+    }
+  },
+  /// Three sellers have nearly the same copy of each band.
+  RESOLD_BANDS {
+    @Override
+    List<Ask> build(SetSystem data) {
+      return addStaleBands(data, 0.02, 3);
+    }
+  },
+  /// Percentiles of a few models, among unrelated segments of their size.
+  THREE_MODELS_IN_A_CROWD {
+    @Override
+    List<Ask> build(SetSystem data) {
+      return addModelsToCrowd(data, 3);
+    }
+  },
+  TWELVE_MODELS_IN_A_CROWD {
+    @Override
+    List<Ask> build(SetSystem data) {
+      return addModelsToCrowd(data, 12);
+    }
+  },
+  /// Percentiles of scores that go with income, beside interests whose sizes follow a power law.
+  SCORES_BESIDE_INTERESTS {
+    @Override
+    List<Ask> build(SetSystem data) {
+      Random random = new Random(11);
+      int[] homes = data.fresh(70_000);
+      double[] incomes = Arrays.stream(homes).mapToDouble(_ -> random.nextGaussian()).toArray();
+      for (int topic = 0; topic < 20; topic++) {
+        int[] fans = some(homes, homes.length / 8, random);
+        for (int rank = topic + 1; rank <= 2_000; rank += 20) {
+          int half = (int) (1_000 * Math.pow(rank, -0.4));
+          data.add("m/interest/" + rank, some(homes, half, random), some(fans, half, random));
+        }
+      }
+      for (int model = 0; model < 50; model++) {
+        double tie = 0.7 * random.nextDouble();
+        double[] scores =
+            Arrays.stream(incomes).map(i -> tie * i + random.nextGaussian()).toArray();
+        int[] order = homes.clone();
+        IntArrays.quickSort(order, (a, b) -> Double.compare(scores[a], scores[b]));
+        addBands(data, "m/score/" + model + "/", order, 100);
+      }
+      return besideALargePick(data, homes, 100, random);
+    }
+  },
+  /// Each model has so many bands that two of different models share next to nobody.
+  FINE_BANDS {
+    @Override
+    List<Ask> build(SetSystem data) {
+      Random random = new Random(7);
+      int[] homes = data.fresh(90_000);
+      for (int model = 0; model < 30; model++) {
+        addBands(data, "m/" + model + "/", IntArrays.shuffle(homes, random), 300);
+      }
+      return besideALargePick(data, homes, 250, random);
+    }
+  };
+
+  abstract List<Ask> build(SetSystem data);
+
+  static Ask from(int k) {
+    return Ask.plan(k).from("m/");
+  }
+
+  /// Returns the households that the segments were drawn from. Call it first.
+  static int[] addUnrelated(SetSystem data, int households, int segments, int size) {
+    Random random = new Random(1);
+    for (int other = 0; other < segments; other++) {
+      data.add("m/other/" + other, random.ints(0, households).distinct().limit(size).toArray());
+    }
+    return data.fresh(households);
+  }
+
+  /// Disjoint bands. Each of the first is just large enough to be greedy's next pick, so a plan
+  /// that strays once never comes back to them.
+  ///
+  /// @param graded the bands shrink for this many steps, as the unrelated segments' gains do
+  static void addFamily(SetSystem data, int[] all, int unrelatedSize, int graded, int bands) {
+    int covered = 0;
+    int size = 0;
+    for (int band = 0; band < bands; band++) {
+      if (band <= graded) {
+        double lost = (double) unrelatedSize * covered / all.length;
+        size = (int) (unrelatedSize - lost + 4.5 * Math.sqrt(lost)) + 1;
+      }
+      data.add("m/band/" + band, Arrays.copyOfRange(all, covered, covered + size));
+      covered += size;
+    }
+  }
+
+  /// Each region is cut into equal parts. Its look-alikes are two households smaller in the target,
+  /// and larger through households outside it.
+  private static List<Ask> addRegions(
+      SetSystem data, int regions, int parts, int lookAlikes, int firstSize) {
+    Random random = new Random(3);
+    int[] bought = data.fresh(50);
+    data.add("bought", bought);
+    for (int region = 0; region < regions; region++) {
+      int size = firstSize + firstSize * region / regions / 2;
+      int[] homes = data.fresh(parts * size);
+      addBands(data, "m/part/" + region + "/", homes, parts);
+      for (int i = 0; i < lookAlikes; i++) {
+        int[] own = Arrays.copyOf(IntArrays.shuffle(homes, random), size - 2);
+        data.add("m/like/" + region + "/" + i, own, bought);
+      }
+    }
+    return List.of(from(regions * parts).noneOf("bought"));
+  }
+
+  private static List<Ask> addStaleBands(SetSystem data, double stale, int sellers) {
+    Random random = new Random(12);
+    int size = 1_200;
+    int[] homes = data.fresh(100 * size);
+    for (int model = 0; model < 36 / sellers; model++) {
+      IntArrays.shuffle(homes, random);
+      for (int band = 0; band < 100 * sellers; band++) {
+        int start = band % 100 * size;
+        int[] kept = Arrays.copyOfRange(homes, start, start + (int) (size * (1 - stale)));
+        data.add("m/" + model + "/" + band, kept, some(homes, (int) (size * stale), random));
+      }
+    }
+    return besideALargePick(data, homes, 100, random);
+  }
+
+  private static List<Ask> addModelsToCrowd(SetSystem data, int models) {
+    Random random = new Random(13);
+    int[] homes = addUnrelated(data, 130_000, 2_000, 1_300);
+    for (int model = 0; model < models; model++) {
+      addBands(data, "m/score/" + model + "/", IntArrays.shuffle(homes, random), 100);
+    }
+    return besideALargePick(data, homes, 100, random);
+  }
+
+  /// Questions with and without a target, and with one more slot for a large segment of other
+  /// households. That keeps a planner from escaping by a larger sample.
+  private static List<Ask> besideALargePick(SetSystem data, int[] homes, int k, Random random) {
+    int[] large = data.fresh(homes.length * 5 / 4);
+    int[] most = Arrays.copyOf(IntArrays.shuffle(homes, random), homes.length * 4 / 5);
+    data.add("m/large", large).add("most", most, large);
+    return List.of(from(k + 1), from(k + 1).allOf("most"));
+  }
+
+  private static void addBands(SetSystem data, String prefix, int[] order, int bands) {
+    for (int band = 0; band < bands; band++) {
+      int start = order.length * band / bands;
+      data.add(prefix + band, Arrays.copyOfRange(order, start, order.length * (band + 1) / bands));
+    }
+  }
+}

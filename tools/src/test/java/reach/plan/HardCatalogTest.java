@@ -1,0 +1,72 @@
+package reach.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import reach.api.PlanRequest;
+import reach.study.Lab;
+
+/// What any planner must reach on each [HardCatalog], through the public request and with the
+/// default settings.
+class HardCatalogTest {
+  private static final int SEEDS = 3;
+
+  @TempDir Path dir;
+  private final SetSystem data = new SetSystem();
+
+  @ParameterizedTest
+  @EnumSource
+  void planReaches95PercentOfGreedy(HardCatalog catalog) throws IOException {
+    List<Ask> questions = catalog.build(data);
+    try (Lab lab = new Lab(data.source(), dir)) {
+      for (Ask question : questions) {
+        for (long seed = 0; seed < SEEDS; seed++) {
+          expectThePromise(lab, question.request(), seed);
+        }
+      }
+    }
+  }
+
+  /// The first draft seems to be within its bound, and only the screens' better picks show it is
+  /// not.
+  @Test
+  void planForBandsOfUnequalSizeInASmallTargetReaches95PercentOfGreedy() throws IOException {
+    ScoreCatalog catalog = new ScoreCatalog(5_006, 58_163, 56, 100, 0.5811, true);
+    try (Lab lab = new Lab(catalog.data.source(), dir)) {
+      expectThePromise(lab, HardCatalog.from(100).allOf("rich/25").request(), 0);
+    }
+  }
+
+  /// The manual's limit: no pick need be in the family, and its crowd is too large to read.
+  @Test
+  void familyThatNoSampleShowsIsLeftUnprovedUnlessAProofIsAskedFor() throws IOException {
+    int[] homes = HardCatalog.addUnrelated(data, 60_000, 10_000, 500);
+    HardCatalog.addFamily(data, homes, 500, 20, 60);
+    IntStream.range(0, 6).forEach(i -> data.add("m/decoy/" + i, data.fresh(5_000 + 90 * i)));
+    data.add("bought", data.fresh(50));
+    PlanRequest request = HardCatalog.from(66).noneOf("bought").request();
+    try (Lab lab = new Lab(data.source(), dir)) {
+      Lab.Score usual = lab.score(request, Ask.seeded(0));
+      assertThat(usual.answer().qualityFloor()).isLessThanOrEqualTo(usual.quality());
+      assertThat(usual.answer().proved()).isFalse();
+      expectThePromise(lab, request.withProof(), 0);
+    }
+  }
+
+  private static void expectThePromise(Lab lab, PlanRequest request, long seed) {
+    Lab.Score score = lab.score(request, Ask.seeded(seed));
+    String where = "seed %d, %s".formatted(seed, request);
+    assertThat(score.quality()).as("quality at %s", where).isGreaterThanOrEqualTo(0.95);
+    assertThat(score.error()).as("error at %s", where).isBetween(-0.02, 0.02);
+    assertThat(score.answer().qualityFloor())
+        .as("floor at %s", where)
+        .isLessThanOrEqualTo(score.quality());
+  }
+}
