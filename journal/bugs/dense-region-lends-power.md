@@ -20,5 +20,5 @@ or four broad segments, the power rose from 0.26 to at most 0.31 of what is need
 Regions of unequal size did not, which [a later fix](unequal-regions-read-whole.md) mended.
 [The next fix](lone-family-hides.md) has the timings of both.
 
-**Tests.** Without the fix, `ScoreCatalogTest.soDoTheyBesideASmallDenseRegion` failed with 92.4%, and `soDoTheyBesideAFewLargeOverlapsInsideTheLargeSegment` with 91.8%.
-`soDoTheyIfOneSegmentJoinsThatRegionToThem` and `NearTieTest.norAreUnrelatedSegmentsBesideSmallSetsOfOthers` guard what already held.
+**Tests.** Without the fix, `ScoreCatalogTest.plansKeepUpBesideASmallDenseRegion` failed with 92.4%, and `plansKeepUpBesideAFewLargeOverlapsInsideTheLargeSegment` with 91.8%.
+`plansKeepUpIfOneSegmentJoinsADenseRegionToTheBands` and `NearTieTest.unrelatedSegmentsBesideSmallSetsOfOthersAreNotReadWhole` guard what already held.

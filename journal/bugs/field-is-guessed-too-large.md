@@ -12,4 +12,4 @@ The shards may still go through the pairs that they leave out. So a field whose 
 
 **Cost.** A plan with a target or `include`, whose field has a fair share between its bound and 128M pairs, takes one more round. That samples about 150,000 pairs by the guess. If the field then fits, the plan pays for prices or a whole read, as any other of that size does. Other plans ask the same questions as before.
 
-**Test.** `ScoreCatalogTest.soDoTheyIfMostOfThePoolLiesOutsideTheTarget` failed with 93.5% for a target, 93.9% for an included pick, and 93.5% in a huge pool.
+**Test.** `ScoreCatalogTest.plansKeepUpIfMostOfThePoolLiesOutsideTheTarget` failed with 93.5% for a target, 93.9% for an included pick, and 93.5% in a huge pool.

@@ -11,4 +11,4 @@
 
 **Cost.** The step from 4.2M to 8M pairs adds up to a fifth to the mean CPU of standard plans on wide data.
 
-**Test.** `ScoreCatalogTest.soDoTheyIfThePoolIsHugeToo` failed with 86.2% at 68 picks.
+**Test.** `ScoreCatalogTest.plansKeepUpInAHugePool` failed with 86.2% at 68 picks.

@@ -28,7 +28,7 @@ They may read what their own sample would have allowed, up to 16M pairs. The tes
 | 12M pairs | 1.61M, 2.16M | 4.61, 4.84 | 186, 175 |
 | 60M pairs | 2.92M, 2.90M | 5.28, 5.28 | 119, 108 |
 
-**Test.** `ScoreCatalogTest.soDoTheyBesideOneLargeSegment`. Without the fix, its three cases get as little as 90.9%, 90.9% and 94.5%.
+**Test.** `ScoreCatalogTest.plansKeepUpBesideOneLargeSegment`. Without the fix, its three cases get as little as 90.9%, 90.9% and 94.5%.
 
 **Since replaced.** The thresholds had gaps: [picks that add little](small-picks-lose-beside-a-large-one.md), [picks of twice a band's size](picks-of-twice-the-size-hide-rivals.md) and
 [large pools](large-pool-beside-a-large-pick.md). The first of those entries has the rule that took their place.

@@ -8,4 +8,4 @@
 
 **Cost.** Such a plan reads up to 30M pairs, which takes about 2 s of CPU and 256 MB.
 
-**Test.** `ScoreCatalogTest.soDoTheyBesideOneLargeSegmentIfThePoolIsLargeToo` failed with 90.9%.
+**Test.** `ScoreCatalogTest.plansKeepUpBesideOneLargeSegmentInALargePool` failed with 90.9%.

@@ -1,4 +1,6 @@
-# One family of bands among thousands of unrelated segments gave 83% of greedy (partly open)
+# One family of bands among thousands of unrelated segments gave 83% of greedy
+
+**Closed** by [the challenge](../challenge.md). The rest is the record from before it.
 
 **Found by** the author of [the fix for lent power](dense-region-lends-power.md), with the planner in one process. A calculation had said that families under 15% of the field can hide.
 
@@ -30,4 +32,4 @@ These figures are of this fix and the one for lent power together, from single r
 On the standard workload with 10M pairs and ingest, a plan on wide data took 471 and 413 core-ms before, and 615 and 481 after. On deep data it took 302 before and 273 after.
 The mean of scanned pairs did not rise, so the gap on wide data may be the machine's noise, but that was not shown. None was refused, and the worst quality was 99.1%.
 
-**Tests.** Without the fix, `LoneFamilyTest.planFindsAFamilyThatIsAThirtiethOfTheField` failed with 85.6%. `soDoesItIfTheSegmentsAreSparse` is expected to fail.
+**Tests.** Without the fix, `LoneFamilyTest.planFindsAFamilyThatIsAThirtiethOfTheField` failed with 85.6%. `planFindsAFamilyAmongSparseSegments` is expected to fail.

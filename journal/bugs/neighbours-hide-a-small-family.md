@@ -1,4 +1,6 @@
-# Slight overlaps with its neighbours hide a small family (open)
+# Slight overlaps with its neighbours hide a small family
+
+**Closed** by [the challenge](../challenge.md), and tested as `HardCatalog.FAMILY_AMONG_NEIGHBOURS`. The rest is the record from before it.
 
 **Found by** an independent test of [the fix for small families](small-family-hides.md), on a real node.
 

@@ -8,4 +8,4 @@
 
 **Cost.** None beyond that fix's.
 
-**Test.** `ScoreCatalogTest.soDoTheyBesideManySegmentsOfTwiceTheirSize` failed with 94.4% at 150 picks.
+**Test.** `ScoreCatalogTest.plansKeepUpBesideManySegmentsOfTwiceTheBandsSize` failed with 94.4% at 150 picks.

@@ -1,4 +1,6 @@
-# Score bands that are too many to hold can get under 95% of greedy (open)
+# Score bands that are too many to hold can get under 95% of greedy
+
+**Closed** by [the challenge](../challenge.md). The rest is the record from before it.
 
 **Found by** the project's own tests of [following greedy](small-picks-lose-beside-a-large-one.md), with the bounds scaled down. The worst plan got 85.5%.
 
@@ -17,4 +19,4 @@ No fix can do without some bound, as a plan has 30 s and 512 MiB.
 
 **Cost.** The second read, for plans of 30M to 60M pairs.
 
-**Tests.** `ScoreCatalogTest.soDoTheyIfOnlyThePoolsColumnsCanBeHeld` has the second read, and gets 99.8% and not 100% with `ExactPath` switched off. `soDoTheyIfThePoolIsTooLargeToHold` is expected to fail.
+**Tests.** `ScoreCatalogTest.plansKeepUpIfOnlyThePoolsColumnsCanBeHeld` has the second read, and gets 99.8% and not 100% with `ExactPath` switched off. `plansKeepUpIfThePoolIsTooLargeToHold` is expected to fail.

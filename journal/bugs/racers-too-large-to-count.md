@@ -1,4 +1,6 @@
-# Near ties whose racers are too large to count got 76% to 82% of greedy (partly open)
+# Near ties whose racers are too large to count got 76% to 82% of greedy
+
+**Closed** by [the challenge](../challenge.md). The rest is the record from before it.
 
 **Found by** the project's own test of [the fix for small ties](small-ties-add-up.md), with the bounds scaled down. Each of 30 regions has two halves, and 24 models that are 3 households smaller.
 
@@ -12,4 +14,4 @@ and counts are allowed 128M.
 
 **Cost.** No more reads. A draft can favour a segment that lies slightly outside the target, but a path is kept only if it reaches more.
 
-**Tests.** `NearTieTest.norDoTiesWhoseRacersAreTooLargeToCount` failed with 81.6%. `norDoTheyIfSizesFavourTheWrongSide` is expected to fail.
+**Tests.** `NearTieTest.smallTiesDoNotAddUpUnderLowBounds` failed with 81.6%. `smallTiesDoNotAddUpIfSizesFavourTheWrongSide` is expected to fail.

@@ -35,4 +35,4 @@ That also mended two open cases of [near ties](small-ties-add-up.md), at the siz
 | deep | 0.56M, 1.04M | 2.63, 2.71 | 42, 39 |
 | flat | 3.24M, 3.60M | 4.65, 4.73 | 101, 83 |
 
-**Tests.** `ScoreCatalogTest.plansKeepUpWithGreedy` and `DeterminismTest.norDoTheyOnExactGreedysPath`. With `ExactPath` switched off, the five cases of the first fail with 83.7%, 84.8%, 92.0%, 90.3% and 85.9%.
+**Tests.** `ScoreCatalogTest.plansKeepUpWithGreedy` and `DeterminismTest.layoutChangesNothingOnExactGreedysPath`. With `ExactPath` switched off, the five cases of the first fail with 83.7%, 84.8%, 92.0%, 90.3% and 85.9%.

@@ -15,4 +15,4 @@ The three plans now get 100%. So do those with 11 bands of twice the size (90.7%
 **Cost.** A field with such a family is bounded by prices or read whole: 12M pairs here, in place of 0.7M to 2.8M.
 In one process, over 100 plans for 20 to 500 segments found no family and scanned no more pairs than before. They were among interests, topics, a taxonomy, unequal households and 4 to 50 regions, some with families of 2 and 6 in each.
 
-**Test.** Without the fix, `LoneFamilyTest.soDoesItIfTheFamilyTakesFewOfTheSlots` failed with 89.0%.
+**Test.** Without the fix, `LoneFamilyTest.planFindsAFamilyThatTakesFewOfTheSlots` failed with 89.0%.

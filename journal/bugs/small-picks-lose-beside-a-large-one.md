@@ -40,4 +40,4 @@ in ten, which no bound covers, and which takes 0.2 to 1.2 s more. A plan that fo
 
 Those are from before the test of overlaps. With it, the CPU was 1.5, 1.5 and 1.0 times that of the old code on the first two shapes and the last, which scanned 2.74M, 3.43M and 2.83M pairs. The third was not run again.
 
-**Tests.** `ScoreCatalogTest.soDoTheyWhereTheSmallPicksAddLittle` failed with 93.5% at 116 picks. `NearTieTest.nothingIsReadWholeIfPricesBoundGreedy` fails on its scanned pairs with prices switched off.
+**Tests.** `ScoreCatalogTest.plansKeepUpWhereTheSmallPicksAddLittle` failed with 93.5% at 116 picks. `NearTieTest.resoldRegionsAreNotReadWhole` fails on its scanned pairs with prices switched off.

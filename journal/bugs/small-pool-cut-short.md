@@ -11,4 +11,4 @@ pool, which take at most 176 MB. That also serves a segment that is longer than 
 
 **Cost.** None at the default setting.
 
-**Test.** `CutListTest.largestSmallPoolGetsExactGreedy`, `DeterminismTest.norDoTheyWhereShortlistsAreCut`, and `ScaledBoundsTest` with random allowed specs.
+**Test.** `CutListTest.largestSmallPoolGetsExactGreedy`, `DeterminismTest.layoutChangesNothingWhereShortlistsAreCut`, and `ScaledBoundsTest` with random allowed specs.

@@ -11,4 +11,4 @@ Families that are a smaller part of the field [could still hide](lone-family-hid
 
 **Cost.** Plans among very many unrelated segments that each have few sampled households are read whole again, within the bounds of that read. That takes up to 2 s of CPU. The standard workload was not measured again.
 
-**Test.** `ScoreCatalogTest.soDoTheyAmongManySmallerUnrelatedSegments` failed with 91.9%.
+**Test.** `ScoreCatalogTest.plansKeepUpAmongManySmallerUnrelatedSegments` failed with 91.9%.

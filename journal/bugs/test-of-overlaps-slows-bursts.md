@@ -1,4 +1,6 @@
-# A small cluster refuses a burst of plans sooner than 0.5.0 did (open)
+# A small cluster refuses a burst of plans sooner than 0.5.0 did
+
+**Closed** by [the challenge](../challenge.md). The rest is the record from before it.
 
 **Found by** a rerun of the burst from [the fix for unrelated segments](unrelated-segments-pay-for-the-bound.md), on a real node.
 

@@ -1,4 +1,6 @@
-# Most of 80 plans among topics or regions got a 429 (partly open)
+# Most of 80 plans among topics or regions got a 429
+
+**Closed** by [the challenge](../challenge.md). The rest is the record from before it.
 
 **Found by** an independent test of [the fix for unrelated segments](unrelated-segments-pay-for-the-bound.md). 80 planners at once asked one node with 3 cores for about 100 of 2,400 interest segments in 20 topics, with 18.2M pairs.
 8 to 13 were answered, where all had been before greedy was bounded. Each plan read the whole pool, for 0.03% more reach.
@@ -22,6 +24,6 @@ On about 800 plans over generated score catalogs, the fading terms changed no pl
 
 **Cost.** One more pass over the sampled columns. A catalog whose only structure is a surplus or a mild lack of overlap no longer gets exact greedy's own picks.
 
-**Tests.** `NearTieTest.norAreTopics` failed with 5.3M scanned pairs against 3M, and `norAreRegions` with 5.2M. `norAreRegionsBesideNationalSegments` is expected to fail.
+**Tests.** `NearTieTest.topicsAreNotReadWhole` failed with 5.3M scanned pairs against 3M, and `regionsAreNotReadWhole` with 5.2M. `regionsBesideNationalSegmentsAreNotReadWhole` is expected to fail.
 
 **Also open.** [A small cluster refuses a burst sooner than 0.5.0 did](test-of-overlaps-slows-bursts.md), even if nothing is read whole.

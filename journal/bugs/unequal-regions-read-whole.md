@@ -16,4 +16,4 @@ Greedy on the test's own sample gave small stakes, but that sample can be smalle
 
 **Cost.** These plans give up the 0.5% of reach that the whole read gained. The leads take one pass over the columns' lengths.
 
-**Test.** Without the fix, `NearTieTest.norAreRegionsOfUnequalSize` failed with 7.8M scanned pairs for 140 picks.
+**Test.** Without the fix, `NearTieTest.regionsOfUnequalSizeAreNotReadWhole` failed with 7.8M scanned pairs for 140 picks.

@@ -17,4 +17,4 @@ All 80 planners were then answered.
 | before | 28.1M | 12.2 | 832 |
 | after | 10.2M | 7.1 | 336 |
 
-**Test.** `NearTieTest.norAreTheyScreenedFirstInSmallTargets` failed with 5.3M scanned pairs against 3M. Never following greedy takes 3.8M, and the fix 1.9M. It replaces a test that asked for few held pairs, which no sound rule can give.
+**Test.** `NearTieTest.smallTargetGetsExactGreedyWithoutAScreen` failed with 5.3M scanned pairs against 3M. Never following greedy takes 3.8M, and the fix 1.9M. It replaces a test that asked for few held pairs, which no sound rule can give.

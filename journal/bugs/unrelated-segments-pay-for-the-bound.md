@@ -22,5 +22,5 @@ segments of the bands' size, the worst got 97.0%.
 **Cost.** One more read of the sample, and the test. The bursts took 10.5, 19.7, 11.2 and 4.2 s on a very busy machine. Before greedy was bounded they had taken 6.6, 12.4, 9.3 and 3.1 s on a quieter one.
 [Segments with disjoint pairs](topics-pay-for-the-bound.md) that no bound covers are still read whole, at about 60 ns a pair. So are unrelated ones if the sample is over a quarter of the target.
 
-**Tests.** `NearTieTest.unrelatedSegmentsAreNotCountedExactly` failed with 3.8M scanned pairs against 3M, and `norAreTheyIfHouseholdsAndSizesAreUneven` with 3.1M held ones against 1.5M.
+**Tests.** `NearTieTest.unrelatedSegmentsAreNotCountedExactly` failed with 3.8M scanned pairs against 3M, and `unrelatedSegmentsOfUnevenHouseholdsAndSizesAreNotHeldWhole` with 3.1M held ones against 1.5M.
 `GreedyTest` checks the picks with and without rows. `LimitsTest.wholeReadReservesItsRowsFirst` fails without the early reservation, with 3 MiB reserved for rows of 8 MB.

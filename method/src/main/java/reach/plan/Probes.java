@@ -21,7 +21,8 @@ final class Probes {
   /// shows this often in all, and so can be told from a smaller one.
   private static final double YARDSTICK_HITS = 100;
 
-  /// Overlaps between two other segments are measured on this many of a probe's rows.
+  /// Overlaps between two other segments are measured on this many of a probe's rows. Two disjoint
+  /// fifths then stand out by five deviations.
   private static final int PAIR_ROWS = 384;
 
   /// One probe is the yardstick of another, so there are at least two.
@@ -46,12 +47,14 @@ final class Probes {
   /// Two segments with less than this share of a probe's rows would share too few of them.
   private static final double PAIR_SHARE = 0.15;
 
-  /// The most segments whose pairs are compared in one probe, and the most pairs in all.
+  /// The most segments whose pairs are compared in one probe, and the pairs after which no more
+  /// probes are. That many take about 10 ms.
   private static final int PAIRED = 4_096;
 
   private static final long PAIRS = 4_000_000;
 
-  /// A peer of the picks has at least this share of their rows, but for chance.
+  /// A peer of the picks has at least this share of their rows, but for chance. A smaller one would
+  /// seldom be greedy's pick, even with no overlaps.
   private static final double PEER = 0.85;
 
   /// @param households its size in the target

@@ -18,8 +18,8 @@ final class SampledRows {
   /// The pairs that a read aims for at most, which is about what one screen brings.
   private static final double PAIRS = 600_000;
 
-  /// A row costs the groups a look-up, however short it is.
-  private static final double ROWS = 20_000;
+  /// A row costs the groups a look-up, however short it is. This many take about 20 ms.
+  private static final double ROWS = 12_000;
 
   /// Rows can be far longer than the mean, so a read ends at this many times its aim.
   private static final int EXCESS = 2;

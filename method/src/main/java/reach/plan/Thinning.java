@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 /// [Peeling] would go by sampled lengths too, and among thousands of columns the chance in those
 /// drowns what a family's members lack in overlaps.
 final class Thinning {
-  /// The share of the columns that each sweep keeps. A slower fall found no more.
+  /// The share of the columns that each sweep keeps. All the sweeps then cost about seven passes.
   private static final double KEPT = 0.85;
 
   /// The first sweeps know least, and drop many members. So the dropped columns that overlap the

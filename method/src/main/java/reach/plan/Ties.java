@@ -10,7 +10,8 @@ import reach.sketch.Greedy;
 /// That loss is what a family of like segments, which do not overlap, could win. It is small in
 /// most plans: sizes fall quickly, so a pick ties only with its neighbours.
 final class Ties {
-  /// A segment ties with a pick if it is within one deviation and this share of its gain.
+  /// A segment ties with a pick if it is within one deviation and this share of its gain. Like
+  /// segments differ by that much, and long columns have too little noise to cover it.
   private static final double CLOSE = 0.02;
 
   /// Of many segments of one size, the first picks are those that chance made look largest. They
