@@ -18,6 +18,9 @@ final class Thinning {
   /// kept ones least come back this many times, and each time more of the family is among them.
   private static final int RETURNS = 3;
 
+  /// Seeds start with less of the family, and fewer columns come back at a time.
+  private static final int GROWTH_RETURNS = 6;
+
   /// The logarithm of a household's holders, so that one in many segments counts for little more.
   /// Whole numbers, so that the order of a column's households cannot matter.
   private static final long[] CROWDING =
@@ -55,13 +58,26 @@ final class Thinning {
   static int[] of(Context context, Shortlist list, int count) {
     Thinning thinning = new Thinning(context, list);
     thinning.keep(thinning.places.length);
-    thinning.thinTo(count);
-    for (int turn = 0; turn < RETURNS && thinning.places.length > 4 * count; turn++) {
-      thinning.sort(thinning.kept, thinning.places.length);
-      thinning.keep(3 * count);
-      thinning.thinTo(count);
+    return thinning.exchanged(count, 3 * count, RETURNS);
+  }
+
+  /// The same, starting from the list's first `seeds` segments. If a tenth of those belong to one
+  /// family, it grows, even where its members lack too little for [#of] or for [Peeling].
+  static int[] grownFrom(Context context, Shortlist list, int seeds, int count) {
+    Thinning thinning = new Thinning(context, list);
+    thinning.keep((int) Arrays.stream(thinning.places).filter(place -> place < seeds).count());
+    return thinning.exchanged(count, 2 * count, GROWTH_RETURNS);
+  }
+
+  /// @param room how many are kept once the dropped columns have come back
+  private int[] exchanged(int count, int room, int returns) {
+    thinTo(count);
+    for (int turn = 0; turn < returns && places.length > room; turn++) {
+      sort(kept, places.length);
+      keep(room);
+      thinTo(count);
     }
-    return Arrays.stream(thinning.places, 0, thinning.kept).map(p -> list.wanted[p]).toArray();
+    return Arrays.stream(places, 0, kept).map(place -> list.wanted[place]).toArray();
   }
 
   private void thinTo(int count) {

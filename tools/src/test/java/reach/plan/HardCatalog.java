@@ -96,20 +96,27 @@ enum HardCatalog {
   STALE_BANDS {
     @Override
     List<Ask> build(SetSystem data) {
-      return addStaleBands(data, 0.1, 1);
+      return addStaleBands(data, 0.1, 36, 1);
     }
   },
   VERY_STALE_BANDS {
     @Override
     List<Ask> build(SetSystem data) {
-      return addStaleBands(data, 0.3, 1);
+      return addStaleBands(data, 0.3, 36, 1);
+    }
+  },
+  /// A probe tells so little here that its list is mostly other models' bands.
+  VERY_STALE_BANDS_OF_MANY_MODELS {
+    @Override
+    List<Ask> build(SetSystem data) {
+      return addStaleBands(data, 0.35, 70, 1);
     }
   },
   /// Three sellers have nearly the same copy of each band.
   RESOLD_BANDS {
     @Override
     List<Ask> build(SetSystem data) {
-      return addStaleBands(data, 0.02, 3);
+      return addStaleBands(data, 0.02, 12, 3);
     }
   },
   /// Percentiles of a few models, among unrelated segments of their size.
@@ -214,11 +221,11 @@ enum HardCatalog {
     return List.of(from(regions * parts).noneOf("bought"));
   }
 
-  private static List<Ask> addStaleBands(SetSystem data, double stale, int sellers) {
+  private static List<Ask> addStaleBands(SetSystem data, double stale, int models, int sellers) {
     Random random = new Random(12);
     int size = 1_200;
     int[] homes = data.fresh(100 * size);
-    for (int model = 0; model < 36 / sellers; model++) {
+    for (int model = 0; model < models; model++) {
       IntArrays.shuffle(homes, random);
       for (int band = 0; band < 100 * sellers; band++) {
         int start = band % 100 * size;
