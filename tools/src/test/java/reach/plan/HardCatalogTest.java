@@ -34,8 +34,7 @@ class HardCatalogTest {
     }
   }
 
-  /// The first draft seems to be within its bound, and only the screens' better picks show it is
-  /// not.
+  /// Greedy covers the target with one model's bands, the smallest of which hold next to nobody.
   @Test
   void planForBandsOfUnequalSizeInASmallTargetReaches95PercentOfGreedy() throws IOException {
     ScoreCatalog catalog = new ScoreCatalog(5_006, 58_163, 56, 100, 0.5811, true);
