@@ -57,7 +57,19 @@ where the first stopped at 98.5%. Two tests ask for more than that, and ordinary
 | | second | 8.51, 33 | 12.4, 57 | 13.4, 71 | 245 to 291 | 1,434 to 1,779 | 34 to 43 |
 
 The worst qualities are the same in all three: 99.4%, 99.2% and 98.2%. The first design raced 4 flat plans, and the second none of the 600.
-@SMALL@
+
+These are single runs of 100 questions on 100M pairs.
+
+| shape | build | rounds | M pairs | MB | CPU ms |
+|---|---|---|---|---|---|
+| sparse | 0.6.0 | 5.43, 17 | 3.1, 19 | 5.32, 77 | 163, 896 |
+| | first | 5.51, 12 | 3.6, 26 | 1.85, 15 | 100, 735 |
+| | second | 4.93, 11 | 2.8, 20 | 1.67, 10 | 70, 410 |
+| small | 0.6.0 | 4.48, 12 | 4.4, 57 | 4.42, 39 | 157, 1,499 |
+| | first | 5.27, 27 | 5.7, 84 | 3.70, 53 | 143, 2,152 |
+| | second | 4.68, 24 | 5.4, 83 | 3.56, 52 | 123, 2,085 |
+
+On small data the dearest plans cost more than in 0.6.0 under both designs. The challenge is only 29 ms of their p99, so the rest is picking and screening.
 
 **Crowds of unrelated segments cost more than under the first design,** as their columns are now read. Among 2,400 of nearly one size a plan takes 289 ms, against 217 ms and 0.6.0's 590 ms.
 On 40,000 segments of slowly falling size in long rows it takes 212 ms, against 177 ms and 260 ms. That is the price of finding a family that has no pick.
@@ -75,7 +87,8 @@ On 40,000 segments of slowly falling size in long rows it takes 212 ms, against 
 | Read a half-sampled small target whole if ties cost half of the reach | It mends the random plan at 93%. The challenge does not: that family's members differ widely in size, and no probe shows the small ones. |
 
 Four kinds of random catalog were drawn in four batches of 200 plans: lone families behind decoys, parts of regions among look-alikes, stale bands, and scores.
-Each of the first three batches showed one to three misses, which led to the changes above. @FRESH@
+Each of the first three batches showed one to three misses, which led to the changes above. The fourth was not tuned on, and its worst plan got 95.6%.
+It ran with races off, but for three catalogs whose challengers were under 95%, which then got 99%.
 
 ## What lost, and wrong guesses
 
@@ -84,7 +97,7 @@ Each of the first three batches showed one to three misses, which led to the cha
 - **Annealing** all picks at once missed the lone families. Peeling one joined list missed the family among neighbours.
 - **The screen's rows as the test.** By calculation they hold 9 households of a pick, and a probe needs 1,200 if a segment holds 1% of the target.
 - **Racing every crowd of large picks** cost deep plans up to 28 s.
-- **A gate on the shortlist's other segments** told hard catalogs from ordinary data well, until the list held only the picks. It then missed 10 plans. The picks' own losses need no list.
+- **A gate on the shortlist's other segments** told hard catalogs from ordinary data well, until the list held only the picks. It then missed 8 plans. The picks' own losses need no list.
 - **Ties within one deviation.** In a target, the first picks are those that chance made look largest, by about three. The gate saw 2.7% at stake where 8% was lost.
 - **Whole rows for probes** on deep data took 300 ms and more a plan, mostly to number segments that showed once. Long rows are now cut to the largest segments.
 - **Reading every half-sampled small target whole** sent plans on sparse data 8% more bytes.
