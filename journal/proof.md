@@ -44,6 +44,10 @@ On deep data a proof takes 571 ms, 9.3 rounds and 32M pairs, and at most 4.8 s. 
 
 - **Lazy heats** save a quarter of the pairs. I expected old bounds to keep the race from ending, and built the periodic full heat against that. It gained nothing, and was removed.
 - **Settling every step that leads its overlaps** gains nothing on the benchmark's data, where the drafts are mostly right. It halves the rounds where picks lie in many separate places: 15 against 29 for 2,000 picks in 300 towns.
+- **Scouts.** A guess knows overlaps only near the last draft, so elsewhere it drafted one region's like segments in a row, and a round settled about 5 steps. With 150 regions of 120 like segments and `k` = 300,
+  ordinary races ran out of rounds, and plans got 86% to 94% of greedy. Each draft now also has the plan's picks that may still be next. Three regional catalogs that were cut at 40 rounds take 9, 13 and 19, with under half the pairs.
+  Ten proofs on other catalogs took 4% more rounds in all, and at worst 57 for 47.
+  To draft each of the plan's picks only once mended less: the first still took 40 rounds, and got 97.7%.
 - **An exact census** replaces the sampled field. It is the dear part of the worst deep plans: each of eight pages reads the target's rows again, 200M pairs in all. A sampled census would need a union bound over 40M segments,
   so it would save only where gains are over some hundreds, and there sizes mostly do. Noting a million sizes for a proof would spare most censuses, and was not tried.
 - **Ties by name.** At first a heat took every contender with the horizon's gain. With 200,000 tied, that left room for a draft of four steps. Cutting by name too took the first case below from 387 rounds and 45 s to 71 and 11 s.

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -134,6 +135,15 @@ final class Contenders {
     int[] all = places().filter(place -> order.compare(at(place), last) <= 0).toArray();
     int[] chosen = all.length <= count ? all : first(count, IntStream.of(all));
     return IntStream.of(chosen).map(segments::getInt).toArray();
+  }
+
+  /// The best `count` of some segments, of those that are listed and may add over `least`.
+  List<Entry> bestOf(int[] some, double least, int count) {
+    IntStream places =
+        Arrays.stream(some)
+            .map(this::placeOf)
+            .filter(place -> place >= 0 && (double) gains.getLong(place) > least);
+    return IntStream.of(first(count, places)).mapToObj(this::at).sorted(order).toList();
   }
 
   /// The most that `count` distinct segments add, of these and some whose gains are given.

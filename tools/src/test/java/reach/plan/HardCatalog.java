@@ -63,6 +63,13 @@ enum HardCatalog {
       return addRegions(data, 150, 2, 24, 700);
     }
   },
+  /// Each region's households are owners or renters by chance, and many models sell its top half.
+  OWNERS_AND_RENTERS_IN_MANY_REGIONS {
+    @Override
+    List<Ask> build(SetSystem data) {
+      return addOwnersAndRenters(data, 150, 120, 1_000);
+    }
+  },
   CROWDED_HALVES {
     @Override
     List<Ask> build(SetSystem data) {
@@ -219,6 +226,23 @@ enum HardCatalog {
       }
     }
     return List.of(from(regions * parts).noneOf("bought"));
+  }
+
+  static List<Ask> addOwnersAndRenters(SetSystem data, int regions, int models, int firstHalf) {
+    Random random = new Random(15);
+    data.add("bought", data.fresh(50));
+    for (int region = 0; region < regions; region++) {
+      int half = firstHalf + firstHalf * region / regions / 2;
+      int[] homes = data.fresh(2 * half);
+      int owners = random.ints(homes.length, 0, 2).sum();
+      data.add("m/owners/" + region, Arrays.copyOf(homes, owners));
+      data.add("m/renters/" + region, Arrays.copyOfRange(homes, owners, homes.length));
+      for (int model = 0; model < models; model++) {
+        int[] top = Arrays.copyOf(IntArrays.shuffle(homes, random), half);
+        data.add("m/model/" + region + "/" + model, top);
+      }
+    }
+    return List.of(from(2 * regions).noneOf("bought"));
   }
 
   private static List<Ask> addStaleBands(SetSystem data, double stale, int models, int sellers) {
