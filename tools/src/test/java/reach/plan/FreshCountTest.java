@@ -1,0 +1,89 @@
+package reach.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
+import reach.api.PlanAnswer;
+import reach.api.PlanRequest;
+import reach.change.PairBatch;
+import reach.generate.PairSource;
+import reach.question.Question;
+import reach.question.Reply;
+import reach.sketch.Arc;
+import reach.sketch.Household;
+import reach.sketch.Sharding;
+import reach.sketch.SketchSpec;
+import reach.study.OneProcess;
+import reach.study.SourceNames;
+
+/// Picks have more than their share of the households that chose them, so no count may scale those
+/// up. The bias reaches an answer only where no race can start, which takes 200M pairs. So this
+/// looks at what is counted.
+class FreshCountTest {
+  @TempDir Path dir;
+
+  /// The crowd is read on a thinner sample than the draft's, and the challenger keeps many picks.
+  @Test
+  void challengerIsCountedBeyondTheSampleThatChoseTheDraft() throws IOException {
+    SetSystem data = new SetSystem();
+    PlanRequest request = HardCatalog.addOwnersAndRenters(data, 40, 50, 4_000).getFirst().request();
+    PairSource source = data.source();
+    List<Arc> counted = new ArrayList<>();
+    try (OneProcess product = new OneProcess(dir, new Sharding(3, 3))) {
+      product.add(List.of(batchOf(source)));
+      var query = new PlanQuery(request, new SourceNames(source));
+      product.answer(new Watched(query, counted), SketchSpec.DEFAULT);
+    }
+    Arc circle = Arc.whole(SketchSpec.DEFAULT.seed());
+    List<Long> starts =
+        counted.stream().map(arc -> circle.hashOf(arc.start())).filter(at -> at > 0).toList();
+    assertThat(starts).as("where the second samples start").hasSizeGreaterThan(1).isSorted();
+  }
+
+  private static PairBatch batchOf(PairSource source) {
+    PairBatch batch = new PairBatch();
+    IntArrayList row = new IntArrayList();
+    for (int number = 0; number < source.households(); number++) {
+      Household household = Household.of("h" + number);
+      source.segmentsOf(number, row);
+      row.forEach(segment -> batch.add(household, segment));
+    }
+    return batch;
+  }
+
+  private record Watched(PlanQuery query, List<Arc> counted) implements Query<PlanAnswer> {
+    @Override
+    public RoaringBitmap segments() {
+      return query.segments();
+    }
+
+    @Override
+    public Job<PlanAnswer> survey(SizeTable sizes) {
+      Job<PlanAnswer> job = query.survey(sizes);
+      return usual -> {
+        Shards shards = new Noting(usual.shards(), counted);
+        return job.run(
+            new Setting(usual.snapshot(), usual.specNumber(), usual.spec(), shards, usual.limit()));
+      };
+    }
+  }
+
+  private record Noting(Shards shards, List<Arc> counted) implements Shards.Filter {
+    @Override
+    public List<Reply> ask(List<Question> questions) {
+      for (Question question : questions) {
+        if (question instanceof Question.Count count) {
+          counted.add(count.arc());
+        }
+      }
+      return shards.ask(questions);
+    }
+  }
+}
