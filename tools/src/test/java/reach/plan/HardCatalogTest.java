@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.PlanRequest;
 import reach.study.Lab;
 
@@ -40,6 +41,17 @@ class HardCatalogTest {
     ScoreCatalog catalog = new ScoreCatalog(5_006, 58_163, 56, 100, 0.5811, true);
     try (Lab lab = new Lab(catalog.data.source(), dir)) {
       expectThePromise(lab, HardCatalog.from(100).allOf("rich/25").request(), 0);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the few regions that are probed add up to no lead, so no race is run",
+      withExceptions = AssertionError.class)
+  void planForAThousandRegionsWithTheirOwnFamiliesReaches95PercentOfGreedy() throws IOException {
+    Ask question = HardCatalog.addOwnersAndRenters(data, 1_000, 40, 400).getFirst();
+    try (Lab lab = new Lab(data.source(), dir)) {
+      expectThePromise(lab, question.request(), 0);
     }
   }
 
