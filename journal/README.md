@@ -76,6 +76,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [A family that took few of a plan's slots gave 85% of greedy](bugs/small-family-hides.md)
 - [Plans among regions of unequal size were read whole](bugs/unequal-regions-read-whole.md)
 - [Slight overlaps with its neighbours hide a small family](bugs/neighbours-hide-a-small-family.md)
+- [A challenger's reach was 1.8% too high, and its floor was false](bugs/challenger-counted-on-its-own-choosers.md)
+- [Many regions with their own families get 81% to 90% of greedy (open)](bugs/many-regions-outlast-the-guard.md)
 
 ### Segment names
 
