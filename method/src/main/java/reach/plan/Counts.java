@@ -13,18 +13,18 @@ import java.util.stream.LongStream;
 /// @param sampled the counts on a sample of the rest
 /// @param rate that sample's share of the rest
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-public record Counts(long[] known, long[] sampled, double rate) {
+record Counts(long[] known, long[] sampled, double rate) {
   /// With this many at a low rate, an estimate is over 2% out less than once in a billion times.
-  public static final long RELIABLE = 95_000;
+  static final long RELIABLE = 95_000;
 
   /// Standard deviations for 99.9% confidence.
   private static final double Z = 3.29;
 
-  public static Counts exact(long[] counts) {
+  static Counts exact(long[] counts) {
     return new Counts(counts, new long[counts.length], 1);
   }
 
-  public boolean exact() {
+  boolean exact() {
     return rate == 1;
   }
 
@@ -38,25 +38,25 @@ public record Counts(long[] known, long[] sampled, double rate) {
     return Arrays.stream(sampled).sum();
   }
 
-  public long reach() {
+  long reach() {
     return Arrays.stream(known).sum() + scaled(total());
   }
 
   /// The standard deviation of [#reach].
-  public double deviation() {
+  double deviation() {
     return Math.sqrt((double) total() * (1 - rate)) / rate;
   }
 
-  public long low() {
+  long low() {
     return reach() - Math.round(Z * deviation());
   }
 
-  public long high() {
+  long high() {
     return reach() + Math.round(Z * deviation());
   }
 
   /// Each label's households, rounded so that they sum to [#reach].
-  public long[] gains() {
+  long[] gains() {
     long[] gains = new long[sampled.length];
     long sum = 0;
     for (int label = 0; label < gains.length; label++) {
@@ -93,7 +93,7 @@ public record Counts(long[] known, long[] sampled, double rate) {
   }
 
   /// With more labels, whose households are all known.
-  public Counts followedBy(long[] exact) {
+  Counts followedBy(long[] exact) {
     return new Counts(
         LongStream.concat(Arrays.stream(known), Arrays.stream(exact)).toArray(),
         Arrays.copyOf(sampled, sampled.length + exact.length),

@@ -2,15 +2,14 @@ package reach.plan;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 
 /// Operations on ordered lists of segment numbers.
-public final class SegmentLists {
+final class SegmentLists {
   private SegmentLists() {}
 
   /// The lists one after another, without repeats.
-  public static int[] join(int[]... lists) {
+  static int[] join(int[]... lists) {
     var joined = new IntLinkedOpenHashSet(Arrays.stream(lists).mapToInt(list -> list.length).sum());
     for (int[] list : lists) {
       joined.addAll(IntArrayList.wrap(list));
@@ -18,13 +17,7 @@ public final class SegmentLists {
     return joined.toIntArray();
   }
 
-  /// A list without some segments.
-  public static int[] without(int[] list, int[] segments) {
-    IntOpenHashSet dropped = new IntOpenHashSet(segments);
-    return Arrays.stream(list).filter(segment -> !dropped.contains(segment)).toArray();
-  }
-
-  public static int[] first(int[] list, int count) {
+  static int[] first(int[] list, int count) {
     return Arrays.copyOf(list, Math.min(list.length, count));
   }
 }

@@ -18,7 +18,6 @@ import reach.bench.exact.ExactGreedy;
 import reach.bench.exact.PairIndex;
 import reach.change.PairBatch;
 import reach.generate.PairSource;
-import reach.plan.check.Race;
 import reach.question.Question;
 import reach.question.Reply;
 import reach.question.Segments;

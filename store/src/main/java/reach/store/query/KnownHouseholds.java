@@ -8,7 +8,8 @@ import java.util.List;
 import java.util.Set;
 import reach.sketch.Household;
 import reach.sketch.Households;
-import reach.sketch.Sketch;
+import reach.sketch.Lists;
+import reach.sketch.Rows;
 import reach.store.SnapshotReader;
 import reach.store.Store;
 
@@ -16,7 +17,7 @@ import reach.store.Store;
 final class KnownHouseholds {
   private KnownHouseholds() {}
 
-  static Sketch among(Households listed, Store store, SnapshotReader reader) {
+  static Rows among(Households listed, Store store, SnapshotReader reader) {
     List<Household> known = new ArrayList<>();
     Set<Household> pairless = new HashSet<>();
     for (Household household : listed.stream().toList()) {
@@ -33,6 +34,7 @@ final class KnownHouseholds {
         throw new UncheckedIOException(e);
       }
     }
-    return new Sketch.Listed(Households.of(known));
+    int[] degrees = new int[known.size()];
+    return new Rows(Households.of(known), Lists.ofLengths(degrees), degrees);
   }
 }

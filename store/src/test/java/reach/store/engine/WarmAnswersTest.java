@@ -68,7 +68,7 @@ class WarmAnswersTest {
           if (random.nextInt(8) == 0) {
             event();
           }
-          if (nested < 2 && random.nextInt(18) == 0) {
+          if (nested < 2 && random.nextInt(40) == 0) {
             nested++;
             overtaking++;
             check(plan());

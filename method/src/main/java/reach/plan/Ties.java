@@ -1,0 +1,127 @@
+package reach.plan;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import reach.sketch.Greedy;
+
+/// What a draft's picks lost to the earlier picks that they tied with. It reads nothing.
+///
+/// That loss is what a family of like segments, which do not overlap, could win. It is small in
+/// most plans: sizes fall quickly, so a pick ties only with its neighbours.
+final class Ties {
+  /// A segment ties with a pick if it is within one deviation and this share of its gain. Like
+  /// segments differ by that much, and long columns have too little noise to cover it.
+  private static final double CLOSE = 0.02;
+
+  /// Of many segments of one size, the first picks are those that chance made look largest. They
+  /// lead the later ones by about this many more deviations.
+  private static final double LUCK = 2;
+
+  /// An overlap of this many sampled households is measured well enough to size a probe by it.
+  private static final int MEASURED = 12;
+
+  private final Plan draft;
+
+  /// For each step, the households that it took from later picks that had tied with it or with an
+  /// earlier one, and those that it lost in that way itself.
+  private final long[] taken;
+
+  private final long[] lost;
+
+  /// For each step, the part of `taken` that lay in measured overlaps, and how many those were.
+  private final long[] takenMeasured;
+
+  private final int[] measured;
+
+  /// @param sized whether exact sizes corrected the sampled ones
+  Ties(Plan draft, boolean sized) {
+    this.draft = draft;
+    int steps = draft.steps().size();
+    taken = new long[steps];
+    lost = new long[steps];
+    takenMeasured = new long[steps];
+    measured = new int[steps];
+    int[] stepOf = new int[draft.sample().index.size()];
+    double[] bars = new double[steps];
+    int[] shared = new int[steps];
+    double deviations = 1 + (sized ? 0 : LUCK * Math.sqrt(1 - draft.sample().rate()));
+    for (int step = 0; step < steps; step++) {
+      Greedy.Pick pick = draft.steps().get(step);
+      bars[step] = (1 - CLOSE) * pick.gain() - deviations * Math.sqrt(pick.gain());
+      for (int household : pick.households()) {
+        stepOf[household] = step;
+      }
+      Sample.Column column = draft.list().column(pick.column());
+      for (int household : column.households()) {
+        shared[stepOf[household]]++;
+      }
+      follow(step, column, shared, bars);
+      Arrays.fill(shared, 0, step + 1, 0);
+    }
+  }
+
+  /// @param shared the pick's households by the step that covered them
+  private void follow(int own, Sample.Column column, int[] shared, double[] bars) {
+    int step = 0;
+    for (int open = column.households().length;
+        step < own && open * column.weight() < bars[step]; ) {
+      open -= shared[step++];
+    }
+    for (; step < own; step++) {
+      taken[step] += shared[step];
+      lost[own] += shared[step];
+      if (shared[step] >= MEASURED) {
+        takenMeasured[step] += shared[step];
+        measured[step]++;
+      }
+    }
+  }
+
+  /// The loss of all picks, as a share of the draft's reach.
+  double stake() {
+    return (double) Arrays.stream(lost).sum() / Math.max(1, draft.value());
+  }
+
+  /// About how many picks bear most of that loss.
+  double losers() {
+    double sum = (double) Arrays.stream(lost).sum();
+    return sum
+        * sum
+        / Math.max(1, Arrays.stream(lost).mapToDouble(one -> (double) one * one).sum());
+  }
+
+  /// The steps that took or lost a fair part of the stake, in order.
+  int[] contested() {
+    double fair = (double) Arrays.stream(lost).sum() / losers() / 4;
+    return IntStream.range(0, taken.length)
+        .filter(step -> taken[step] + lost[step] >= fair)
+        .toArray();
+  }
+
+  /// The share of a step's households that a tied pick near it holds, or 0 if the sample cannot
+  /// tell.
+  double nearShare(int step) {
+    int households = draft.steps().get(step).households().length;
+    return 2 * takenMeasured[step] > taken[step]
+        ? (double) takenMeasured[step] / measured[step] / households
+        : 0;
+  }
+
+  /// Up to `count` contested steps, the most telling first. Early picks are the likeliest to be
+  /// exact greedy's too, so the first ones alternate with others that are spread over the stake.
+  int[] telling(int count) {
+    int[] contested = contested();
+    long[] sums = Arrays.stream(contested).mapToLong(step -> taken[step]).toArray();
+    Arrays.parallelPrefix(sums, Long::sum);
+    IntArrayList steps = new IntArrayList();
+    for (int i = 0; i < Math.min(count, contested.length); i++) {
+      steps.add(contested[i]);
+      // Reversed bits give a half, the quarters, the eighths and so on.
+      double share = (double) Integer.toUnsignedLong(Integer.reverse(i + 1)) * 0x1p-32;
+      int found = Arrays.binarySearch(sums, (long) (share * (double) sums[sums.length - 1]));
+      steps.add(contested[found < 0 ? -found - 1 : found]);
+    }
+    return SegmentLists.first(SegmentLists.join(steps.toIntArray()), count);
+  }
+}
