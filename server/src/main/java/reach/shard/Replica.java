@@ -4,25 +4,21 @@ import static reach.base.Checks.invariant;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.log.LogReader;
 import reach.manifest.Layout;
 import reach.manifest.Progress;
-import reach.manifest.Slot;
 import reach.runtime.LongPoll;
 import reach.runtime.Loop;
 import reach.runtime.Retry;
 import reach.runtime.Scheduler;
 import reach.runtime.Signal;
-import reach.store.LookUps;
 import reach.store.Store;
 
 /// One open store, following the log until it is retired.
@@ -49,8 +45,6 @@ final class Replica {
   private final GuardedStore store;
   private final MinimumRetention retention;
   private final ScrubSchedule scrubs;
-  private final Disputes disputes;
-  private final SharedLookUps lookUps;
   private final Loop follower;
   private final Loop flusher;
   private final Signal advanced = new Signal();
@@ -69,8 +63,6 @@ final class Replica {
     store = new GuardedStore(opened, shards);
     retention = new MinimumRetention(scheduler.clock()::nanos);
     scrubs = new ScrubSchedule(scheduler, store, node.diskHealth());
-    disputes = new Disputes(node.host(), group, this::keepers, store, scrubs, opened.applied());
-    lookUps = new SharedLookUps(node.host(), group, this::keepers, disputes::open);
     applied = opened.applied();
     flushed = opened.flushed();
     diskBytes = opened.diskBytes();
@@ -91,25 +83,12 @@ final class Replica {
     return replica;
   }
 
-  private List<Member> keepers() {
-    Layout layout = node.manifest().layout();
-    return layout.named(layout.placement(group).keepers());
-  }
-
   GuardedStore store() {
     return store;
   }
 
   ScrubSchedule scrubs() {
     return scrubs;
-  }
-
-  SharedLookUps lookUps() {
-    return lookUps;
-  }
-
-  Disputes disputes() {
-    return disputes;
   }
 
   ShardReport.Claim claim() {
@@ -174,10 +153,8 @@ final class Replica {
 
   private void apply(Store open, LogReader.Stretch next) {
     try {
-      Slot first = next.first();
-      LookUps.Source source =
-          (snapshot, wanted) -> lookUps.answer(new Slot(snapshot, first.era()), wanted);
-      node.lanes().apply(() -> open.apply(first.snapshot(), first.era(), next.slices(), source));
+      node.lanes()
+          .apply(() -> open.apply(next.first().snapshot(), next.first().era(), next.slices()));
       invariant(open.applied() == next.last(), "a replica has skipped or repeated a snapshot");
     } finally {
       applied = open.applied();

@@ -90,8 +90,6 @@ public final class ShardNode implements AutoCloseable {
     node.source.serve();
     node.manager.serve();
     host.transport().serve(GroupCall.METHOD, node::query);
-    SharedLookUps.serve(host, group -> node.replicas.require(group).lookUps());
-    Disputes.serve(host, group -> node.replicas.require(group).disputes());
     Gauge.builder("reach.shard.lag", node, ShardNode::lag)
         .description("Snapshots by which this node's slowest replica is behind")
         .register(host.meters());

@@ -73,10 +73,6 @@ final class Cluster {
   final FakeRaft raft;
   final Clients clients;
   final List<SimNode> nodes = new ArrayList<>();
-
-  /// Whether the stores have outgrown memory, so that replicas divide their look-ups.
-  boolean looksUpOnDisk;
-
   private final Shape shape;
   private final List<Member> founders;
   private final List<Invariant> invariants;

@@ -18,7 +18,6 @@ import reach.question.Step;
 import reach.question.Tally;
 import reach.runtime.Disk;
 import reach.sketch.Households;
-import reach.store.LookUps;
 import reach.store.Scrub;
 import reach.store.SnapshotReader;
 import reach.store.Store;
@@ -52,7 +51,6 @@ class FakeStore implements Store {
   private final List<Path> files = new ArrayList<>();
   BooleanSupplier mergesFail = () -> false;
   LongSupplier householdsPerSlice = () -> 0;
-  FakeLookUps.Setting lookUps = FakeLookUps.Setting.IN_MEMORY;
   private int flushedSlices;
   private long horizon;
   private int pins;
@@ -182,28 +180,6 @@ class FakeStore implements Store {
       slices.add(next.get(i));
       slots.add(new Slot(first + i, era));
     }
-  }
-
-  @Override
-  public void apply(long first, long era, List<byte[]> next, LookUps.Source source) {
-    if (!lookUps.onDisk()) {
-      apply(first, era, next);
-      return;
-    }
-    for (int i = 0; i < next.size(); i++) {
-      var wanted = new FakeLookUps(lookUps, identity, batchesAt(applied()), next.get(i));
-      wanted.check(source.present(first + i, wanted));
-      apply(first + i, era, List.of(next.get(i)));
-    }
-  }
-
-  @Override
-  public boolean holds(long snapshot, LookUps.Pair pair) {
-    checkOpen();
-    if (snapshot > applied()) {
-      throw new Refusal(Reason.UNAVAILABLE, "snapshot " + snapshot + " is not here yet");
-    }
-    return batchesAt(snapshot).get(pair.segment()) != lookUps.lies();
   }
 
   @Override

@@ -44,10 +44,6 @@ final class SimNetwork {
   /// Sees each request's method and bytes, and may replace the reply's.
   BiFunction<String, byte[], byte[]> forgery = (_, _) -> null;
 
-  /// By method, the chance that a request arrives with a bit flipped, as from a sender's bad
-  /// memory.
-  final Map<String, Double> garbling = new HashMap<>();
-
   SimNetwork(World world) {
     this.world = world;
   }
@@ -123,16 +119,8 @@ final class SimNetwork {
               reply.completeExceptionally(unavailable(method + " to " + to + " timed out"));
             }
           });
-      boolean garbled = garbling.containsKey(method) && world.chance(garbling.get(method));
-      byte[] sent = garbled ? withBitFlipped(request) : request;
-      send(name, to.host(), () -> deliver(to.host(), method, sent, timeout, reply));
+      send(name, to.host(), () -> deliver(to.host(), method, request, timeout, reply));
       return reply;
-    }
-
-    private byte[] withBitFlipped(byte[] request) {
-      byte[] bytes = request.clone();
-      bytes[world.random.nextInt(bytes.length)] ^= (byte) (1 << world.random.nextInt(8));
-      return bytes;
     }
 
     private void deliver(

@@ -48,15 +48,6 @@ final class SimNode {
   /// How many households each snapshot takes in the heap of each replica.
   long householdsPerSnapshot;
 
-  /// The replicas' folders in which every look-up gives the wrong answer.
-  final Set<Path> lying = new HashSet<>();
-
-  /// The most that a search of a replica takes, while look-ups go to the disk.
-  int searchMillis = 5;
-
-  /// How many look-ups the node's replicas have been spared by their peers' bits.
-  long sparedLookUps;
-
   SimProcess process;
   Host host;
   ManifestClient manifest;
@@ -121,7 +112,6 @@ final class SimNode {
               FakeStore store = cluster.bug.store(disk, folder, identity);
               store.mergesFail = () -> unmergeable.contains(folder);
               store.householdsPerSlice = () -> householdsPerSnapshot;
-              store.lookUps = new DiskLookUps(booted, folder);
               return store;
             },
             () -> true);
@@ -135,36 +125,6 @@ final class SimNode {
       writer = new BlockWriter(host, manifest);
       solver = new SimSolver(cluster, this);
       cluster.clients.startOn(this);
-    }
-  }
-
-  private final class DiskLookUps implements FakeLookUps.Setting {
-    private final SimProcess owner;
-    private final Path folder;
-
-    DiskLookUps(SimProcess owner, Path folder) {
-      this.owner = owner;
-      this.folder = folder;
-    }
-
-    @Override
-    public boolean onDisk() {
-      return cluster.looksUpOnDisk;
-    }
-
-    @Override
-    public boolean lies() {
-      return lying.contains(folder);
-    }
-
-    @Override
-    public void awaitDisk() {
-      owner.pause(world.upToMillis(searchMillis));
-    }
-
-    @Override
-    public void spared(int lookUps) {
-      sparedLookUps += lookUps;
     }
   }
 

@@ -32,20 +32,6 @@ class SimulationTest {
     runSeeds(Cluster.Shape.SMALL, Long.getLong("sim.skipping.seeds", 15), Nemesis::runWithSkips);
   }
 
-  @Test
-  void randomFaultsBreakNoPromiseWhileReplicasDivideTheirLookUps() {
-    runSeeds(
-        Cluster.Shape.SMALL,
-        Long.getLong("sim.sharing.seeds", 8),
-        cluster -> {
-          cluster.looksUpOnDisk = true;
-          cluster.network.garbling.put(SharedLookUpsScenarioTest.BITS, 0.1);
-          cluster.nodes.forEach(node -> node.searchMillis = cluster.world.anyOf(List.of(1, 5, 40)));
-          Nemesis.runWithSkips(cluster);
-          assertThat(cluster.nodes).anyMatch(node -> node.sparedLookUps > 0);
-        });
-  }
-
   private static void runSeeds(Cluster.Shape shape, long seeds) {
     runSeeds(shape, seeds, Nemesis::run);
   }

@@ -4,9 +4,7 @@ import static reach.base.Checks.invariant;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import reach.base.Deadline;
 import reach.question.Step;
 import reach.sketch.Households;
@@ -35,29 +33,6 @@ public interface Store extends AutoCloseable {
   default void apply(long first, long era, List<byte[]> slices) {
     invariant(first == applied() + 1 && era == 0, "this kind of store knows no skips or eras");
     apply(slices);
-  }
-
-  /// The same, but a source answers the look-ups of those slices for which the store finds that
-  /// worth while. Right answers leave the store exactly as its own would.
-  default void apply(long first, long era, List<byte[]> slices, LookUps.Source source) {
-    apply(first, era, slices);
-  }
-
-  /// Whether a pair is in a snapshot that can be [read][#read]. It reads the household's row, so it
-  /// shares no file or filter with the look-ups, which search the lists.
-  default boolean holds(long snapshot, LookUps.Pair pair) {
-    try (SnapshotReader reader = read(snapshot)) {
-      int number = reader.find(pair.household().position(), pair.household().placement());
-      var found = new AtomicBoolean();
-      if (number != SnapshotReader.ABSENT) {
-        long key = PairKeys.of(number, pair.segment());
-        reader.rows(
-            new int[] {number},
-            (keys, count) ->
-                found.compareAndSet(false, Arrays.binarySearch(keys, 0, count, key) >= 0));
-      }
-      return found.get();
-    }
   }
 
   /// The newest snapshot of which it holds anything: [#applied], or the next if that has been

@@ -61,10 +61,6 @@ public final class PairModel {
     return slices.size();
   }
 
-  public byte[] sliceOf(long snapshot) {
-    return slices.get((int) snapshot - 1);
-  }
-
   /// Applies the next snapshots that the store lacks, up to `count`.
   public void feed(Store store, int count) {
     int applied = (int) store.applied();

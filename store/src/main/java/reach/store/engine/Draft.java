@@ -6,15 +6,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import reach.base.Refusal;
 import reach.change.Change;
 import reach.sketch.Households;
-import reach.store.LookUps;
 import reach.store.log.LogEntry;
 import reach.store.record.Longs;
 import reach.store.record.Merge;
@@ -65,9 +61,6 @@ final class Draft implements AutoCloseable {
 
   private View view;
 
-  /// Every pair of the view that the snapshot's live changes name, if those were looked up first.
-  private @Nullable Delta known;
-
   /// @param parts publishes each part but the last
   Draft(Views views, Tables tables, Workspace work, Limits limits, Consumer<List<LogEntry>> parts) {
     this.views = views;
@@ -78,13 +71,6 @@ final class Draft implements AutoCloseable {
     batchPairs = Math.min(MOST_BATCH_PAIRS, partRecords);
     households = tables.households();
     view = views.open();
-  }
-
-  /// Has all of a slice's look-ups answered before its first change is applied.
-  void lookUp(
-      String identity, byte[] slice, List<Change> changes, Function<LookUps, BitSet> answers) {
-    var lookUps = new SliceLookUps(identity, slice, changes, view, tables, work);
-    known = lookUps.pairsAt(answers.apply(lookUps));
   }
 
   /// @throws IOException if a load's files cannot be opened. The change has then done nothing.
@@ -180,8 +166,6 @@ final class Draft implements AutoCloseable {
     newPositions.clear();
     newPlacements.clear();
     own = List.of();
-    // The next view has this part's changes.
-    known = null;
     records = 0;
     return taken;
   }
@@ -258,13 +242,11 @@ final class Draft implements AutoCloseable {
   }
 
   private void search(TreeName order, Probe probe) {
-    probe.select(null, 0, own.isEmpty() && known == null ? 0 : probe.keys.size);
+    probe.select(null, 0, own.isEmpty() ? 0 : probe.keys.size);
     own.forEach(delta -> probe.search(delta.in(order)));
-    if (known == null) {
-      view.search(order, probe, work.runs());
-    } else {
-      probe.search(known.in(order));
-    }
+    view.index().tree(order).search(probe, work.runs());
+    // Last, so that the filter's words are still cached when the new pairs are added to them.
+    view.memory().memtables().forEach(memtable -> memtable.search(order, probe));
   }
 
   /// The live pairs of some ascending segments or households, in a range of the other number.

@@ -1,7 +1,6 @@
 package reach.store.engine;
 
 import reach.store.log.LogFormat;
-import reach.store.record.Probe;
 import reach.store.record.RadixSort;
 import reach.store.run.RunReader;
 import reach.store.table.Tables;
@@ -9,17 +8,11 @@ import reach.store.tree.RangeReader;
 
 /// The buffers that applying reuses from one snapshot to the next.
 record Workspace(
-    NetChanges net,
-    RadixSort sorter,
-    Probe probe,
-    RunReader runs,
-    RangeReader ranges,
-    LogFormat log) {
+    NetChanges net, RadixSort sorter, RunReader runs, RangeReader ranges, LogFormat log) {
   Workspace(Tables tables) {
     this(
         new NetChanges(tables),
         new RadixSort(),
-        new Probe(),
         new RunReader(),
         new RangeReader(),
         new LogFormat());
