@@ -27,7 +27,20 @@ public final class DataOptions {
               + " pairs are scattered.")
   private @Nullable Order order;
 
+  @Option(
+      names = "--bands",
+      negatable = true,
+      description =
+          "Whether the catalog has score bands and other disjoint sets. By default it has in"
+              + " `bench`, and not in `generate`.")
+  private @Nullable Boolean bands;
+
+  /// The benchmark's data, which has bands unless they are turned off.
   public Recipe recipe() {
+    return recipe(true);
+  }
+
+  Recipe recipe(boolean bandsByDefault) {
     Recipe usual = new Recipe(shape, seed, pairs);
     return new Recipe(
         shape,
@@ -35,6 +48,7 @@ public final class DataOptions {
         pairs,
         requireNonNullElse(order, usual.order()),
         requireNonNullElse(order, usual.liveOrder()),
-        false);
+        false,
+ requireNonNullElse(bands, bandsByDefault) && !shape.isClassic());
   }
 }

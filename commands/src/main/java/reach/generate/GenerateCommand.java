@@ -40,7 +40,7 @@ public final class GenerateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Recipe recipe = options.recipe();
+    Recipe recipe = options.recipe(/* bandsByDefault= */ false);
     Generator data = recipe.generator();
     Chunks chunks = data.chunks(recipe.order(), CHUNK_ROWS);
     if (file == null) {

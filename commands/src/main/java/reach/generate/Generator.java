@@ -25,12 +25,18 @@ public abstract sealed class Generator implements PairSource
     return (int) Math.ceil(pairs / shape.meanDegree);
   }
 
+  /// Data without [Bands].
+  ///
   /// @param pairs about how many pairs to make; households are whole, so the count is not exact
   public static Generator of(Shape shape, long seed, long pairs) {
+    return of(shape, seed, pairs, false);
+  }
+
+  static Generator of(Shape shape, long seed, long pairs, boolean bands) {
     require(pairs > 0 && pairs <= MAX_PAIRS, "pairs must be 1 to " + MAX_PAIRS + ", got " + pairs);
     return shape.isClassic()
         ? new ClassicGenerator(shape, seed, pairs)
-        : new LayeredGenerator(shape, seed, pairs);
+        : new LayeredGenerator(shape, seed, pairs, bands);
   }
 
   /// The loaded pairs, in chunks of about `rows`.
@@ -41,6 +47,10 @@ public abstract sealed class Generator implements PairSource
 
   /// Whether this is one of the few households that are in a great many segments.
   public abstract boolean isGiant(int household);
+
+  public boolean hasBands() {
+    return firstFrom(Market.BANDS) < endOf(Market.BANDS);
+  }
 
   public Shape shape() {
     return shape;

@@ -1,6 +1,7 @@
 package reach.generate;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /// One interest or trait: a [Population], and families that share it out.
 ///
@@ -13,13 +14,20 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 final class Layer implements Slots {
   private static final int SMALLEST_AREA = 16;
 
+  /// A ranking of households that several layers of [Bands] share.
+  ///
+  /// @param blur how far each layer may misplace a household, as a share of the ranking
+  /// @param geographic whether it ranks them by address
+  record Scale(long key, double blur, boolean geographic) {}
+
   /// A layer before it has segments.
   ///
   /// @param shuffled false if each family is to hold neighbours, as a place does
+  /// @param scale null if the layer has a shuffle of its own
   record Design(
-      Population population, int areas, Sizes sizes, Variants variants, boolean shuffled) {
+      Population population, int areas, Sizes sizes, Variants variants, boolean shuffled, @Nullable Scale scale) {
     Design(Population population, int areas, Sizes sizes, Variants variants) {
-      this(population, areas, sizes, variants, true);
+      this(population, areas, sizes, variants, true, null);
     }
 
     int families() {
@@ -41,6 +49,8 @@ final class Layer implements Slots {
   private final long key;
   private final int areaSize;
   private final Permutation shuffle;
+  private final Blur blur;
+  private final @Nullable Scale scale;
 
   /// How many of an area's shuffled households are in some family's stretch.
   private final int taken;
@@ -56,7 +66,10 @@ final class Layer implements Slots {
     this.key = key;
     int least = design.areas() == 1 ? 1 : SMALLEST_AREA;
     areaSize = Math.max(least, Math.ceilDiv(population.size(), design.areas()));
-    shuffle = design.shuffled() ? new Permutation(areaSize, key) : Permutation.IDENTITY;
+    scale = design.scale();
+    long order = scale == null ? key : scale.key();
+    shuffle = design.shuffled() ? new Permutation(areaSize, order) : Permutation.IDENTITY;
+    blur = scale == null ? Blur.NONE : new Blur(areaSize, scale.blur(), key);
     taken = sizes.start(sizes.families(), areaSize);
   }
 
@@ -82,7 +95,7 @@ final class Layer implements Slots {
 
   /// Adds the segments of the household at `position`.
   void addSegments(int household, int position, IntArrayList out) {
-    int family = familyAt(position / areaSize, shuffle.apply(position % areaSize));
+    int family = familyOf(position);
     if (family >= 0) {
       int place = listing.place(firstFamily + family);
       long bits = bits(family, household);
@@ -92,6 +105,10 @@ final class Layer implements Slots {
         }
       }
     }
+  }
+
+  private int familyOf(int position) {
+    return familyAt(position / areaSize, blur.apply(shuffle.apply(position % areaSize)));
   }
 
   /// The family that holds this offset of an area's shuffled households, or -1.
@@ -140,7 +157,7 @@ final class Layer implements Slots {
 
   /// The household at this offset of an area's shuffle, or -1 if the member does not hold it.
   private int householdAt(int area, int offset, int family, int member) {
-    int position = area * areaSize + shuffle.invert(offset);
+    int position = area * areaSize + shuffle.invert(blur.invert(offset));
     if (position >= population.size()) {
       return -1;
     }
@@ -168,6 +185,16 @@ final class Layer implements Slots {
       member = dice.below(variants.count());
     } while (!variants.holds(member, dice.bits()));
     return segment(family, member);
+  }
+
+  /// The segment that a new household joins. That is `drawn`, unless the layer is one of bands:
+  /// there the household has one rank, so it always joins the same band.
+  int segmentForNew(int household, int drawn) {
+    if (scale == null) {
+      return drawn;
+    }
+    int position = Math.floorMod(Dice.mix(scale.key() + household), areaSize);
+    return segment(familyOf(position), 0);
   }
 
   /// The position of a household in the family's area, or at worst the last one.

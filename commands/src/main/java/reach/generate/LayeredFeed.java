@@ -115,7 +115,9 @@ final class LayeredFeed implements LiveFeed {
       Layer layer = everything.draw(dice);
       for (int draw = 0; draw < DRAWS_PER_LAYER && left > 0; draw++, left--) {
         int family = layer.drawFamily(dice.below(layer.population().size()), dice);
-        sink.add(layer.drawSegment(family, dice), first + dice.below(end - first));
+        int drawn = layer.drawSegment(family, dice);
+        int household = first + dice.below(end - first);
+        sink.add(layer.segmentForNew(household, drawn), household);
       }
     }
   }

@@ -51,10 +51,13 @@ public final class LayeredGenerator extends Generator {
   /// For each profile, its layers' numbers times [Profiles#COUNT], plus its index in each.
   private final int[][] memberships = new int[Profiles.COUNT][];
 
-  LayeredGenerator(Shape shape, long seed, long pairs) {
+  LayeredGenerator(Shape shape, long seed, long pairs, boolean bands) {
     Dice dice = new Dice(seed, LAYOUT, 0);
     Profiles profiles = new Profiles(households(shape, pairs), shape.meanDegree, dice);
     SortedMap<String, List<Design>> traits = Traits.design(profiles, dice);
+    if (bands) {
+      traits.putAll(Bands.design(profiles, shape.meanDegree, dice));
+    }
     int rows = shelfRows(shape, pairs);
     int launchRows = Math.ceilDiv(rows, ROWS_PER_LAUNCH);
     SortedMap<String, Integer> sizes = Market.providerShelves(rows + launchRows);

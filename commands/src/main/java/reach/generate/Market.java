@@ -50,6 +50,15 @@ public final class Market {
   /// Small segments that are each common in a few neighbouring zip codes.
   public static final String LOCAL = "local/business/";
 
+  /// Disjoint sets of segments, as `bands/kind/provider/`. Only some data sets have them.
+  public static final String BANDS = "bands/";
+
+  public static final String SCORES = BANDS + "score/";
+
+  /// The kinds of [#BANDS] other than [#SCORES].
+  public static final List<String> TRAIT_BANDS =
+      List.of(BANDS + "age/", BANDS + "income/", BANDS + "region/", BANDS + "tenure/");
+
   /// An audience is sold as this many segments: near-copies, and narrower cuts of it.
   static final int FAMILY = 8;
 

@@ -71,7 +71,7 @@ final class Traits {
       double[] cuts = new double[PLACES.get(kind) + 1];
       Arrays.setAll(cuts, place -> ends[place * zipsEach] / ends[zips]);
       Design places =
-          new Design(located, 1, new Sizes(cuts, 0), Variants.SINGLE, /* shuffled= */ false);
+          new Design(located, 1, new Sizes(cuts, 0), Variants.SINGLE, /* shuffled= */ false, null);
       shelves.put(Market.PLACE_SHELVES.get(kind), List.of(places));
     }
   }

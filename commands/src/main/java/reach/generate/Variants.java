@@ -29,6 +29,11 @@ final class Variants {
     this.loss = loss;
   }
 
+  /// One segment, which holds this share of its audience.
+  static Variants covering(double share) {
+    return new Variants(new int[] {(int) (256 * share)}, new int[] {0});
+  }
+
   private static int[] filled(int value) {
     int[] values = new int[Market.FAMILY];
     Arrays.fill(values, value);

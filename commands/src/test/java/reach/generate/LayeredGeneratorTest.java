@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -67,7 +68,7 @@ class LayeredGeneratorTest {
   @ParameterizedTest
   @EnumSource(names = {"WIDE", "DEEP", "SPARSE", "FLAT", "SMALL", "GENTLE"})
   void everyOrderHoldsTheSamePairsOnce(Shape shape) {
-    Generator data = Generator.of(shape, 3, 2_000_000);
+    Generator data = new Recipe(shape, 3, 2_000_000).withBands().generator();
     long[] expected = Arrays.stream(loaded(data, Order.HOUSEHOLD)).sorted().toArray();
     assertThat(steps(expected, pair -> pair, 0)).isZero();
     for (Order order : Order.values()) {
@@ -164,6 +165,37 @@ class LayeredGeneratorTest {
     assertThat(launched.length).isBetween(2_000, 2_200);
     assertThat(Arrays.stream(launched).filter(s -> isAudience(data, s)).count())
         .isGreaterThanOrEqualTo(2_000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Order.class)
+  void providersBandsStayDisjointUnderLiveChangesAndMostlyAgree(Order order) {
+    Generator data = new Recipe(Shape.WIDE, 3, 1_000_000).withBands().generator();
+    int first = data.firstFrom("bands/tenure/");
+    BitSet[] members = new BitSet[data.endOf("bands/tenure/") - first];
+    Arrays.setAll(members, _ -> new BitSet());
+    PairSink sink =
+        (segment, household) -> {
+          if (segment >= first && segment < first + members.length) {
+            members[segment - first].set(household);
+          }
+        };
+    Chunks chunks = data.chunks(order, 5_000);
+    IntStream.range(0, chunks.count()).forEach(chunk -> chunks.write(chunk, sink));
+    LiveFeed feed = data.feed(order, 20_000);
+    IntStream.range(0, 20).forEach(batch -> feed.batch(batch, sink));
+
+    assertThat(members).hasSize(8).anyMatch(band -> band.length() > data.households());
+    for (int owners = 0; owners < members.length; owners += 2) {
+      assertThat(members[owners].intersects(members[owners + 1])).isFalse();
+    }
+    long agreed = shared(members[0], members[2]) + shared(members[1], members[3]);
+    long disputed = shared(members[0], members[3]) + shared(members[1], members[2]);
+    assertThat(disputed).isBetween(1L, agreed / 10);
+  }
+
+  private static long shared(BitSet one, BitSet other) {
+    return one.stream().filter(other::get).count();
   }
 
   @Test

@@ -27,7 +27,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class RunFile {
   static final String SUFFIX = ".run.gz";
 
-  private static final byte[] VERSION = "reach bench run 3\n".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] VERSION = "reach bench run 4\n".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] VERSION_3 = "reach bench run 3\n".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] VERSION_2 = "reach bench run 2\n".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] VERSION_1 = "reach bench run 1\n".getBytes(StandardCharsets.US_ASCII);
 
@@ -50,10 +51,13 @@ public final class RunFile {
           return Json.read(fromVersion1(in.readAllBytes()), Run.class);
         }
         if (Arrays.equals(version, VERSION_2)) {
-          return Json.read(fromVersion2(in.readAllBytes()), Run.class);
+          return Json.read(without(in.readAllBytes(), "removals", "bands"), Run.class);
+        }
+        if (Arrays.equals(version, VERSION_3)) {
+          return Json.read(without(in.readAllBytes(), "bands"), Run.class);
         }
         if (!Arrays.equals(version, VERSION)) {
-          throw new Refusal(Reason.MISMATCH, file + " is not a version 1 to 3 benchmark run");
+          throw new Refusal(Reason.MISMATCH, file + " is not a version 1 to 4 benchmark run");
         }
         return Json.read(in.readAllBytes(), Run.class);
       } catch (IOException e) {
@@ -62,10 +66,10 @@ public final class RunFile {
     }
   }
 
-  /// Version 2 had no removals.
-  private static byte[] fromVersion2(byte[] json) {
+  /// Turns off the parts of a recipe that the file's version did not have.
+  private static byte[] without(byte[] json, String... parts) {
     ObjectNode run = Json.read(json, ObjectNode.class);
-    run.withObjectProperty("recipe").put("removals", false);
+for (String part : parts) {run.withObjectProperty("recipe").put(part, false);}
     return Json.write(run);
   }
 

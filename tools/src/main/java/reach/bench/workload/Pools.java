@@ -20,7 +20,12 @@ final class Pools {
   /// How many random prefixes a new pool bars, so that no other question has it.
   private static final int NEW_BARS = 4;
 
+  /// The share of pools that offer bands. The rest bar them, since bands are large and would win
+  /// every pick, which would hide what is hard in each shape's own segments.
+  private static final double BANDED = 0.4;
+
   private final Witnesses witnesses;
+  private final boolean bands;
 
   /// Targeted questions bar these, since the region around a city would cover it in one pick.
   private final List<String> traits;
@@ -28,13 +33,45 @@ final class Pools {
   /// Those, and the other shelves with segments of many percent.
   private final List<String> giants;
 
-  Pools(Witnesses witnesses, boolean classic) {
+  Pools(Witnesses witnesses, boolean classic, boolean bands) {
+    this.bands = bands;
     this.witnesses = witnesses;
     traits = classic ? List.of("geo/") : List.of("geo/", "demo/");
     giants = Stream.concat(Stream.of(Market.MASS, Market.CUSTOMERS), traits.stream()).toList();
   }
 
   Pool draw(QueryClass kind, Target target, Dice dice) {
+    Pool plain = drawPlain(kind, target, dice);
+    if (!bands || kind == QueryClass.ALL || kind == QueryClass.LIST) {
+      return plain;
+    }
+    Selection candidates = plain.candidates();
+    if (!dice.chance(BANDED)) {
+      return candidates == null ? barring(plain, List.of(Market.BANDS)) : plain;
+    }
+    if (kind == QueryClass.NEAR_EQUAL) {
+      return under(List.of(Market.SCORES));
+    }
+    boolean scoresOnly = dice.chance(0.5);
+    if (candidates == null) {
+      return barring(plain, scoresOnly ? Market.TRAIT_BANDS : NONE);
+    }
+    List<String> prefixes = new ArrayList<>(candidates.prefixes());
+    for (String seller : candidates.prefixes()) {
+      Stream.concat(Stream.of(Market.SCORES), (scoresOnly ? NONE : Market.TRAIT_BANDS).stream())
+          .map(kindOfBand -> kindOfBand + seller)
+          .filter(prefix -> !witnesses.filled(prefix).isEmpty())
+          .forEach(prefixes::add);
+    }
+    return under(prefixes);
+  }
+
+  private static Pool barring(Pool pool, List<String> prefixes) {
+    List<String> barred = Stream.concat(pool.barred().stream(), prefixes.stream()).toList();
+    return new Pool(pool.candidates(), barred, pool.include());
+  }
+
+  private Pool drawPlain(QueryClass kind, Target target, Dice dice) {
     return switch (kind) {
       case ALL -> allBut(NONE);
       case NO_GIANTS -> allBut(giants);

@@ -73,7 +73,7 @@ public final class Workload {
     popularity = new Zipf(themesEach, 1);
     witnesses = new Witnesses(data);
     targets = new Targets(witnesses, classic);
-    pools = new Pools(witnesses, classic);
+    pools = new Pools(witnesses, classic, data.hasBands());
   }
 
   /// Refuses a mix that names segments which the shape lacks.
