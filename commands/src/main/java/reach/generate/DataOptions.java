@@ -49,6 +49,6 @@ public final class DataOptions {
         requireNonNullElse(order, usual.order()),
         requireNonNullElse(order, usual.liveOrder()),
         false,
- requireNonNullElse(bands, bandsByDefault) && !shape.isClassic());
+        requireNonNullElse(bands, bandsByDefault) && !shape.isClassic());
   }
 }

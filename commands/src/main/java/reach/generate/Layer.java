@@ -25,7 +25,12 @@ final class Layer implements Slots {
   /// @param shuffled false if each family is to hold neighbours, as a place does
   /// @param scale null if the layer has a shuffle of its own
   record Design(
-      Population population, int areas, Sizes sizes, Variants variants, boolean shuffled, @Nullable Scale scale) {
+      Population population,
+      int areas,
+      Sizes sizes,
+      Variants variants,
+      boolean shuffled,
+      @Nullable Scale scale) {
     Design(Population population, int areas, Sizes sizes, Variants variants) {
       this(population, areas, sizes, variants, true, null);
     }

@@ -9,7 +9,13 @@ import static reach.base.Checks.require;
 /// @param removals whether live batches also remove pairs
 /// @param bands whether the catalog has [Bands]
 public record Recipe(
-    Shape shape, long seed, long pairs, Order order, Order liveOrder, boolean removals, boolean bands) {
+    Shape shape,
+    long seed,
+    long pairs,
+    Order order,
+    Order liveOrder,
+    boolean removals,
+    boolean bands) {
   public Recipe {
     require(
         !shape.isClassic() || (order == Order.HOUSEHOLD && liveOrder == Order.HOUSEHOLD),
@@ -24,7 +30,8 @@ public record Recipe(
         pairs,
         shape.isClassic() ? Order.HOUSEHOLD : Order.SEGMENT,
         shape.isClassic() ? Order.HOUSEHOLD : Order.SCATTERED,
-        false, false);
+        false,
+        false);
   }
 
   /// The same with removals, unless the shape is classic: those stay as release 0.3.0 made them.
@@ -51,6 +58,7 @@ public record Recipe(
   @Override
   public String toString() {
     return "%s, %,d pairs, seed %d, order %s, live order %s, %s removals, %s bands"
-        .formatted(shape, pairs, seed, order, liveOrder, removals ? "with" : "no", bands ? "with" : "no");
+        .formatted(
+            shape, pairs, seed, order, liveOrder, removals ? "with" : "no", bands ? "with" : "no");
   }
 }

@@ -69,7 +69,9 @@ public final class RunFile {
   /// Turns off the parts of a recipe that the file's version did not have.
   private static byte[] without(byte[] json, String... parts) {
     ObjectNode run = Json.read(json, ObjectNode.class);
-for (String part : parts) {run.withObjectProperty("recipe").put(part, false);}
+    for (String part : parts) {
+      run.withObjectProperty("recipe").put(part, false);
+    }
     return Json.write(run);
   }
 
