@@ -64,6 +64,19 @@ A third set had 56 kinds of ID, with 3 to 200,000 rows, and was written apart fr
 
 On a new draw, with up to 30,000 rows, 15 were refused. Each has one or two IDs of another shape, such as `crm:41` among UUIDs, or is a bare list of up to 12 lines.
 
+## Trailers among codes
+
+`TRL0000006` is a code, and kinds of code may mix, so its shape says nothing. Its number does: it is the count of rows, which was already refused when it stood alone.
+
+| option, weighed on paper | verdict |
+|---|---|
+| Judge the last line as the first is judged | No. It refuses `A17` below numbers, and a word before a long number passes there anyway. |
+| A list of labels, such as `TRL` and `EOF` | No. Lists of names are what had failed. |
+| Any line that ends in the count of rows above it | No. Among 10,000 random IDs such as `KQZ4821`, about three do (calculated). |
+| The last line, if it ends in that count and its label is new | **Chosen.** A stream holds back only such a row, until the next comes. |
+
+A number of three or more digits may also count the header and the trailer. A trailer that counts nothing is a valid ID of another source, and stays a limit.
+
 ## Cost
 
 Seconds of CPU for `./reach load --check`, run alternately on three cores of a busy machine:

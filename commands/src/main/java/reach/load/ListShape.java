@@ -174,7 +174,7 @@ public final class ListShape {
 
   /// Whether the codes are random, and as long as this one. They must all be long, or of about one
   /// length, since a name would otherwise fit among them.
-  private boolean isAsRandom(String id) {
+  boolean isAsRandom(String id) {
     if (!random || id.contains(" ")) {
       return false;
     }

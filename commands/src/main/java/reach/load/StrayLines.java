@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /// Refuses a line of text that has a row's width, and yet may be a comment, a closing note or a
 /// second header. It is known by being unlike the first rows.
@@ -19,6 +20,7 @@ final class StrayLines {
   /// In a shorter file of pairs, a new segment is no sign of anything.
   private static final int FEWEST_BESIDE_SEGMENTS = 4;
 
+  private static final int FEWEST_ABOVE_TRAILER = 3;
   private static final int CELLS_COMPARED = 500;
 
   private static final Set<String> TOTALS =
@@ -37,8 +39,12 @@ final class StrayLines {
   /// The one household of each segment in the first rows, or an empty one if it has several.
   private final Map<String, String> householdBySegment = new HashMap<>();
 
+  /// Of those households that differ only in the digits at their end, the first.
+  private final Map<String, String> firstByLabel = new HashMap<>();
+
   private ListShape shape;
   private String lastSegment = "";
+  private String lastHousehold = "";
   private long rows;
 
   StrayLines(TextHeader header, ReadOptions options) {
@@ -47,7 +53,7 @@ final class StrayLines {
     refusesSpaces = options.erasing && header.line() == 0 && options.columns == null;
     header.cells(columns.household()).stream()
         .filter(household -> !header.names().contains(household))
-        .forEach(households::add);
+        .forEach(this::learn);
     shape = new ListShape(households);
     List<String> firstCells = header.cells(0).stream().distinct().limit(CELLS_COMPARED).toList();
     firstStems = firstCells.stream().map(IdShape::stem).collect(toSet());
@@ -64,7 +70,8 @@ final class StrayLines {
 
   /// @param written the row's household
   /// @param segment its cell for the segment, or the one that the path or an option gives
-  void check(CsvRecord row, String written, String segment) {
+  /// @param isLast may wait for a stream's next row, so it is asked only of a likely trailer
+  void check(CsvRecord row, String written, String segment, BooleanSupplier isLast) {
     String household = Ids.unpadded(written);
     if (refusesSpaces && household.indexOf(' ') >= 0) {
       throw refusal(row, written, "has a space, so it may be more than an ID", "--whole-lines");
@@ -81,18 +88,27 @@ final class StrayLines {
           columns.segment() == 0 ? "--allow-segment " + BadInput.quote(first) : "--mixed-ids");
     }
     if (columns.isStored(columns.household()) && !options.mixedIds) {
-      checkHousehold(row, written, household, segment);
+      checkHousehold(row, written, household, segment, isLast);
     }
     lastSegment = segment;
+    lastHousehold = household;
     rows++;
   }
 
-  private void checkHousehold(CsvRecord row, String written, String household, String segment) {
+  private void checkHousehold(
+      CsvRecord row, String written, String household, String segment, BooleanSupplier isLast) {
     if (columnNames.standsOut(household)) {
       throw refusal(row, written, "looks like the header of a joined file", "--mixed-ids");
     }
-    if (households.size() < ENOUGH_HOUSEHOLDS && households.add(household)) {
+    if (households.size() < ENOUGH_HOUSEHOLDS && learn(household)) {
       shape = new ListShape(households);
+    }
+    if (!isOfTheList(segment) && mayBeTrailer(household) && isLast.getAsBoolean()) {
+      throw refusal(
+          row,
+          written,
+          "is unlike the other rows and ends in their count, so it may be a trailer",
+          "--mixed-ids");
     }
     boolean mayBeComment = columns.household() == 0 && IdShape.isComment(household);
     if ((mayBeComment || !isOfTheList(segment))
@@ -105,6 +121,35 @@ final class StrayLines {
           "is unlike the other rows, so it may be a comment, a note or the header of a joined file",
           "--mixed-ids");
     }
+  }
+
+  /// Whether it alone ends in the count of rows, as `TRL0000006` does below six other codes. A
+  /// random code may do so by chance, but hardly after zeros.
+  private boolean mayBeTrailer(String household) {
+    if (rows < FEWEST_ABOVE_TRAILER
+        || haveOneLabel(household, lastHousehold)
+        || !RowCount.ends(household, rows)
+        || (shape.isAsRandom(household) && !household.contains("00"))) {
+      return false;
+    }
+    return !(shape.isAsRandom(household) && RowCount.ends(lastHousehold, rows - 1))
+        && firstByLabel.getOrDefault(labelOf(household), household).equals(household);
+  }
+
+  private static String labelOf(String id) {
+    return id.substring(0, RowCount.labelLength(id));
+  }
+
+  /// Returns whether the household is new.
+  private boolean learn(String household) {
+    firstByLabel.putIfAbsent(labelOf(household), household);
+    return households.add(household);
+  }
+
+  /// As `h-9` and `h-10` have. It spares IDs that number their rows any closer look.
+  private static boolean haveOneLabel(String one, String other) {
+    int label = RowCount.labelLength(one);
+    return one.regionMatches(0, other, 0, label) && label == RowCount.labelLength(other);
   }
 
   /// The user who names a list's one column says that its first line is no header, and with

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +89,9 @@ final class TextRows {
             .maxBufferSize(longest)
             .build(TextHeader.handler(longest), in)) {
       rows.skipLines(Math.max(0, header.line() - 1));
-      for (Iterator<CsvRecord> each = rows.iterator(); each.hasNext(); ) {
+      Iterator<CsvRecord> each = rows.iterator();
+      BooleanSupplier isLast = () -> !each.hasNext();
+      while (each.hasNext()) {
         CsvRecord row = each.next();
         if (row.getStartingLineNumber() > header.line()) {
           sink.atLine(row.getStartingLineNumber());
@@ -110,7 +113,7 @@ final class TextRows {
                         ? "its household is shorter than all the others"
                         : "a shortened ID would take out another's pairs"));
           }
-          readRow(row);
+          readRow(row, isLast);
         }
       }
     } catch (CsvParseException e) {
@@ -176,12 +179,12 @@ final class TextRows {
     return isHeader(row);
   }
 
-  private void readRow(CsvRecord row) {
+  private void readRow(CsvRecord row, BooleanSupplier isLast) {
     shape.check(row);
     checkOtherCells(row);
     String household = unpad(cell(row, columns.household()));
     String segment = cell(row, columns.segment());
-    strays.check(row, household, segment);
+    strays.check(row, household, segment, isLast);
     sink.row(
         household,
         columns.listed() ? segments(row, segment) : List.of(unpad(segment)),

@@ -148,6 +148,40 @@ class StrayLinesTest {
     assertThat(Loaded.text(text).refusal()).contains("line 7", "remove the line");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"TRL0000006", "TRL0000007", "T000008", "EOF6", "TRAILER202701080000006"})
+  void aTrailerThatCountsTheRowsIsNoHouseholdAmongCodes(String trailer) {
+    List<String> lists = new ArrayList<>(lists(6));
+    lists.add(lines(6, n -> "CUS%07d".formatted(n + 1)));
+    lists.add(lines(6, _ -> Long.toString(random.nextLong() >>> 13, 36)));
+    for (String list : lists) {
+      String text = "household\n" + list + trailer + "\n";
+      assertThat(Loaded.text(text, "--segment=a").refusal()).contains("line 8", "trailer");
+      assertThat(erase(text + "\n").refusal()).contains("line 8", "--mixed-ids");
+      assertThat(Loaded.text(text, "--segment=a", "--mixed-ids").saved()).hasSize(7);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRL0000001 TRL0000002 TRL0000003 TRL0000004",
+        "CUS0000009 CUS0000001 CUS0000007 CUS0000003",
+        "US0001 DE0002 FR0003 JP0004",
+        "CUS0000019 CUS0000011 CUS0000017 WEB0000003 WEB0000012",
+        "h7 h8 h9 x4"
+      })
+  void anIdWhoseNumberIsTheCountOfRowsLoadsIfOthersAreLikeIt(String ids) {
+    String text = ids.replace(' ', '\n') + "\n";
+    assertThat(Loaded.text(text, "--segment=a").saved()).hasSize((int) text.lines().count());
+  }
+
+  @Test
+  void aTrailerThatIsACodeAndCountsNothingLoadsAsAnId() {
+    assertThat(Loaded.text("CUS101\nCUS102\nCUS103\nTRL999\n", "--segment=a").saved())
+        .endsWith("a>TRL999");
+  }
+
   @Test
   void aNoteOfMoreLinesThanThereAreIdsIsRefused() {
     assertThat(
