@@ -30,7 +30,18 @@ rightly forbids. The catalog now keeps the first count beside the key, which cos
 ## Replacements: two thirds
 
 A commit is refused if its rows are under two thirds of the pairs that it replaces, and those are at least 10,000. Half an export is caught, and one missing part of four is not. A tighter bound would stop ordinary daily refreshes, and teach people to
-always pass the waiver. Rows are counted and not distinct pairs, as only the shards know those, and a repeated row errs toward committing.
+always pass the waiver.
+
+The first version counted rows, on the guess that repeats would be few. But half of an export's parts, each given twice, passed and lost the other half.
+
+| option, of which only the last was built | verdict |
+|---|---|
+| Compare the files' checksums in the command | No. It misses repeats that are in another order or format, and every load over HTTP. |
+| Ask the shards to count the staged pairs | Exact, but it reads the whole load once more before each commit, and needs a new question. |
+| A distinct-count sketch with each batch, merged in the catalog | **Chosen.** UltraLogLog is in a library that we already use. It takes 2 KiB a batch, and 20 MB of a checkpoint at the limit of open loads. |
+
+Its standard error is 1.7%, which alone would refuse some whole exports just over two thirds. So it replaces the count of rows only if it is a tenth lower, or six standard errors. Fewer repeats go unnoticed, and can let about 60% pass for two thirds.
+A load that an earlier release left open has no sketch, and is judged by its rows.
 
 The command splits large work by segment, and a part may rightly shrink while another grows, or be too small to be judged. So the command applies the same rule to the sums before its first commit, and
 waives it for each part.

@@ -9,12 +9,12 @@ public final class Shrinkage {
   private Shrinkage() {}
 
   /// @param waiver how the user says that it is meant
-  public static void check(long rows, long pairsBefore, String waiver) {
-    if (pairsBefore >= FEWEST_PAIRS && 3 * rows < 2 * pairsBefore) {
+  public static void check(long distinctPairs, long pairsBefore, String waiver) {
+    if (pairsBefore >= FEWEST_PAIRS && 3 * distinctPairs < 2 * pairsBefore) {
       throw new Refusal(
           Reason.CONFLICT,
-          "%s rows would replace %s pairs, which is under two thirds, so a part of the export may be missing; if it is whole, %s"
-              .formatted(Words.grouped(rows), Words.grouped(pairsBefore), waiver));
+          "%s distinct rows would replace %s pairs, which is under two thirds, so a part of the export may be missing; if it is whole, %s"
+              .formatted(Words.grouped(distinctPairs), Words.grouped(pairsBefore), waiver));
     }
   }
 }

@@ -99,6 +99,9 @@ public final class Replacer {
   /// What the segments of the parts that fit hold now.
   private long pairsBefore;
 
+  /// What those parts hold. No two have a segment in common, so their counts add up.
+  private long distinctPairs;
+
   private int commits;
   private boolean committing;
 
@@ -124,7 +127,7 @@ public final class Replacer {
     try {
       parts = sendAll(read.pairs());
       if (!allowShrink) {
-        Shrinkage.check(read.pairs(), pairsBefore, "pass --allow-shrink");
+        Shrinkage.check(distinctPairs, pairsBefore, "pass --allow-shrink");
       }
       committing = true;
       long snapshot = 0;
@@ -165,6 +168,7 @@ public final class Replacer {
         if (size.fits()) {
           fitting.add(part);
           pairsBefore += size.pairsBefore();
+          distinctPairs += size.distinctPairs();
         } else {
           again.addAll(split(part, size.pairsBefore(), limit));
         }

@@ -55,7 +55,12 @@ class ReplacerTest implements Replacer.Cluster {
     long pairs =
         rows + segments.stream().mapToLong(s -> live.getOrDefault(s, Set.of()).size()).sum();
     return new LoadSize(
-        rows, segments.size(), pairs, pairs - rows, segments.size() <= 1 || pairs <= LIMIT);
+        rows,
+        Set.copyOf(loads.get(load)).size(),
+        segments.size(),
+        pairs,
+        pairs - rows,
+        segments.size() <= 1 || pairs <= LIMIT);
   }
 
   @Override
@@ -102,13 +107,23 @@ class ReplacerTest implements Replacer.Cluster {
     var before = Map.copyOf(live);
     assertThatThrownBy(() -> replace(pairs(200, 30)))
         .hasMessageContainingAll(
-            "6,000 rows", "12,000 pairs", "--allow-shrink", "Nothing was changed");
+            "6,000 distinct rows", "12,000 pairs", "--allow-shrink", "Nothing was changed");
     assertThat(live).isEqualTo(before);
     assertThat(loads).isEmpty();
 
     allowShrink = true;
     assertThat(replace(pairs(200, 30)).commits()).isGreaterThan(1);
     assertThat(live).isEqualTo(bySegment(pairs(200, 30)));
+  }
+
+  @Test
+  void halfOfAnExportGivenTwiceIsRefusedAsShrinking() {
+    live.putAll(bySegment(pairs(200, 60)));
+    List<String> twice = pairs(200, 30);
+    twice.addAll(pairs(200, 30));
+
+    assertThatThrownBy(() -> replace(twice))
+        .hasMessageContainingAll("6,000 distinct rows", "Nothing was changed");
   }
 
   @Test

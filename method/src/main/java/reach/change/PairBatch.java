@@ -61,6 +61,17 @@ public final class PairBatch {
         entries.intStream().filter(entry -> entry >= 0).toArray());
   }
 
+  /// The pairs that its rows name.
+  public DistinctPairs distinctPairs() {
+    var distinct = new DistinctPairs();
+    for (int household = 0; household < positions.size(); household++) {
+      for (int row = starts.getInt(household), end = end(household); row < end; row++) {
+        distinct.add(positions.getLong(household), entries.getInt(row));
+      }
+    }
+    return distinct;
+  }
+
   /// Replaces the segment of each row from `firstRow` on, for a caller who added rows before it
   /// knew their numbers.
   public void renumber(int firstRow, IntUnaryOperator segments) {

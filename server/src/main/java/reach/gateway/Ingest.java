@@ -234,7 +234,9 @@ final class Ingest {
     byte[] shared = SliceFormat.write(new Change.Declare(load, segments.toArray()));
     return new Sliced(
         new BlockParts(shared, pairs.slices(sharding, load)),
-        idempotency.request(new ChangeRequest.Stage(load, LoadContents.of(pairs.size(), segments))),
+        idempotency.request(
+            new ChangeRequest.Stage(
+                load, LoadContents.of(pairs.size(), segments, pairs.distinctPairs()))),
         rows);
   }
 

@@ -68,7 +68,7 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
     new ChangeSize(size.segments(), size.pairs(), sharding).check("the load, which stays open,");
     if (!allowShrink) {
       Shrinkage.check(
-          size.rows(),
+          size.distinctPairs(),
           size.pairsBefore(),
           "commit the load, which stays open, with allow_shrink=true");
     }
@@ -89,7 +89,13 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
     RoaringBitmap segments = contents.readSegments();
     long oldPairs = backend.queries().total(segments, deadline).pairs();
     var size = new ChangeSize(segments.getLongCardinality(), oldPairs + contents.rows(), sharding);
-    return new LoadSize(contents.rows(), size.segments(), size.pairs(), oldPairs, size.fits());
+    return new LoadSize(
+        contents.rows(),
+        contents.distinctPairs(),
+        size.segments(),
+        size.pairs(),
+        oldPairs,
+        size.fits());
   }
 
   private long load(Exchange exchange) {

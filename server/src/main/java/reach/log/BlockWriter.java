@@ -17,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.change.DistinctPairs;
 import reach.cluster.Role;
 import reach.manifest.BlockPace;
 import reach.manifest.ChangeRequest;
@@ -112,7 +113,7 @@ public final class BlockWriter {
   private static long weight(Waiting waiting) {
     long segmentBytes =
         waiting.request().effect() instanceof ChangeRequest.Stage stage
-            ? stage.batch().segments().length
+            ? stage.batch().segments().length + DistinctPairs.BYTES
             : 0;
     return waiting.parts().bytes() + REQUEST_WEIGHT + SEGMENT_BYTE_WEIGHT * segmentBytes;
   }

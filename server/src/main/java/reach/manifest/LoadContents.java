@@ -1,21 +1,44 @@
 package reach.manifest;
 
+import static reach.base.Checks.require;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.change.DistinctPairs;
 
 /// How much a load, or one of its batches, replaces. A gateway judges from this whether a commit is
-/// small enough.
+/// small enough, and whether it shrinks its segments too much.
 ///
 /// @param segments a RoaringBitmap in its portable format
+/// @param distinct the bytes of its [DistinctPairs], or null if a release before 0.7.0 took a batch
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-public record LoadContents(long rows, byte[] segments) {
+public record LoadContents(long rows, byte[] segments, byte @Nullable [] distinct) {
   public static LoadContents of(long rows, RoaringBitmap segments) {
+    return of(rows, segments, null);
+  }
+
+  public static LoadContents of(
+      long rows, RoaringBitmap segments, @Nullable DistinctPairs distinct) {
     var bytes = ByteBuffer.allocate(segments.serializedSizeInBytes());
     segments.serialize(bytes);
-    return new LoadContents(rows, bytes.array());
+    return new LoadContents(rows, bytes.array(), distinct == null ? null : distinct.toBytes());
+  }
+
+  /// Its rows, less those that are known to repeat others.
+  public long distinctPairs() {
+    DistinctPairs counted = readDistinct();
+    return counted == null ? rows : counted.among(rows);
+  }
+
+  @Nullable DistinctPairs readDistinct() {
+    require(
+        distinct == null || distinct.length == DistinctPairs.BYTES,
+        "a load's count of distinct pairs is garbled");
+    return distinct == null ? null : new DistinctPairs(distinct);
   }
 
   public RoaringBitmap readSegments() {

@@ -8,16 +8,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.ChangeLimits;
 import reach.base.Reason;
 import reach.base.Words;
+import reach.change.DistinctPairs;
 import reach.manifest.ChangeRequest.Fate;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
 /// The loads that are open, and how the latest others ended. A load's number is the snapshot that
 /// opened it. Its pairs wait in the stores.
+///
+/// In a checkpoint, an open load's segments may follow an empty string and its [DistinctPairs].
+/// Releases before 0.7.0 wrote neither, and the segments' bytes are never empty.
 final class LoadTable {
   /// A load that has had no batch for this long may be expired.
   static final long IDLE_MILLIS = Duration.ofHours(6).toMillis();
@@ -33,12 +38,15 @@ final class LoadTable {
     private long rows;
     private long lastUsedMillis;
 
+    /// Null once a batch has come without its own.
+    private @Nullable DistinctPairs distinct = new DistinctPairs();
+
     Open(RoaringBitmap segments) {
       this.segments = segments;
     }
 
     LoadContents contents() {
-      return LoadContents.of(rows, segments);
+      return LoadContents.of(rows, segments, distinct);
     }
   }
 
@@ -75,6 +83,8 @@ final class LoadTable {
     if (load == null) {
       return notOpen(stage.load());
     }
+    // A garbled count must be refused before the batch is applied.
+    var _ = stage.batch().readDistinct();
     long added = RoaringBitmap.andNotCardinality(stage.batch().readSegments(), load.segments);
     if (added > 0 && load.segments.getLongCardinality() + added > ChangeLimits.SEGMENTS) {
       return Verdict.refuse(
@@ -125,6 +135,12 @@ final class LoadTable {
     load.segments.or(stage.batch().readSegments());
     openSegments += load.segments.getLongCardinality();
     load.rows += stage.batch().rows();
+    DistinctPairs distinct = stage.batch().readDistinct();
+    if (distinct == null || load.distinct == null) {
+      load.distinct = null;
+    } else {
+      load.distinct.addAll(distinct);
+    }
     load.lastUsedMillis = nowMillis;
   }
 
@@ -158,6 +174,10 @@ final class LoadTable {
           out.writeLong(number);
           out.writeLong(load.lastUsedMillis);
           out.writeLong(load.rows);
+          if (load.distinct != null) {
+            out.writeBytes(new byte[0]);
+            out.writeBytes(load.distinct.toBytes());
+          }
           out.writeBytes(load.contents().segments());
         });
     out.writeVarint(ended.size());
@@ -175,7 +195,11 @@ final class LoadTable {
       var load = new Open(new RoaringBitmap());
       table.open.put(in.readLong(), load);
       load.lastUsedMillis = in.readLong();
-      var contents = new LoadContents(in.readLong(), in.readBytes());
+      long rows = in.readLong();
+      byte[] segments = in.readBytes();
+      byte[] distinct = segments.length == 0 ? in.readBytes() : null;
+      var contents = new LoadContents(rows, distinct == null ? segments : in.readBytes(), distinct);
+      load.distinct = contents.readDistinct();
       load.rows = contents.rows();
       load.segments = contents.readSegments();
       table.openSegments += load.segments.getLongCardinality();

@@ -41,7 +41,8 @@ class LoadsTest extends WithGateway {
     String load = openLoad();
     json(stage(load, "a,1\nb,1\n"), 200);
     assertThat(server.get("/v1/loads/" + load).body())
-        .isEqualTo("{\"rows\":2,\"segments\":2,\"pairs\":4,\"pairs_before\":2,\"fits\":true}");
+        .isEqualTo(
+            "{\"rows\":2,\"distinct_pairs\":2,\"segments\":2,\"pairs\":4,\"pairs_before\":2,\"fits\":true}");
     assertThat(server.post("/v1/loads/" + load + "/commit", "").body())
         .isEqualTo("{\"snapshot\":3}");
 
@@ -66,6 +67,18 @@ class LoadsTest extends WithGateway {
     assertThat(server.changes().getLast() instanceof Change.Commit).isEqualTo(status == 200);
     // A load that has ended gets 409.
     json(server.post(commit + "?allow_shrink=true", ""), status == 200 ? 409 : 200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000, 409", "15000, 200"})
+  void rowsThatAreSentTwiceCountOnceAgainstShrinking(int distinct, int status) {
+    server.segmentSize = 20_000;
+    String load = openLoad();
+    String rows = IntStream.range(0, distinct).mapToObj("a,h%d\n"::formatted).collect(joining());
+    json(stage(load, rows), 200);
+    json(stage(load, rows), 200);
+
+    json(server.post("/v1/loads/" + load + "/commit", ""), status);
   }
 
   @Test

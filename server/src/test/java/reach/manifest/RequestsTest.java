@@ -9,8 +9,10 @@ import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.ChangeLimits;
 import reach.base.Reason;
+import reach.change.PairBatch;
 import reach.manifest.ChangeRequest.Fate;
 import reach.runtime.Versioned;
+import reach.sketch.Household;
 
 /// Keys, loads and erasures, as the catalog judges them. Every command meets a machine that has
 /// just been restored from a checkpoint.
@@ -124,6 +126,25 @@ class RequestsTest {
     assertThat(keys.judge(first, 1, KeyTable.LEAST_MILLIS)).isEqualTo(Verdict.NEW);
     assertThat(keys.judge(new IdempotencyKey(0, 1, 0), 1, KeyTable.LEAST_MILLIS))
         .isEqualTo(Verdict.replay(2));
+  }
+
+  @Test
+  void aLoadCountsRepeatedPairsOnceUnlessAnEarlierReleaseTookABatch() {
+    long load = open();
+    var pairs = new PairBatch();
+    for (int household = 0; household < 10; household++) {
+      pairs.add(Household.of("h" + household), 1);
+    }
+    var batch = LoadContents.of(pairs.size(), pairs.segments(), pairs.distinctPairs());
+    var counted = new ChangeRequest(null, new ChangeRequest.Stage(load, batch));
+    var judge = new Command.Judge(close(load, Fate.COMMITTED));
+    apply(block(counted));
+    apply(block(counted));
+    assertThat(apply(judge).load().distinctPairs()).isEqualTo(10);
+
+    apply(block(stage(load, pairs.segments())));
+    apply(block(counted));
+    assertThat(apply(judge).load().distinctPairs()).isEqualTo(40);
   }
 
   @Test
