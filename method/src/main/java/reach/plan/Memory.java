@@ -36,6 +36,11 @@ final class Memory {
     limit.checkpoint();
   }
 
+  /// See [WorkLimit#moveToBackground].
+  void moveToBackground() {
+    limit.moveToBackground();
+  }
+
   /// Gives back all but the pool's sets.
   void dropSamples() {
     Arrays.stream(Use.values()).filter(use -> use != Use.POOL).forEach(use -> hold(use, 0));

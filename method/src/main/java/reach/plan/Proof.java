@@ -34,15 +34,15 @@ record Proof(double floor, boolean proved) {
     return new Proof(Math.floor(1_000 * floor) / 1_000, least >= PROMISED * ceiling.greedy());
   }
 
-  /// A plan that is proved, however long that takes. It is the ordinary plan if that is good
-  /// enough.
-  static Outcome plan(Context context, ReachCounter counter) {
-    Outcome plan = draft(context, counter);
-    if (of(context, plan.picks(), plan.counts()).proved()) {
+  /// The ordinary plan. If that lost its challenge, or `prove` is set, a plan that is proved,
+  /// however long that takes.
+  static Outcome plan(Context context, ReachCounter counter, boolean prove) {
+    Outcome plan = prove ? draft(context, counter) : Planner.plan(context, counter);
+    if (!plan.beaten() && !prove) {
       return plan;
     }
     context.memory.dropSamples();
-    return Race.toTheEnd(context, counter).against(plan, PROMISED);
+    return new Race(context, counter).against(plan, PROMISED);
   }
 
   /// A race needs no sample, so it also takes the plans that outgrow the bounds on those.

@@ -2,7 +2,7 @@ package reach.plan;
 
 /// The memory and time that a query may use. Call it on the query's own thread.
 ///
-/// Either method may throw to end the query, which must let that pass.
+/// Any method may throw to end the query, which must let that pass.
 public interface WorkLimit {
   /// The most that any query may hold.
   long MAX_BYTES = 512L << 20;
@@ -23,4 +23,8 @@ public interface WorkLimit {
 
   /// Called between steps. It throws once the deadline has passed or the client has gone.
   void checkpoint();
+
+  /// Says that the query may now run until its deadline, so others must not wait for it. The first
+  /// call may wait for other such queries to end.
+  default void moveToBackground() {}
 }

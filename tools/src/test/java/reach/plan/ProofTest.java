@@ -117,6 +117,23 @@ class ProofTest {
     }
   }
 
+  /// With these budgets the race is long from its start, or turns long after some rounds.
+  @Test
+  void aBeatenPlanIsProvedHoweverDearItsRace() throws IOException {
+    SetSystem data = new SetSystem();
+    PlanRequest request = HardCatalog.addOwnersAndRenters(data, 100, 40, 500).getFirst().request();
+    try (Lab lab = new Lab(data.source(), dir)) {
+      for (int cheapPairs : new int[] {2_000, 15_000}) {
+        var scaled =
+            new Budgets(
+                20_000, 133, 1_024, cheapPairs, 16_000_000, 1_800_000, 3_000_000, 30_000, 200_000);
+        PlanAnswer answer = lab.plan(request, Ask.seeded(0), scaled);
+        assertThat(lab.score(request, answer).quality()).isGreaterThanOrEqualTo(0.95);
+        assertThat(answer.proved()).isTrue();
+      }
+    }
+  }
+
   @Test
   void aPlanThatOutgrowsItsSamplesIsStillProved() throws IOException {
     SetSystem data = new SetSystem();

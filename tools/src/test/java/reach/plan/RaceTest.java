@@ -158,7 +158,7 @@ class RaceTest {
       var counter = new ReachCounter(source, problem.audience(), circle);
       Counts included = counter.exactly(new Segments.Ranked(problem.include()));
       Outcome outcome =
-          Race.toTheEnd(new Context(problem, budgets, source, memory, circle), counter)
+          new Race(new Context(problem, budgets, source, memory, circle), counter)
               .against(new Outcome(problem.include(), included, 0, 0), 1);
       return new Result(outcome, setting.shards().usage().rounds());
     }
