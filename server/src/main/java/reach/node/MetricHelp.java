@@ -23,6 +23,10 @@ final class MetricHelp implements MeterFilter {
           entry("reach.log.bytes", "Blocks that this log node keeps"),
           entry("reach.names", "Segment names that this gateway knows"),
           entry("reach.names.bytes", "Memory that the segment names take"),
+          entry("reach.query.answers", "Queries that were answered, by their wait"),
+          entry(
+              "reach.query.answers.seconds",
+              "Where answered queries spent their time, by stage and wait"),
           entry("reach.query.stage", "Where queries spend their time, by stage"),
           entry(
               "reach.shard.snapshot.wait",
