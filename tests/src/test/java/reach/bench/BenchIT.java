@@ -29,6 +29,11 @@ class BenchIT {
     assertThat(Files.readString(log))
         .contains(
             "largest of 3 nodes", "bytes/pair/replica", "quality worst", "broken promises: 0");
+    assertThat(Files.readString(log).split("== at a glance ==|== end ==", -1)[1])
+        .hasSizeLessThan(1_500)
+        .containsPattern("all plans: .* solving \\d")
+        .containsPattern("slowest 1%: .* solving \\d")
+        .contains("snapshots/s", "ingest alone: nodes");
     assertThat(status).isZero();
     assertThat(cluster).doesNotExist();
   }

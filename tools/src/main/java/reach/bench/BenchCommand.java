@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -145,25 +144,25 @@ public final class BenchCommand implements Callable<Integer> {
     }
     Path dir = connection.dir();
     if (dir == null) {
-      return drive(traffic, report, () -> Double.NaN);
+      return drive(traffic, report, null);
     }
     try (NodeWatch watch = new NodeWatch(dir)) {
-      List<String> broken = drive(traffic, report, watch::cpuSeconds);
+      List<String> broken = drive(traffic, report, watch);
       report.nodes(watch.peaks(), watch.diskBytes(), history().rows());
       return broken;
     }
   }
 
-  private List<String> drive(Traffic traffic, Report report, DoubleSupplier cpuSeconds)
+  private List<String> drive(Traffic traffic, Report report, @Nullable NodeWatch watch)
       throws IOException {
     Recipe recipe = recipe();
     Generator generator = recipe.generator();
     if (phases.contains(Phase.LOAD)) {
-      double before = cpuSeconds.getAsDouble();
+      double before = NodeWatch.cpuSeconds(watch);
       BulkLoad.Result result =
           new BulkLoad(generator, recipe.order(), load.loadRows, load.part)
               .run(connection::open, load.senders, spec.commandLine().getErr());
-      report.load(result, cpuSeconds.getAsDouble() - before);
+      report.load(result, NodeWatch.cpuSeconds(watch) - before);
       RunFile.write(
           History.nextFile(historyFolder(), load.part),
           Run.ofLoad(recipe, traffic.batchRows(), result.pairs(), result.snapshot()));
@@ -174,7 +173,7 @@ public final class BenchCommand implements Callable<Integer> {
     History earlier = history();
     Path file = History.nextFile(historyFolder(), load.part);
     RunFile.write(file, Run.begun(recipe, traffic.batchRows()));
-    Traffic.Result result = traffic.run(connection::open, recipe, generator, earlier, cpuSeconds);
+    Traffic.Result result = traffic.run(connection, recipe, generator, earlier, watch);
     RunFile.write(file, result.run());
     report.traffic(traffic, result, !earlier.hasPlans());
     return result.run().broken();

@@ -90,6 +90,15 @@ class BenchCommandTest {
     }
   }
 
+  @Test
+  void noticesOneGatewayOfTwoThatRepeatsAPlanDifferently() throws IOException {
+    try (FakeGateway gateway = new FakeGateway(Bug.SECOND_GATEWAY_DIFFERS)) {
+      Outcome outcome = bench(gateway, "--phases=load,plan", "--url=" + gateway.secondUrl());
+      assertThat(outcome.output()).contains("got another answer");
+      assertThat(outcome.status()).isEqualTo(1);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "LOSES_REPLIES, 0, broken promises: 0",

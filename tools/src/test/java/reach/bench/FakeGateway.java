@@ -28,7 +28,9 @@ final class FakeGateway implements AutoCloseable {
     STALE_SNAPSHOT,
     INFLATES_REACH,
     STOPS_SHORT,
-    REORDERS_A_REPEAT
+    REORDERS_A_REPEAT,
+    /// Reorders only the repeats that come to [#secondUrl].
+    SECOND_GATEWAY_DIFFERS
   }
 
   private final HttpServer server;
@@ -49,6 +51,11 @@ final class FakeGateway implements AutoCloseable {
 
   String url() {
     return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  /// The same server under another name.
+  String secondUrl() {
+    return "http://localhost:" + server.getAddress().getPort();
   }
 
   private void ingest(HttpExchange http) throws IOException {
@@ -75,10 +82,10 @@ final class FakeGateway implements AutoCloseable {
     PlanAnswer first = json.remove("snapshot") == null ? null : answered.get(json);
     if (first != null) {
       List<Pick> picks = first.segments();
-      reply(
-          http,
-          200,
-          answer(first.snapshot(), bug == Bug.REORDERS_A_REPEAT ? picks.reversed() : picks));
+      boolean second = secondUrl().endsWith(http.getRequestHeaders().getFirst("Host"));
+      boolean differs =
+          bug == Bug.REORDERS_A_REPEAT || (bug == Bug.SECOND_GATEWAY_DIFFERS && second);
+      reply(http, 200, answer(first.snapshot(), differs ? picks.reversed() : picks));
       return;
     }
     List<Pick> picks = model.plan(Json.MAPPER.treeToValue(json, PlanRequest.class));

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import reach.base.Json;
 import tools.jackson.databind.JsonNode;
 
@@ -76,10 +77,30 @@ public final class NodeWatch implements AutoCloseable {
         .sum();
   }
 
-  /// What all nodes have used since they started.
-  public synchronized double cpuSeconds() {
+  /// What all nodes have used since they started, or NaN if they are not watched.
+  public static double cpuSeconds(@Nullable NodeWatch nodes) {
+    return nodes == null ? Double.NaN : nodes.usedSeconds();
+  }
+
+  private synchronized double usedSeconds() {
     look();
     return cpuNanosByPid.values().stream().mapToLong(Long::longValue).sum() / 1e9;
+  }
+
+  /// A node with several roles has them as `catalog+log`. Every gateway is a solver, so that is
+  /// left out.
+  public Map<Long, String> rolesByPid() {
+    Map<Long, String> roles = new HashMap<>();
+    for (JsonNode node : nodes()) {
+      List<String> names =
+          node.path("roles")
+              .valueStream()
+              .map(JsonNode::asString)
+              .filter(role -> !role.equals("solver"))
+              .toList();
+      roles.put(node.path("pid").asLong(0), String.join("+", names));
+    }
+    return roles;
   }
 
   /// By node name.

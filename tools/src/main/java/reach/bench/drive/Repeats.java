@@ -16,11 +16,12 @@ import reach.bench.workload.Question;
 import reach.client.ReachClient;
 
 /// Checks determinism: it asks a uniform sample of a run's questions again, each pinned to the
-/// snapshot of its first answer. By then later changes have come, with new names and removals.
+/// snapshot of its first answer. By then later changes have come, with new names and removals. Each
+/// goes to two gateways, so at least one of them did not give the first answer.
 public final class Repeats {
   private static final int SAMPLE = 32;
 
-  /// A client sends each call to its least busy gateway, so these spread over them.
+  private static final int GATEWAYS_EACH = 2;
   private static final int AT_ONCE = 8;
 
   /// @param compared leaves out those whose snapshot could no longer be pinned
@@ -28,7 +29,6 @@ public final class Repeats {
 
   private record First(Question question, PlanAnswer answer) {}
 
-  private final ReachClient client;
   private final Recorder recorder;
   private final List<First> sample = new ArrayList<>();
   private final Random random = new Random(SAMPLE);
@@ -36,8 +36,7 @@ public final class Repeats {
   private final AtomicLong longestMicros = new AtomicLong();
   private int offered;
 
-  Repeats(ReachClient client, Recorder recorder) {
-    this.client = client;
+  Repeats(Recorder recorder) {
     this.recorder = recorder;
   }
 
@@ -51,21 +50,34 @@ public final class Repeats {
   }
 
   /// Call it once the planners have ended.
-  Result run() {
+  Result run(Gateways gateways) {
+    List<ReachClient> clients = gateways.connectToEach();
+    try {
+      return repeatAll(clients);
+    } finally {
+      clients.forEach(ReachClient::close);
+    }
+  }
+
+  private Result repeatAll(List<ReachClient> clients) {
+    var turns = new AtomicInteger();
     var waiting = new ConcurrentLinkedQueue<>(sample);
     new Crew(
             "repeater",
             AT_ONCE,
             _ -> {
               for (First first = waiting.poll(); first != null; first = waiting.poll()) {
-                repeat(first);
+                int turn = turns.getAndIncrement();
+                for (int i = 0; i < Math.min(GATEWAYS_EACH, clients.size()); i++) {
+                  repeat(first, clients.get((turn + i) % clients.size()));
+                }
               }
             })
         .join();
     return new Result(compared.get(), Duration.ofNanos(1_000 * longestMicros.get()));
   }
 
-  private void repeat(First first) {
+  private void repeat(First first, ReachClient client) {
     long snapshot = first.answer.snapshot();
     String where = "%s, pinned to %d, ".formatted(first.question.label(), snapshot);
     PlanRequest request = pinned(first.question.request(), snapshot);

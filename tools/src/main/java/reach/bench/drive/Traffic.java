@@ -1,11 +1,12 @@
 package reach.bench.drive;
 
 import java.time.Duration;
-import java.util.function.DoubleSupplier;
-import java.util.function.Supplier;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import reach.bench.history.History;
 import reach.bench.history.Run;
 import reach.bench.workload.Mix;
+import reach.cli.ConnectionOptions;
 import reach.client.ReachClient;
 import reach.generate.Generator;
 import reach.generate.LiveFeed;
@@ -29,62 +30,83 @@ public record Traffic(
     Duration ingestAlone,
     Part part) {
 
+  /// The CPU of one period.
+  ///
+  /// @param nodeCores unlike `threads`, it counts nodes that started meanwhile; NaN if unknown
+  public record Cpu(double nodeCores, ThreadWatch.Cores threads) {}
+
   /// @param planRefusals the 429 and 503 replies that planners got, the warm-up included
-  /// @param busyCores the cores that the nodes used during the window
-  /// @param ingestCores those that they used for ingest alone; NaN if not measured
+  /// @param busy during the window
+  /// @param ingestAlone null if not measured
+  /// @param metrics during the window
   public record Result(
       Run run,
       long planRefusals,
       long batchRefusals,
-      double busyCores,
-      double ingestCores,
-      Repeats.Result repeats) {}
+      Cpu busy,
+      @Nullable Cpu ingestAlone,
+      MetricGrowth metrics,
+      Repeats.Result repeats) {
+    public double busyCores() {
+      return busy.nodeCores();
+    }
+
+    public double ingestCores() {
+      return ingestAlone == null ? Double.NaN : ingestAlone.nodeCores();
+    }
+  }
 
   /// @param data what the recipe makes
   /// @param earlier runs whose questions and batches this one must not repeat
-  /// @param cpuSeconds what the nodes have used so far
+  /// @param nodes null if they are not on this machine
   public Result run(
-      Supplier<ReachClient> connect,
+      ConnectionOptions connection,
       Recipe recipe,
       Generator data,
       History earlier,
-      DoubleSupplier cpuSeconds) {
+      @Nullable NodeWatch nodes) {
     LiveFeed feed = recipe.feed(data, batchRows);
     long firstBatch = earlier.nextBatch();
     long firstQuestion = earlier.nextQuestion();
     long windowMicros = window.toNanos() / 1_000;
-    try (ReachClient asking = connect.get();
-        ReachClient sending = connect.get()) {
+    try (ReachClient asking = connection.open();
+        ReachClient sending = connection.open();
+        Gateways gateways = new Gateways(connection)) {
       Recorder recorder = new Recorder(warmUp, asking.snapshot(), part);
       Producers producers =
           new Producers(
               sending, feed, pairsPerSecond, turn -> part.item(firstBatch, turn), recorder);
-      Repeats repeats = new Repeats(asking, recorder);
+      Repeats repeats = new Repeats(recorder);
       Repeats.Result repeated;
-      double busyCores;
-      double ingestCores;
+      Cpu busy;
+      Cpu alone;
+      MetricGrowth metrics;
       try {
         Crew crew =
             new Planners(asking, data, mix, recorder, repeats)
                 .start(planners, turn -> part.item(firstQuestion, turn), windowMicros);
         recorder.sleepUntil(0);
-        busyCores = cores(recorder, window, cpuSeconds);
+        var before = gateways.get("/metrics");
+        busy = cpu(recorder, window, nodes);
+        metrics = new MetricGrowth(before.join(), gateways.get("/metrics").join());
         crew.join();
-        ingestCores = ingestAlone.isZero() ? Double.NaN : cores(recorder, ingestAlone, cpuSeconds);
-        repeated = repeats.run();
+        alone = ingestAlone.isZero() ? null : cpu(recorder, ingestAlone, nodes);
+        repeated = repeats.run(gateways);
       } finally {
         producers.stop();
       }
       Run run = recorder.finish(recipe, batchRows, windowMicros);
       return new Result(
-          run, asking.refusalsSeen(), sending.refusalsSeen(), busyCores, ingestCores, repeated);
+          run, asking.refusalsSeen(), sending.refusalsSeen(), busy, alone, metrics, repeated);
     }
   }
 
-  private static double cores(Recorder recorder, Duration period, DoubleSupplier cpuSeconds) {
-    double before = cpuSeconds.getAsDouble();
+  private static Cpu cpu(Recorder recorder, Duration period, @Nullable NodeWatch nodes) {
+    double before = NodeWatch.cpuSeconds(nodes);
     long start = recorder.micros();
+    var threads = new ThreadWatch(nodes == null ? Map.of() : nodes.rolesByPid());
     recorder.sleepUntil(start + period.toNanos() / 1_000);
-    return (cpuSeconds.getAsDouble() - before) * 1e6 / (recorder.micros() - start);
+    double cores = (NodeWatch.cpuSeconds(nodes) - before) * 1e6 / (recorder.micros() - start);
+    return new Cpu(cores, threads.cores());
   }
 }

@@ -1,6 +1,7 @@
 package reach.bench.history;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import reach.generate.Recipe;
 
 /// One machine's record of one load or one spell of planning.
@@ -68,11 +69,21 @@ public record Run(
 
   /// The rows that were acknowledged inside the window.
   public long rowsInWindow() {
-    return batchRows
-        * batches.stream()
-            .filter(batch -> batch.acknowledged() != Batch.NEVER)
-            .mapToLong(batch -> batch.dueMicros() + batch.waitMicros())
-            .filter(end -> end >= 0 && end < windowMicros)
-            .count();
+    return batchRows * acknowledgedInWindow().getCount();
+  }
+
+  /// The snapshots that were made from the window's first acknowledgement to its last.
+  public long snapshotsInWindow() {
+    LongSummaryStatistics snapshots = acknowledgedInWindow();
+    return snapshots.getCount() == 0 ? 0 : snapshots.getMax() - snapshots.getMin() + 1;
+  }
+
+  private LongSummaryStatistics acknowledgedInWindow() {
+    return batches.stream()
+        .filter(batch -> batch.acknowledged() != Batch.NEVER)
+        .filter(batch -> batch.dueMicros() + batch.waitMicros() >= 0)
+        .filter(batch -> batch.dueMicros() + batch.waitMicros() < windowMicros)
+        .mapToLong(Batch::acknowledged)
+        .summaryStatistics();
   }
 }

@@ -62,6 +62,7 @@ public final class Report {
         List.of(run),
         first ? "first %d s after the load".formatted(traffic.warmUp().toSeconds()) : "warm-up");
     waits(List.of(run));
+    print(Glance.of(result));
     summary.add(
         "pinned repeats: %d compared, the longest in %s s"
             .formatted(

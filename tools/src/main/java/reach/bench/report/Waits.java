@@ -112,11 +112,11 @@ final class Waits {
         brief(effort(asked, Effort::bytes).p99()));
   }
 
-  private static Spread waitMillis(List<Exchange> asked) {
+  static Spread waitMillis(List<Exchange> asked) {
     return new Spread(asked, exchange -> exchange.waitMicros() / 1e3);
   }
 
-  private static Spread effort(List<Exchange> asked, ToDoubleFunction<Effort> measure) {
+  static Spread effort(List<Exchange> asked, ToDoubleFunction<Effort> measure) {
     return new Spread(
         asked.stream()
             .<Effort>mapMulti(
