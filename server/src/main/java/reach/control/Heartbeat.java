@@ -27,9 +27,11 @@ record Heartbeat(
 
   /// A node's answer.
   ///
+  /// @param process differs after each start, while a boot number changes for other reasons too
   /// @param otherRolesReady whether its catalog and gateway, if it has them, are ready
   record Report(
       long boot,
+      long process,
       boolean otherRolesReady,
       LogNode.@Nullable Report log,
       @Nullable ShardReport shard,

@@ -131,6 +131,7 @@ public final class NodeAgent implements AutoCloseable {
     }
     return new Heartbeat.Report(
         boot.get(),
+        boot.process(),
         otherRolesReady.getAsBoolean(),
         log.map(LogNode::report).orElse(null),
         replicas,

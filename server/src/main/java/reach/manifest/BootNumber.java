@@ -13,13 +13,14 @@ import reach.runtime.Timing;
 public final class BootNumber {
 
   private final Host host;
+  private final long process;
   private final AtomicLong number = new AtomicLong();
   private final Coalescer.Read<Long> renewal;
 
   /// @param householdLimit see [Command.Boot]
   public BootNumber(Host host, ManifestClient manifest, @Nullable Long householdLimit) {
     this.host = host;
-    long process = host.scheduler().randomLong();
+    process = host.scheduler().randomLong();
     var count = new AtomicLong();
     renewal =
         Coalescer.sharing(
@@ -38,6 +39,11 @@ public final class BootNumber {
   /// so that a renewal in between voids the report.
   public long get() {
     return number.get();
+  }
+
+  /// A random number that tells this process from the node's others.
+  public long process() {
+    return process;
   }
 
   /// Voids every claim made so far. The client's layout and progress are then current too.

@@ -56,7 +56,7 @@ class GroupMovesTest {
               null,
               false,
               CapacityTest.ROOMY);
-      answers.put(node, new Heartbeat.Report(BOOT, true, null, shard, Purging.Marks.UNKNOWN, "1"));
+      answers.put(node, new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Marks.UNKNOWN, "1"));
       boots.put(node, BOOT);
     }
     var placements = Collections.nCopies(GROUPS, Placement.settled(HOLDERS));

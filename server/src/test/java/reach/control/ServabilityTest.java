@@ -41,7 +41,7 @@ class ServabilityTest {
     answer("n1", 3, 0);
     var starting =
         new ShardReport(List.of(), List.of(), List.of(), false, 0, null, true, CapacityTest.ROOMY);
-    answers.put("n2", new Heartbeat.Report(BOOT, true, null, starting, Purging.Marks.UNKNOWN, "1"));
+    answers.put("n2", new Heartbeat.Report(BOOT, 1, true, null, starting, Purging.Marks.UNKNOWN, "1"));
     assertThat(obstacle(false).orElseThrow()).endsWith("to start: n2.");
   }
 
@@ -79,7 +79,7 @@ class ServabilityTest {
             CapacityTest.ROOMY,
             List.of(stray),
             List.of());
-    answers.put("n1", new Heartbeat.Report(BOOT, true, null, shard, Purging.Marks.UNKNOWN, "1"));
+    answers.put("n1", new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Marks.UNKNOWN, "1"));
     assertThat(obstacle(false).orElseThrow()).contains("on n1 is ahead of the catalog");
     assertThat(obstacle(true).orElseThrow()).contains("stop n1, move shards/0-1 away");
 
@@ -99,7 +99,7 @@ class ServabilityTest {
         new ShardReport(
             List.of(claim), List.of(0), List.of(), false, 0, null, false, CapacityTest.ROOMY);
     var log = new LogNode.Report(BOOT, missingBlocks, 0, false);
-    answers.put(node, new Heartbeat.Report(BOOT, true, log, shard, Purging.Marks.UNKNOWN, "1"));
+    answers.put(node, new Heartbeat.Report(BOOT, 1, true, log, shard, Purging.Marks.UNKNOWN, "1"));
   }
 
   private Optional<String> obstacle(boolean shownBefore) {

@@ -28,7 +28,7 @@ class TruncationTest {
     var shard =
         new ShardReport(
             List.of(claim), List.of(0), List.of(), false, 0, null, false, CapacityTest.ROOMY);
-    answers.put(node, new Heartbeat.Report(boot, true, null, shard, Purging.Marks.UNKNOWN, "1"));
+    answers.put(node, new Heartbeat.Report(boot, 1, true, null, shard, Purging.Marks.UNKNOWN, "1"));
   }
 
   private Observation observation() {
@@ -81,7 +81,7 @@ class TruncationTest {
               "converting",
               false,
               CapacityTest.ROOMY);
-      answers.put(node, new Heartbeat.Report(BOOT, true, null, shard, Purging.Marks.UNKNOWN, "1"));
+      answers.put(node, new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Marks.UNKNOWN, "1"));
     }
     assertThat(Truncation.coveredThrough(observation())).isZero();
     assertThat(Truncation.isBackedUp(observation())).isTrue();
