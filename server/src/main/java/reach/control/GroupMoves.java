@@ -35,6 +35,7 @@ final class GroupMoves {
   private final Observation observation;
   private final Layout layout;
   private final Set<String> gone;
+  private final LagDetector.Verdict lag;
   private final Capacity capacity;
   private final List<Member> targets;
 
@@ -49,10 +50,12 @@ final class GroupMoves {
 
   private final List<Move> moves = new ArrayList<>();
 
-  private GroupMoves(Observation observation, Set<String> gone, Capacity capacity) {
+  private GroupMoves(
+      Observation observation, Set<String> gone, LagDetector.Verdict lag, Capacity capacity) {
     this.observation = observation;
     this.capacity = capacity;
     this.gone = gone;
+    this.lag = lag;
     layout = observation.layout();
     targets =
         layout.ring(Role.SHARD).stream()
@@ -62,8 +65,9 @@ final class GroupMoves {
   }
 
   /// @param gone the shard nodes that have been silent, or unable to write, for `dead_seconds`
-  static List<Move> plan(Observation observation, Set<String> gone, Capacity capacity) {
-    var plan = new GroupMoves(observation, gone, capacity);
+  static List<Move> plan(
+      Observation observation, Set<String> gone, LagDetector.Verdict lag, Capacity capacity) {
+    var plan = new GroupMoves(observation, gone, lag, capacity);
     observation.groups().forEach(plan::repair);
     if (plan.moves.isEmpty() && observation.groups().allMatch(plan::isSettled)) {
       plan.rebalance();
@@ -78,7 +82,7 @@ final class GroupMoves {
     Placement placement = layout.placement(group);
     String incoming = placement.incoming();
     if (incoming != null) {
-      if (cannotKeep(incoming, group) || layout.isDraining(incoming)) {
+      if (mustLeave(incoming, group)) {
         move(group, Placement.settled(placement.holders()));
       } else if (observation.hasCaughtUp(incoming, group)) {
         move(group, Placement.settled(placement.future()));
@@ -88,17 +92,21 @@ final class GroupMoves {
       return;
     }
     List<String> holders = placement.holders();
-    String outgoing =
+    String lost =
         holders.stream()
             .filter(node -> cannotKeep(node, group))
             .findFirst()
             .or(() -> holders.stream().filter(layout::isDraining).findFirst())
             .orElse(null);
+    boolean needed = lost != null || holders.size() < layout.copies(Role.SHARD);
+    String outgoing =
+        needed ? lost : holders.stream().filter(lag.failed()::contains).findFirst().orElse(null);
     boolean hasSource = !observation.copies(group).isEmpty() || observation.logRebuilds();
-    if (hasSource && (outgoing != null || holders.size() < layout.copies(Role.SHARD))) {
+    if (hasSource && (needed || outgoing != null)) {
       List<String> coping =
           holders.stream().filter(node -> !observation.isOutOfHeap(node)).toList();
       bestTarget(group, outgoing, node -> capacity.hasRoom(node, group, inHeapOf(node), coping))
+          .filter(target -> needed || !isOnProbation(target))
           .ifPresent(target -> move(group, new Placement(holders, target.name(), outgoing)));
     }
   }
@@ -158,10 +166,18 @@ final class GroupMoves {
             && !observation.deletableGroups(node).contains(group));
   }
 
+  private boolean mustLeave(String node, int group) {
+    return cannotKeep(node, group) || layout.isDraining(node) || lag.failed().contains(node);
+  }
+
+  private boolean isOnProbation(Member node) {
+    return lag.onProbation().contains(node.name());
+  }
+
   /// Whether the outgoing node has a good copy, and the move would not improve the balance either.
   private boolean isNeedless(int group, Placement moving) {
     String outgoing = moving.outgoing();
-    if (outgoing == null || cannotKeep(outgoing, group) || layout.isDraining(outgoing)) {
+    if (outgoing == null || mustLeave(outgoing, group)) {
       return false;
     }
     // The loads already count this move as done, which narrows the gap by two.
@@ -169,8 +185,8 @@ final class GroupMoves {
     return observation.hasCaughtUp(outgoing, group) && !improves(moving, gap);
   }
 
-  /// Among the nodes with room, prefers another failure domain, then a light load, then a triple
-  /// that is already in use.
+  /// Among the nodes with room, prefers one that is not on probation, then another failure domain,
+  /// then a light load, then a triple that is already in use.
   private Optional<Member> bestTarget(
       int group, @Nullable String outgoing, Predicate<String> hasHeap) {
     List<String> holders = layout.placement(group).holders();
@@ -187,7 +203,8 @@ final class GroupMoves {
         .filter(node -> !holders.contains(node.name()) && roomOn(node.name()) >= needed)
         .filter(node -> hasHeap.test(node.name()))
         .min(
-            Comparator.comparing((Member node) -> layout.sharesDomain(node, staying))
+            Comparator.comparing(this::isOnProbation)
+                .thenComparing(node -> layout.sharesDomain(node, staying))
                 .thenComparingInt(node -> loadOf(node.name()))
                 .thenComparing(node -> !partners.contains(node.name())));
   }
@@ -224,7 +241,7 @@ final class GroupMoves {
         node -> capacity.hasRoomToSpare(node, group, inHeapOf(node), from, keptBy(from));
     Optional<Placement> better =
         bestTarget(group, from, hasHeap)
-            .filter(to -> fitsWave(group, to.name()))
+            .filter(to -> !isOnProbation(to) && fitsWave(group, to.name()))
             .map(to -> new Placement(holders, to.name(), from))
             .filter(next -> improves(next, loadOf(from) - loadOf(next.incoming())));
     better.ifPresent(next -> move(group, next));

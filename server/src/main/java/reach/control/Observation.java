@@ -167,6 +167,12 @@ record Observation(
         .toList();
   }
 
+  /// The size of the log's blocks after one snapshot, through another.
+  long bytesBetween(long after, long through) {
+    BlockPage rest = manifest.log().from(after);
+    return rest.blocks().stream().limit(rest.countThrough(through)).mapToLong(Block::bytes).sum();
+  }
+
   /// What a copy of a group takes on disk; 0 if no holder has one.
   long bytesOf(int group) {
     return copies(group).stream().mapToLong(ShardReport.Claim::bytes).max().orElse(0);

@@ -49,6 +49,7 @@ final class Reconciler {
   private final FailureDetector silentLogs;
   private final FailureDetector goneLogs;
   private final FailureDetector goneShards;
+  private final LagDetector lagging;
   private final Capacity capacity = new Capacity();
   private Optional<PreviousRound> last = Optional.empty();
   private Deadline notBefore;
@@ -66,6 +67,7 @@ final class Reconciler {
     silentLogs = new FailureDetector(host.scheduler(), SILENT_AFTER);
     goneLogs = new FailureDetector(host.scheduler(), dead);
     goneShards = new FailureDetector(host.scheduler(), dead);
+    lagging = new LagDetector(dead);
     notBefore = host.scheduler().after(Duration.ZERO);
     continuousUntil = notBefore;
   }
@@ -76,6 +78,7 @@ final class Reconciler {
     upgradeSpec();
     if (continuousUntil.passed()) {
       List.of(silentLogs, goneLogs, goneShards).forEach(FailureDetector::reset);
+      lagging.reset();
       last = Optional.empty();
       manifest.room().ifPresent(capacity::takeOver);
     }
@@ -94,14 +97,15 @@ final class Reconciler {
     Set<String> silent = silentLogs.update(logs, answers::containsKey);
     var holders = BlockCopies.plan(observation, goneLogs.update(logs, observation::keepsBlocks));
     Capacity.Verdict room = capacity.update(observation);
-    var moves =
-        GroupMoves.plan(
-            observation, goneShards.update(nodes, observation::hasWorkingShardDisk), capacity);
+    Set<String> gone = goneShards.update(nodes, observation::hasWorkingShardDisk);
+    LagDetector.Verdict lag = lagging.update(observation);
+    var moves = GroupMoves.plan(observation, gone, lag, capacity);
     Optional<String> unservable =
         new Servability(observation, host.config().sharding(), unservable().isEmpty()).obstacle();
     ClusterStatus status =
         Statuses.of(host.config(), observation, !moves.isEmpty(), unservable)
-            .withWarnings(room.warnings());
+            .withWarnings(room.warnings())
+            .withWarnings(lag.warnings());
     retired.update(status);
     statusLog.update(status, observation);
     last =

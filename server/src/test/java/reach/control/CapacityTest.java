@@ -94,11 +94,13 @@ class CapacityTest {
     answers.remove("n0");
     answer("n3", LIMIT, 1_000);
     assertThat(verdict().full()).isNull();
-    assertThat(GroupMoves.plan(observation(), Set.of("n0"), capacity)).isEmpty();
+    assertThat(GroupMoves.plan(observation(), Set.of("n0"), LagDetector.Verdict.NONE, capacity))
+        .isEmpty();
 
     answer("n3", 2 * LIMIT, 1_000);
     assertThat(verdict().full()).isNull();
-    assertThat(GroupMoves.plan(observation(), Set.of("n0"), capacity)).hasSize(1);
+    assertThat(GroupMoves.plan(observation(), Set.of("n0"), LagDetector.Verdict.NONE, capacity))
+        .hasSize(1);
   }
 
   @Test
@@ -241,11 +243,13 @@ class CapacityTest {
     allAnswer(100_000_000, 9_000_000);
     answer("n0", 8_000_000, 9_000_000);
     verdict();
-    assertThat(GroupMoves.plan(observation(), Set.of(), capacity)).as("merely full").isEmpty();
+    assertThat(GroupMoves.plan(observation(), Set.of(), LagDetector.Verdict.NONE, capacity))
+        .as("merely full")
+        .isEmpty();
 
     answer("n0", 5_000_000, 9_000_000);
     verdict();
-    assertThat(GroupMoves.plan(observation(), Set.of(), capacity))
+    assertThat(GroupMoves.plan(observation(), Set.of(), LagDetector.Verdict.NONE, capacity))
         .extracting(Command.Move::placement)
         .containsExactly(new Placement(FIRST, "n3", "n0"));
   }
@@ -256,7 +260,8 @@ class CapacityTest {
     allAnswer(100_000_000, 9_000_000);
     List.of("n0", "n3").forEach(node -> answer(node, 5_000_000, 9_000_000));
     verdict();
-    assertThat(GroupMoves.plan(observation(), Set.of(), capacity)).isEmpty();
+    assertThat(GroupMoves.plan(observation(), Set.of(), LagDetector.Verdict.NONE, capacity))
+        .isEmpty();
   }
 
   @Test
@@ -338,12 +343,14 @@ class CapacityTest {
     answers.remove("n0");
     answer("n3", LIMIT, 820);
     assertThat(verdict().full()).isNull();
-    assertThat(GroupMoves.plan(observation(), Set.of("n0"), capacity)).isEmpty();
+    assertThat(GroupMoves.plan(observation(), Set.of("n0"), LagDetector.Verdict.NONE, capacity))
+        .isEmpty();
 
     placements = List.of(Placement.settled(FIRST), Placement.settled(FIRST));
     answer("n3", 500, 0);
     assertThat(verdict().full()).isNull();
-    assertThat(GroupMoves.plan(observation(), Set.of("n0"), capacity)).isEmpty();
+    assertThat(GroupMoves.plan(observation(), Set.of("n0"), LagDetector.Verdict.NONE, capacity))
+        .isEmpty();
   }
 
   @Test
@@ -352,7 +359,8 @@ class CapacityTest {
     allAnswer(LIMIT, 820);
     answers.remove("n0");
     assertThat(verdict().full()).isNotNull();
-    assertThat(GroupMoves.plan(observation(), Set.of("n0"), capacity)).hasSize(2);
+    assertThat(GroupMoves.plan(observation(), Set.of("n0"), LagDetector.Verdict.NONE, capacity))
+        .hasSize(2);
   }
 
   @Test
@@ -363,7 +371,8 @@ class CapacityTest {
     verdict();
     answers.remove("n0");
     assertThat(verdict().full()).isNull();
-    assertThat(GroupMoves.plan(observation(), Set.of("n0"), capacity)).isEmpty();
+    assertThat(GroupMoves.plan(observation(), Set.of("n0"), LagDetector.Verdict.NONE, capacity))
+        .isEmpty();
   }
 
   @Test
@@ -377,7 +386,7 @@ class CapacityTest {
   private int movesToANewNode(long limit) {
     answer("n3", limit, 0);
     capacity.update(observation());
-    return GroupMoves.plan(observation(), Set.of(), capacity).size();
+    return GroupMoves.plan(observation(), Set.of(), LagDetector.Verdict.NONE, capacity).size();
   }
 
   private void commit(int households) {

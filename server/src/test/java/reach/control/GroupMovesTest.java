@@ -29,7 +29,11 @@ class GroupMovesTest {
   @CsvSource({"1, 100000, 16", "60, 100000, 4", "5000, 100000, 1", "10, 35, 3", "10, 10, 0"})
   void aWaveIsLimitedByItsCountItsBytesAndTheTargetsRoom(long groupMib, long spareMib, int moves) {
     var wave =
-        GroupMoves.plan(observation(groupMib << 20, spareMib << 20), Set.of(), new Capacity());
+        GroupMoves.plan(
+            observation(groupMib << 20, spareMib << 20),
+            Set.of(),
+            LagDetector.Verdict.NONE,
+            new Capacity());
 
     assertThat(wave).hasSize(moves).allMatch(move -> "n3".equals(move.placement().incoming()));
     assertThat(wave).allMatch(move -> move.placement().holders().equals(HOLDERS));
@@ -56,7 +60,8 @@ class GroupMovesTest {
               null,
               false,
               CapacityTest.ROOMY);
-      answers.put(node, new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Marks.UNKNOWN, "1"));
+      answers.put(
+          node, new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Marks.UNKNOWN, "1"));
       boots.put(node, BOOT);
     }
     var placements = Collections.nCopies(GROUPS, Placement.settled(HOLDERS));

@@ -41,7 +41,8 @@ class ServabilityTest {
     answer("n1", 3, 0);
     var starting =
         new ShardReport(List.of(), List.of(), List.of(), false, 0, null, true, CapacityTest.ROOMY);
-    answers.put("n2", new Heartbeat.Report(BOOT, 1, true, null, starting, Purging.Marks.UNKNOWN, "1"));
+    answers.put(
+        "n2", new Heartbeat.Report(BOOT, 1, true, null, starting, Purging.Marks.UNKNOWN, "1"));
     assertThat(obstacle(false).orElseThrow()).endsWith("to start: n2.");
   }
 

@@ -37,7 +37,7 @@ class SpareFoldersTest {
 
   @Test
   void theGroupMovesBackToTheNodeWithItsFolder() {
-    assertThat(GroupMoves.plan(holdersAt(0), Set.of(), new Capacity()))
+    assertThat(GroupMoves.plan(holdersAt(0), Set.of(), LagDetector.Verdict.NONE, new Capacity()))
         .anyMatch(move -> "n3".equals(move.placement().incoming()));
   }
 
@@ -48,7 +48,8 @@ class SpareFoldersTest {
     others.remove("n2");
     var observation = new Observation(all.manifest(), others, NEWEST);
     assertThat(observation.copies(0)).hasSize(2);
-    assertThat(GroupMoves.plan(observation, Set.of(), new Capacity())).isEmpty();
+    assertThat(GroupMoves.plan(observation, Set.of(), LagDetector.Verdict.NONE, new Capacity()))
+        .isEmpty();
   }
 
   private static Observation holdersAt(long applied) {
@@ -64,7 +65,8 @@ class SpareFoldersTest {
           new ShardReport(
               claims, List.of(0), List.of(), false, 1L << 40, null, false, CapacityTest.ROOMY);
       var log = new LogNode.Report(BOOT, NEWEST, lacking, 0, false);
-      answers.put(node, new Heartbeat.Report(BOOT, 1, true, log, shard, Purging.Marks.UNKNOWN, "1"));
+      answers.put(
+          node, new Heartbeat.Report(BOOT, 1, true, log, shard, Purging.Marks.UNKNOWN, "1"));
       boots.put(node, BOOT);
     }
     var placements = List.of(Placement.settled(HOLDERS));

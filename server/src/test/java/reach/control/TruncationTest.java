@@ -81,12 +81,14 @@ class TruncationTest {
               "converting",
               false,
               CapacityTest.ROOMY);
-      answers.put(node, new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Marks.UNKNOWN, "1"));
+      answers.put(
+          node, new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Marks.UNKNOWN, "1"));
     }
     assertThat(Truncation.coveredThrough(observation())).isZero();
     assertThat(Truncation.isBackedUp(observation())).isTrue();
     assertThat(observation().deletableGroups("n0")).isEmpty();
-    assertThat(GroupMoves.plan(observation(), Set.of(), new Capacity())).isEmpty();
+    assertThat(GroupMoves.plan(observation(), Set.of(), LagDetector.Verdict.NONE, new Capacity()))
+        .isEmpty();
     answer("n0", BOOT, 110, true);
     assertThat(Truncation.isBackedUp(observation())).isFalse();
   }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -51,6 +52,7 @@ class FakeStore implements Store {
   private final List<Path> files = new ArrayList<>();
   BooleanSupplier mergesFail = () -> false;
   LongSupplier householdsPerSlice = () -> 0;
+  IntConsumer applying = _ -> {};
   private int flushedSlices;
   private long horizon;
   private int pins;
@@ -177,6 +179,7 @@ class FakeStore implements Store {
       throw new AssertionError("snapshot " + first + " follows " + applied());
     }
     for (int i = 0; i < next.size(); i++) {
+      applying.accept(next.get(i).length);
       slices.add(next.get(i));
       slots.add(new Slot(first + i, era));
     }

@@ -39,6 +39,9 @@ final class SimNetwork {
   /// Nodes behind a firewall that refuses every connection to or from them.
   final Set<String> walledIn = new HashSet<>();
 
+  /// The calls that are lost, each as its caller and its method.
+  final Set<List<String>> lostCalls = new HashSet<>();
+
   private final Map<String, Long> busyUntilNanos = new HashMap<>();
 
   /// Sees each request's method and bytes, and may replace the reply's.
@@ -119,7 +122,9 @@ final class SimNetwork {
               reply.completeExceptionally(unavailable(method + " to " + to + " timed out"));
             }
           });
-      send(name, to.host(), () -> deliver(to.host(), method, request, timeout, reply));
+      if (!lostCalls.contains(List.of(name, method))) {
+        send(name, to.host(), () -> deliver(to.host(), method, request, timeout, reply));
+      }
       return reply;
     }
 

@@ -48,6 +48,9 @@ final class SimNode {
   /// How many households each snapshot takes in the heap of each replica.
   long householdsPerSnapshot;
 
+  /// How long each replica takes to apply a byte of a slice.
+  Duration applyTimePerByte = Duration.ZERO;
+
   SimProcess process;
   Host host;
   ManifestClient manifest;
@@ -112,6 +115,12 @@ final class SimNode {
               FakeStore store = cluster.bug.store(disk, folder, identity);
               store.mergesFail = () -> unmergeable.contains(folder);
               store.householdsPerSlice = () -> householdsPerSnapshot;
+              store.applying =
+                  bytes -> {
+                    if (applyTimePerByte.isPositive()) {
+                      booted.pause(applyTimePerByte.multipliedBy(bytes));
+                    }
+                  };
               return store;
             },
             () -> true);

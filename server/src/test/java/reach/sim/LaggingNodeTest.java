@@ -1,0 +1,135 @@
+package reach.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reach.sim.ScenarioTest.play;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import reach.manifest.Placement;
+import reach.sim.Cluster.Shape;
+
+/// Shard nodes that answer the leader, and do not keep up with the log. The clients send about 13
+/// bytes a second to each group.
+class LaggingNodeTest {
+  /// n0-n2 vote and keep blocks, and n3-n6 keep the replicas of four groups.
+  private static final Shape FOUR_SHARD_NODES = new Shape(7, 3, 3, 4, 1, 4, 7);
+
+  private static final Duration TOO_SLOW = Duration.ofMillis(150);
+
+  @Test
+  void aSlowNodeLosesItsGroupsAndIsTriedAgainOnlyMuchLater() {
+    play(
+        FOUR_SHARD_NODES,
+        cluster -> {
+          SimNode slow = cluster.node("n5");
+          slow.applyTimePerByte = TOO_SLOW;
+          awaitReplacement(cluster, slow);
+
+          slow.applyTimePerByte = Duration.ZERO;
+          assertNothingMoves(cluster, 8 * Cluster.DEAD_SECONDS);
+          cluster.await("its return", () -> keepsGroups(cluster, slow));
+        });
+  }
+
+  @Test
+  void aCrashLoopingNodeLosesItsGroups() {
+    play(
+        FOUR_SHARD_NODES,
+        cluster -> {
+          SimNode looping = cluster.node("n5");
+          cluster.spawn(
+              () -> {
+                while (keepsGroups(cluster, looping)) {
+                  looping.kill();
+                  looping.start();
+                  cluster.passSeconds(3);
+                }
+              });
+          awaitReplacement(cluster, looping);
+        });
+  }
+
+  @Test
+  void aNodeThatIsCutOffFromTheLogAloneLosesItsGroups() {
+    play(
+        FOUR_SHARD_NODES,
+        cluster -> {
+          cluster.network.lostCalls.add(List.of("n5", "log.follow"));
+          awaitReplacement(cluster, cluster.node("n5"));
+        });
+  }
+
+  @Test
+  void aNodeOnProbationStillTakesADeadNodesGroups() {
+    play(
+        FOUR_SHARD_NODES,
+        cluster -> {
+          cluster.network.lostCalls.add(List.of("n5", "log.follow"));
+          awaitReplacement(cluster, cluster.node("n5"));
+          cluster.network.lostCalls.clear();
+
+          SimNode dead = cluster.node("n6");
+          dead.kill();
+          cluster.passSeconds(3 * Cluster.DEAD_SECONDS);
+          assertThat(keepsGroups(cluster, dead)).isFalse();
+          dead.start();
+        });
+  }
+
+  @Test
+  void aClusterThatIsSlowEverywhereMovesNothing() {
+    play(
+        FOUR_SHARD_NODES,
+        cluster -> {
+          for (int i = 0; i < cluster.nodes.size(); i++) {
+            cluster.nodes.get(i).applyTimePerByte = TOO_SLOW.plusMillis(10L * i);
+          }
+          assertNothingMoves(cluster, 10 * Cluster.DEAD_SECONDS);
+          assertThat(cluster.status().healthy()).isFalse();
+          cluster.nodes.forEach(node -> node.applyTimePerByte = Duration.ZERO);
+        });
+  }
+
+  @Test
+  void aRestartedNodeIsLeftToCatchUpHoweverLongThatTakes() {
+    play(
+        FOUR_SHARD_NODES,
+        cluster -> {
+          SimNode restarted = cluster.node("n5");
+          restarted.kill();
+          long returnsAtNanos = cluster.world.nanos() + Duration.ofSeconds(8).toNanos();
+          while (cluster.world.nanos() < returnsAtNanos) {
+            cluster.onGateway(cluster.clients::ingest);
+          }
+          restarted.applyTimePerByte = Duration.ofMillis(25);
+          restarted.start();
+
+          assertNothingMoves(cluster, 3 * Cluster.DEAD_SECONDS);
+          assertThat(cluster.status().healthy()).as("it has caught up already").isFalse();
+        });
+  }
+
+  private static void awaitReplacement(Cluster cluster, SimNode node) {
+    cluster.await("the moves", () -> !keepsGroups(cluster, node));
+    assertThat(cluster.status().warnings())
+        .anyMatch(warning -> warning.startsWith(node + " ") && warning.contains("keep up"));
+    cluster.awaitTruncation();
+  }
+
+  private static void assertNothingMoves(Cluster cluster, int seconds) {
+    List<Placement> before = placements(cluster);
+    for (int second = 0; second < seconds; second++) {
+      cluster.passSeconds(1);
+      assertThat(placements(cluster)).isEqualTo(before);
+    }
+  }
+
+  private static boolean keepsGroups(Cluster cluster, SimNode node) {
+    return placements(cluster).stream().anyMatch(p -> p.keepers().contains(node.member.name()));
+  }
+
+  private static List<Placement> placements(Cluster cluster) {
+    return cluster.raft.truth.layout().view().placements();
+  }
+}
