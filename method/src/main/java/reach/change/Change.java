@@ -7,8 +7,8 @@ import reach.sketch.Households;
 
 /// One record of a slice. A store applies a snapshot's records in order, and all or none of them.
 ///
-/// [Pairs] and [Erase] go to their households' groups. The others are in a block's shared part,
-/// which every group reads before its own slice.
+/// [Pairs] and [Erase] go to their households' groups, and [Describe] to its segments'. The others
+/// are in a block's shared part, which every group reads before its own slice.
 ///
 /// A *load* is a replacement of whole segments that takes many snapshots to send. The catalog
 /// commits no record of a load after its [Commit] or [Abandon], and neither shares a snapshot with
@@ -54,6 +54,10 @@ public sealed interface Change {
 
   /// Drops a load's pairs, and ends it.
   record Abandon(long load) implements Change {}
+
+  /// Sets one detail of some segments, or clears it where the value is empty. A snapshot has at
+  /// most one of these for each detail.
+  record Describe(DetailColumn column) implements Change {}
 
   /// Removes every live pair of these segments. Open loads keep theirs.
   record Delete(RoaringBitmap listed) implements Change {

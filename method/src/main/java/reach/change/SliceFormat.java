@@ -30,6 +30,7 @@ import reach.wire.WireWriter;
 ///     7  Pairs    as 1, but for entries it has the lengths of their runs (packed), and each run's
 ///                 entry. Rows that come segment by segment then take 12 bytes instead of 16.
 ///     8  Delete   segments as a RoaringBitmap in its portable format, where that is the shorter
+///     9  Describe a [DetailColumn]
 ///
 /// Release 0.3.0 wrote version 1, which only adds. After the version it has, until the end,
 ///
@@ -49,6 +50,7 @@ public final class SliceFormat {
   private static final int DELETE = 6;
   private static final int PAIRS_IN_RUNS = 7;
   private static final int DELETE_BY_BITMAP = 8;
+  private static final int DESCRIBE = 9;
 
   private SliceFormat() {}
 
@@ -103,6 +105,10 @@ public final class SliceFormat {
       case Change.Commit(long load) -> {
         out.writeVarint(COMMIT);
         out.writeVarint(load);
+      }
+      case Change.Describe(DetailColumn column) -> {
+        out.writeVarint(DESCRIBE);
+        column.write(out);
       }
       case Change.Abandon(long load) -> {
         out.writeVarint(ABANDON);
@@ -196,6 +202,7 @@ public final class SliceFormat {
       case DECLARE -> new Change.Declare(in.readVarint(), in.readInts());
       case COMMIT -> new Change.Commit(in.readVarint());
       case ABANDON -> new Change.Abandon(in.readVarint());
+      case DESCRIBE -> new Change.Describe(DetailColumn.read(in));
       case DELETE -> new Change.Delete(in.readInts());
       case DELETE_BY_BITMAP -> new Change.Delete(bitmapOf(in.readBytes()));
       default -> throw new Refusal(Reason.MALFORMED, "a slice has a record of an unknown kind");

@@ -43,6 +43,25 @@ class SliceFormatTest {
   }
 
   @Test
+  void detailsGoToTheirSegmentsGroupsAndKeepTheirBytes() {
+    var batch = new DetailBatch();
+    batch.set(Detail.CPM, 4, Detail.valueOfCpm(1_250));
+    batch.set(Detail.NAME, 7, new byte[0]);
+    batch.set(Detail.NAME, 1, new byte[] {'x'});
+    batch.set(Detail.NAME, 1, new byte[] {'E', 'V'});
+    byte[][] slices = batch.slices(3);
+    assertThat(slices[0]).isEmpty();
+    assertThat(slices[2]).isEmpty();
+    assertThat(HexFormat.of().formatHex(slices[1]))
+        .isEqualTo(
+            "02"
+                + ("0900" + "020329000000" + "020202000000" + "024556")
+                + ("0901" + "010304000000" + "010202000000" + "02e209"));
+    assertThat(SliceFormat.write(SliceFormat.read(slices[1]).toArray(Change[]::new)))
+        .isEqualTo(slices[1]);
+  }
+
+  @Test
   void aRunOfOneSegmentKeepsItsBytes() {
     var households = new Households(new long[] {5, 6}, new int[] {7, 8});
     var pairs = new Change.Pairs(9, households, new int[] {0, 2, 4}, new int[] {3, 3, 3, 3});

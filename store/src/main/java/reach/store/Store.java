@@ -8,6 +8,7 @@ import java.util.List;
 import reach.base.Deadline;
 import reach.question.Step;
 import reach.sketch.Households;
+import reach.store.details.DetailReader;
 
 /// All the pairs of one replica of a shard group. Safe to share between threads, provided that only
 /// one at a time calls [#apply].
@@ -92,6 +93,12 @@ public interface Store extends AutoCloseable {
   /// Opens a snapshot from the horizon up to [#applied]. Refuses an older one as `SNAPSHOT_EXPIRED`
   /// once it is gone, and a newer one as `UNAVAILABLE`.
   SnapshotReader read(long snapshot);
+
+  /// Opens the details of a snapshot that [#read] accepts. It may still refuse as
+  /// `SNAPSHOT_EXPIRED`, if that is before the horizon.
+  default DetailReader details(long snapshot) throws IOException {
+    throw new UnsupportedOperationException("this kind of store keeps no details");
+  }
 
   /// The net changes of the snapshots that follow `after`, one step for each, in order. There are
   /// none only if nothing later is applied. Refuses as `SNAPSHOT_EXPIRED` if they are gone.

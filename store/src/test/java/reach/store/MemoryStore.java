@@ -96,6 +96,7 @@ public final class MemoryStore implements Store {
         loads.remove(load);
       }
       case Change.Abandon(long load) -> loads.remove(load);
+      case Change.Describe _ -> throw new UnsupportedOperationException("it keeps only pairs");
       case Change.Delete delete ->
           replace(new Load(Set.copyOf(IntStream.of(delete.segments()).boxed().toList()), Set.of()));
     }

@@ -86,7 +86,7 @@ final class Draft implements AutoCloseable {
       case Change.Declare(long load, int[] segments) ->
           entries.add(new LogEntry.Staged(load, declarations(segments)));
       case Change.Commit(long load) -> commit(load);
-      case Change.Abandon _ -> {}
+      case Change.Abandon _, Change.Describe _ -> {}
       case Change.Delete delete -> {
         int[] present = delete.listed().stream().filter(at -> tables.sizes().of(at) > 0).toArray();
         replace(RecordSource.of(declarations(present)));

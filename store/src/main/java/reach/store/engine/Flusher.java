@@ -7,6 +7,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import reach.store.details.DetailStore;
 import reach.store.file.StoreFile;
 import reach.store.record.Records;
 import reach.store.run.Run;
@@ -23,11 +24,18 @@ record Flusher(
     Tables tables,
     Committer committer,
     Claims claims,
-    Filters filters) {
+    Filters filters,
+    DetailStore details) {
 
   void flush() throws IOException {
     boolean _ = committer.exclusively(this::flush);
+    details.dropFlushed();
     filters.trim();
+  }
+
+  /// Whether no more should be applied before a flush.
+  boolean isOverdue() {
+    return views.memory().isFull() || details.unflushedBytes() >= 2 * folder.limits().detailBytes();
   }
 
   private boolean flush(View view) throws IOException {
@@ -68,7 +76,12 @@ record Flusher(
               saveTables(old, memory.tablesDue(), created),
               history,
               active == null ? null : active.generation(),
-              claims.joined(trees, folder.limits())),
+              claims.joined(trees, folder.limits()),
+              details.flush(
+                  memory.snapshot(),
+                  folder.disk(),
+                  folder.path(),
+                  () -> created.create(StoreFile.Kind.DETAILS))),
           created);
     }
     return true;

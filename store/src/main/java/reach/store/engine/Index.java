@@ -8,6 +8,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reach.store.details.DetailFiles;
 import reach.store.file.StoreFile;
 import reach.store.run.Run;
 import reach.store.tree.Tree;
@@ -29,10 +30,11 @@ record Index(
     @Nullable SavedTables tables,
     List<Flushed> history,
     @Nullable Generation active,
-    SortedMap<TreeName, Tree> trees) {
+    SortedMap<TreeName, Tree> trees,
+    DetailFiles details) {
 
   static final Index EMPTY =
-      new Index(Totals.EMPTY, 0, 0, 0, null, List.of(), null, new TreeMap<>());
+      new Index(Totals.EMPTY, 0, 0, 0, null, List.of(), null, new TreeMap<>(), DetailFiles.NONE);
 
   /// The tables as they were at the end of a generation.
   record SavedTables(StoreFile file, long bytes, long generation) {}
@@ -100,12 +102,34 @@ record Index(
     if (tables != null) {
       files.put(tables.file, tables.bytes);
     }
+    details.files().forEach(each -> files.put(each.file(), each.bytes()));
     return files;
   }
 
   Index with(SortedMap<TreeName, Tree> newTrees) {
     return new Index(
-        totals, trimmed, cleanThrough, flushedGeneration, tables, history, active, newTrees);
+        totals,
+        trimmed,
+        cleanThrough,
+        flushedGeneration,
+        tables,
+        history,
+        active,
+        newTrees,
+        details);
+  }
+
+  Index with(DetailFiles newDetails) {
+    return new Index(
+        totals,
+        trimmed,
+        cleanThrough,
+        flushedGeneration,
+        tables,
+        history,
+        active,
+        trees,
+        newDetails);
   }
 
   /// With other runs for one generation, if that is still kept.
@@ -117,7 +141,8 @@ record Index(
   Index with(Generation old, Flushed rewritten) {
     List<Flushed> kept = new ArrayList<>(history);
     kept.replaceAll(each -> each.generation().equals(old) ? rewritten : each);
-    return new Index(totals, trimmed, cleanThrough, flushedGeneration, tables, kept, active, trees);
+    return new Index(
+        totals, trimmed, cleanThrough, flushedGeneration, tables, kept, active, trees, details);
   }
 
   /// Without the generations that neither a reader from the horizon on nor a restart needs.
@@ -129,7 +154,8 @@ record Index(
         && kept.getFirst().generation().number() <= tablesGeneration()) {
       last = kept.removeFirst().last();
     }
-    return new Index(totals, last, cleanThrough, flushedGeneration, tables, kept, active, trees);
+    return new Index(
+        totals, last, cleanThrough, flushedGeneration, tables, kept, active, trees, details);
   }
 
   /// With only the rest of the oldest generation, which is what follows a snapshot.
@@ -137,7 +163,7 @@ record Index(
     List<Flushed> kept = new ArrayList<>(history);
     kept.set(0, rest);
     return new Index(
-        totals, snapshot, cleanThrough, flushedGeneration, tables, kept, active, trees);
+        totals, snapshot, cleanThrough, flushedGeneration, tables, kept, active, trees, details);
   }
 
   /// With [#cleanThrough] worked out again. An erased pair is in some file for as long as a log has
@@ -150,6 +176,7 @@ record Index(
             .reduce(beforeLogs(), Math::min);
     long known = Math.max(cleanThrough, runs);
     long clean = totals.lastErasure() <= known ? totals.snapshot() : known;
-    return new Index(totals, trimmed, clean, flushedGeneration, tables, history, active, trees);
+    return new Index(
+        totals, trimmed, clean, flushedGeneration, tables, history, active, trees, details);
   }
 }

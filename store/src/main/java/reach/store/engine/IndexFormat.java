@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.store.details.DetailFiles;
 import reach.store.file.StoreFile;
 import reach.store.log.LogFile;
 import reach.store.run.Run;
@@ -30,13 +31,15 @@ import reach.wire.WireWriter;
 ///     the active generation, if any
 ///     each tree's kind, load, and partitions: first record, runs
 ///     the totals' era, and each generation's digest; releases before 0.6.0 wrote neither
+///     the [DetailFiles]; version 2, of releases before 0.7.0, lacks them
 ///     CRC32C of all that
 ///
 /// A generation is its number, its log's salt and length, and its first and last snapshots.
 final class IndexFormat {
   static final String FILE = "index";
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+  private static final int OLDEST_VERSION = 2;
 
   interface RunOpener {
     Run open(StoreFile file, Run.Summary summary) throws IOException;
@@ -92,6 +95,7 @@ final class IndexFormat {
             });
     out.writeVarint(totals.era());
     index.generations().forEach(each -> out.writeLong(each.digest()));
+    index.details().write(out);
     return Checksum.seal(out.toBytes());
   }
 
@@ -120,7 +124,8 @@ final class IndexFormat {
   static Index read(byte[] bytes, Path folder, String identity, List<Run> runs, RunOpener opener)
       throws IOException {
     var in = new WireReader(Checksum.unseal(bytes, "the index of " + identity));
-    in.expectVersion("the index of " + identity, VERSION);
+    int version = Math.clamp(bytes[0], OLDEST_VERSION, VERSION);
+    in.expectVersion("the index of " + identity, version);
     String found = in.readText();
     if (!found.equals(identity)) {
       throw new Refusal(Reason.DAMAGED, "expected the index of " + identity + ", found " + found);
@@ -162,8 +167,18 @@ final class IndexFormat {
                   readDigest(in, each.generation()), each.gained(), each.lists(), each.rows()));
       active = active == null ? null : readDigest(in, active);
     }
+    DetailFiles details =
+        version == OLDEST_VERSION ? DetailFiles.NONE : DetailFiles.read(in, folder);
     return new Index(
-        totals.in(era), trimmed, cleanThrough, flushedGeneration, tables, history, active, trees);
+        totals.in(era),
+        trimmed,
+        cleanThrough,
+        flushedGeneration,
+        tables,
+        history,
+        active,
+        trees,
+        details);
   }
 
   private static Run.Summary readRun(WireReader in) {

@@ -15,6 +15,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.sketch.Households;
 import reach.store.HouseholdNumbers;
+import reach.store.details.DetailFile;
 import reach.store.file.Frames;
 import reach.store.file.StoreFile;
 import reach.store.log.LogEntry;
@@ -48,6 +49,9 @@ final class Recovery {
       Index index = IndexFormat.read(readIndex(folder), folder.path(), folder.identity(), runs);
       for (Run run : index.liveRuns()) {
         run.map();
+      }
+      for (DetailFile each : index.details().files()) {
+        each.file().expectLength(each.bytes());
       }
       return new Views(index, replay(folder, index, tables));
     } finally {

@@ -24,7 +24,8 @@ public record StoreFile(Path folder, Kind kind, long salt) {
   public enum Kind {
     RUN(".pairs"),
     LOG(".changes"),
-    TABLES(".tables");
+    TABLES(".tables"),
+    DETAILS(".details");
 
     private final String suffix;
 

@@ -1,5 +1,6 @@
 package reach.store.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.store.StoreContract.apply;
@@ -23,8 +24,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.change.Change;
+import reach.change.Detail;
+import reach.change.DetailColumn;
 import reach.sketch.Household;
 import reach.store.Store;
+import reach.store.details.DetailReader;
 import reach.store.file.Disk;
 import reach.wire.Checksum;
 
@@ -35,6 +39,9 @@ class FormatsTest {
 
   /// The same store's index from release 0.6.0 on, which ends with the era and the logs' digests.
   private static final Path GOLDEN_INDEX = GOLDEN.resolveSibling("version-2-index-with-digests");
+
+  /// What release 0.7.0 writes in place of that index, and beside the other files.
+  private static final Path GOLDEN_3 = GOLDEN.resolveSibling("version-3");
 
   private static final Limits LIMITS = new Limits(8, 1000, 1000, 1, 6);
   private static final Household A = Household.of("a");
@@ -52,7 +59,16 @@ class FormatsTest {
       apply(store, new Change.Declare(7, new int[] {1}), pairs(7, B, 1), pairs(7, D, 1));
       apply(store, new Change.Delete(new int[] {4, 5, 6, 7, 8}), new Change.Abandon(8));
       store.flush();
-      apply(store, pairs(0, A, ~500, 501));
+      var names = new DetailColumn.Builder(Detail.NAME);
+      names.add(1, "Café owners".getBytes(UTF_8));
+      names.add(70_000, new byte[0]);
+      var prices = new DetailColumn.Builder(Detail.CPM);
+      prices.add(9, Detail.valueOfCpm(1_250));
+      apply(
+          store,
+          pairs(0, A, ~500, 501),
+          new Change.Describe(names.build()),
+          new Change.Describe(prices.build()));
       store.flush();
     }
   }
@@ -60,10 +76,30 @@ class FormatsTest {
   @Test
   void filesAreWrittenAsTheGoldenOnes(@TempDir Path golden) throws IOException {
     write(dir, 1);
-    copyGolden(golden, true);
+    copyNewestGolden(golden);
     assertThat(SimulatedDisk.contentsOf(dir))
         .usingRecursiveComparison()
         .isEqualTo(SimulatedDisk.contentsOf(golden));
+  }
+
+  private static void copyNewestGolden(Path folder) throws IOException {
+    copyGolden(folder, true);
+    for (Path file : SimulatedDisk.filesIn(GOLDEN_3)) {
+      Files.write(folder.resolve(file.getFileName()), Files.readAllBytes(file));
+    }
+  }
+
+  @Test
+  void goldenDetailsOpen() throws IOException {
+    copyNewestGolden(dir);
+    try (DetailReader details = LsmStore.detailsIn(dir, IDENTITY, 5)) {
+      assertThat(details.described().toArray()).containsExactly(1, 9);
+      assertThat(details.find(Detail.NAME, new int[] {1}).value(0))
+          .asString(UTF_8)
+          .isEqualTo("Café owners");
+      assertThat(Detail.thousandthsIn(details.find(Detail.CPM, new int[] {9}).value(0)))
+          .isEqualTo(1_250);
+    }
   }
 
   private static void copyGolden(Path folder, boolean withDigests) throws IOException {
