@@ -10,6 +10,7 @@ import reach.manifest.Slot;
 import reach.sketch.Households;
 import reach.store.Donors;
 import reach.store.Store;
+import reach.store.details.DetailMender;
 import reach.store.engine.LsmStore;
 import reach.store.engine.Mender;
 import reach.store.migration.Conversion;
@@ -86,6 +87,11 @@ public final class DiskStores implements StoreOpener {
   @Override
   public Optional<Donors.Pairs> pairs(Path folder, String identity, Donors.Lost lost) {
     return Mender.pairs(folder, identity, lost);
+  }
+
+  @Override
+  public Optional<byte[]> details(Path folder, String identity, DetailMender.Wanted wanted) {
+    return Mender.details(folder, identity, wanted);
   }
 
   /// Checks every byte of a store that no node has open, and changes nothing.

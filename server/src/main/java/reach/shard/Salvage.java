@@ -23,6 +23,7 @@ import reach.runtime.Timing;
 import reach.runtime.Versioned;
 import reach.runtime.Workers;
 import reach.store.Donors;
+import reach.store.details.DetailMender;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
@@ -37,6 +38,7 @@ final class Salvage {
   private static final String LOGGED = "shard.logged";
   private static final String OUTLINE = "shard.outline";
   private static final String PAIRS = "shard.pairs";
+  private static final String DETAILS = "shard.details";
 
   /// For a call that may read a copy's tables, or all the parts of a snapshot.
   private static final Duration READING_TIMEOUT = Duration.ofMinutes(2);
@@ -59,6 +61,8 @@ final class Salvage {
   record Outline(int group, long snapshot, boolean damagedToo) {}
 
   record Borrow(int group, Donors.Lost lost) {}
+
+  record Details(int group, DetailMender.Wanted wanted) {}
 
   /// @param reopened whether it found the replica sound. Damage may follow, so one more try does
   ///   not wait.
@@ -91,6 +95,7 @@ final class Salvage {
     serve(PARTS, Logged.class, this::giveParts, worker);
     serve(OUTLINE, Outline.class, this::give, worker);
     serve(PAIRS, Borrow.class, this::give, worker);
+    serve(DETAILS, Details.class, this::give, worker);
   }
 
   private <T> void serve(
@@ -131,6 +136,12 @@ final class Salvage {
     return Optional.ofNullable(folders.current().get(request.group))
         .flatMap(folder -> opener.pairs(folder, identity(request.group), request.lost))
         .map(Donors.Pairs::toBytes)
+        .orElse(new byte[0]);
+  }
+
+  private byte[] give(Details request) throws IOException {
+    return Optional.ofNullable(folders.current().get(request.group))
+        .flatMap(folder -> opener.details(folder, identity(request.group), request.wanted))
         .orElse(new byte[0]);
   }
 
@@ -274,6 +285,11 @@ final class Salvage {
     @Override
     public List<Donors.Pairs> pairs(Lost lost) {
       return replies(PAIRS, new Borrow(group, lost)).stream().map(Donors.Pairs::fromBytes).toList();
+    }
+
+    @Override
+    public List<byte[]> details(DetailMender.Wanted wanted) {
+      return replies(DETAILS, new Details(group, wanted));
     }
 
     /// Of those that have something to give.

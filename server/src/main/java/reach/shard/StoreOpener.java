@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import reach.manifest.Slot;
 import reach.store.Donors;
 import reach.store.Store;
+import reach.store.details.DetailMender;
 import reach.store.migration.Conversion;
 
 /// Opens the store in a folder, or creates one if the folder is empty.
@@ -71,6 +72,11 @@ public interface StoreOpener {
 
   /// The same for [Donors#pairs].
   default Optional<Donors.Pairs> pairs(Path folder, String identity, Donors.Lost lost) {
+    return Optional.empty();
+  }
+
+  /// The same for [Donors#details].
+  default Optional<byte[]> details(Path folder, String identity, DetailMender.Wanted wanted) {
     return Optional.empty();
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import reach.sketch.Households;
+import reach.store.details.DetailMender;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
@@ -99,6 +100,9 @@ public interface Donors {
 
   /// From each copy that can read such a snapshot.
   List<Pairs> pairs(Lost lost);
+
+  /// What each copy [lends][DetailMender#lend], of those that have flushed these snapshots.
+  List<byte[]> details(DetailMender.Wanted wanted);
 
   /// Whether every other copy is known to be damaged or gone, so that none will serve old pins.
   boolean allAreLost();

@@ -19,6 +19,9 @@ import org.apache.commons.io.function.IOFunction;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.store.Donors;
+import reach.store.details.DetailFile;
+import reach.store.details.DetailFiles;
+import reach.store.details.DetailMender;
 import reach.store.file.FramePatcher;
 import reach.store.file.Reservation;
 import reach.store.file.StoreFile;
@@ -46,6 +49,7 @@ import reach.store.tree.TreeName;
 /// | a frame of a log or of the tables | another copy's frame with the same checksum, or a splice |
 /// | a stretch of a log | other copies' frames or joined parts, if they give the log its digest |
 /// | the log of a part of a snapshot | [its runs, and outlines][PartLogs], if they give its digest |
+/// | a file of details | its sound pages, and [other copies' versions][DetailMender] |
 /// | a log that only pins need, otherwise | nowhere: the pins up to its end are given up |
 ///
 /// The tables cannot be made from the logs, even if all are kept. A household that saved tables
@@ -178,6 +182,20 @@ public final class Mender {
     }
   }
 
+  /// One copy's part of [Donors#details]. It needs a sound index.
+  public static Optional<byte[]> details(Path dir, String identity, DetailMender.Wanted wanted) {
+    try {
+      return withIndex(
+          new Folder(dir, identity, Environment.ofNode()),
+          index ->
+              index.totals().era() == wanted.era() && index.totals().snapshot() >= wanted.last()
+                  ? Optional.of(DetailMender.lend(index.details(), wanted))
+                  : Optional.empty());
+    } catch (IOException | Refusal _) {
+      return Optional.empty();
+    }
+  }
+
   private static List<StoreFile> filesIn(Path dir) throws IOException {
     try (Stream<Path> paths = Files.list(dir)) {
       return paths.sorted().flatMap(path -> StoreFile.at(path).stream()).toList();
@@ -208,7 +226,7 @@ public final class Mender {
     rewriteParts(index.history(), index, failed);
     rewriteParts(index.history().reversed(), index, failed);
     if (!damaged.isEmpty()) {
-      commit(withRunsRebuilt(withoutNeedlessFiles(index)));
+      commit(withRunsRebuilt(withoutNeedlessFiles(withDetailsRebuilt(index))));
     }
     return !failed.isEmpty();
   }
@@ -238,6 +256,19 @@ public final class Mender {
     } catch (Refusal | IOException _) {
       return true;
     }
+  }
+
+  private Index withDetailsRebuilt(Index index) throws IOException {
+    DetailFiles details = index.details();
+    for (DetailFile each : index.details().files()) {
+      if (damaged.contains(each.file())) {
+        StoreFile replacement = created.create(StoreFile.Kind.DETAILS);
+        long era = index.totals().era();
+        details =
+            DetailMender.mend(details, each, era, donors::details, folder.disk(), replacement);
+      }
+    }
+    return index.with(details);
   }
 
   private Index withoutNeedlessFiles(Index index) {

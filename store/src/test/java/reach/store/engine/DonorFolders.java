@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import org.apache.commons.io.function.Uncheck;
 import reach.store.Donors;
+import reach.store.details.DetailMender;
 
 /// Other copies on the same disk.
 record DonorFolders(List<Path> folders, boolean allAreLost) implements Donors {
@@ -39,6 +40,13 @@ record DonorFolders(List<Path> folders, boolean allAreLost) implements Donors {
   public List<byte[]> outlines(long snapshot, boolean damagedToo) {
     return folders.stream()
         .map(at -> Uncheck.get(() -> Mender.outline(at, Stores.IDENTITY, snapshot, damagedToo)))
+        .toList();
+  }
+
+  @Override
+  public List<byte[]> details(DetailMender.Wanted wanted) {
+    return folders.stream()
+        .flatMap(at -> Mender.details(at, Stores.IDENTITY, wanted).stream())
         .toList();
   }
 
