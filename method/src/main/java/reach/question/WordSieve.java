@@ -1,0 +1,152 @@
+package reach.question;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.RoaringBitmapWriter;
+
+/// Finds which of many texts hold each of a few words, in any case. For one thread.
+///
+/// Case is folded one character at a time, to lower case and then to upper, with no locale. So
+/// `straße` is in `STRASSE`, and the three Greek sigmas are alike.
+///
+/// The texts are joined with spaces, which no word has, and searched a few hundred at a time. That
+/// lets the JDK's vectorized search run over long stretches.
+public final class WordSieve {
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long EACH_BYTE = 0x0101010101010101L;
+  private static final long HIGH_BITS = EACH_BYTE << 7;
+  private static final int STRETCH_BYTES = 1 << 14;
+
+  /// Folding makes an ID or a name at most three times as long.
+  private static final int SLACK_BYTES = 1 << 10;
+
+  /// Each character of the first plane, folded and in UTF-8, once it has been met.
+  private static final AtomicReferenceArray<byte @Nullable []> FOLDED =
+      new AtomicReferenceArray<>(Character.MIN_SUPPLEMENTARY_CODE_POINT);
+
+  /// Folded, with one character for each byte of their UTF-8.
+  private final List<String> words;
+
+  private final List<RoaringBitmapWriter<RoaringBitmap>> found;
+  private final byte[] stretch = new byte[STRETCH_BYTES + SLACK_BYTES];
+  private final IntArrayList labels = new IntArrayList();
+  private final IntArrayList ends = new IntArrayList();
+  private int size;
+
+  /// @param words none is empty or has a space
+  public WordSieve(List<String> words) {
+    this.words = words.stream().map(word -> new String(fold(word), ISO_8859_1)).toList();
+    found = words.stream().map(_ -> RoaringBitmapWriter.writer().constantMemory().get()).toList();
+  }
+
+  private static byte[] fold(String text) {
+    return text.toLowerCase(Locale.ROOT).toUpperCase(Locale.ROOT).getBytes(UTF_8);
+  }
+
+  /// Takes up to 256 bytes of UTF-8. Labels must ascend.
+  public void offer(int label, byte[] text, int offset, int length) {
+    if (isAscii(text, offset, offset + length)) {
+      System.arraycopy(text, offset, stretch, size, length);
+      size += length;
+    } else {
+      appendFolded(text, offset, offset + length);
+    }
+    stretch[size++] = ' ';
+    labels.add(label);
+    ends.add(size);
+    if (size >= STRETCH_BYTES) {
+      search();
+    }
+  }
+
+  /// For each word, the labels of the texts that hold it.
+  public List<RoaringBitmap> finish() {
+    search();
+    return found.stream().map(RoaringBitmapWriter::get).toList();
+  }
+
+  private static boolean isAscii(byte[] text, int from, int to) {
+    long bits = 0;
+    if (to - from < Long.BYTES) {
+      for (int at = from; at < to; at++) {
+        bits |= text[at];
+      }
+    } else {
+      for (int at = from; at < to; at += Long.BYTES) {
+        bits |= (long) LONGS.get(text, Math.min(at, to - Long.BYTES));
+      }
+    }
+    return (bits & HIGH_BITS) == 0;
+  }
+
+  /// Leaves ASCII for [#foldAscii].
+  private void appendFolded(byte[] text, int from, int to) {
+    for (int at = from; at < to; ) {
+      int lead = text[at++];
+      if (lead >= 0) {
+        stretch[size++] = (byte) lead;
+        continue;
+      }
+      int following = Integer.numberOfLeadingZeros(~lead) - 25;
+      int codePoint = lead & (0x3F >> following);
+      for (int end = at + following; at < end; at++) {
+        codePoint = codePoint << 6 | (text[at] & 0x3F);
+      }
+      for (byte each : folded(codePoint)) {
+        stretch[size++] = each;
+      }
+    }
+  }
+
+  private static byte[] folded(int codePoint) {
+    if (codePoint >= FOLDED.length()) {
+      return fold(Character.toString(codePoint));
+    }
+    byte[] known = FOLDED.get(codePoint);
+    if (known == null) {
+      known = fold(Character.toString(codePoint));
+      FOLDED.set(codePoint, known);
+    }
+    return known;
+  }
+
+  private void search() {
+    foldAscii();
+    var texts = new String(stretch, 0, size, ISO_8859_1);
+    for (int word = 0; word < words.size(); word++) {
+      String wanted = words.get(word);
+      for (int text = 0, at = texts.indexOf(wanted); at >= 0; ) {
+        while (ends.getInt(text) <= at) {
+          text++;
+        }
+        found.get(word).add(labels.getInt(text));
+        at = texts.indexOf(wanted, ends.getInt(text));
+      }
+    }
+    size = 0;
+    labels.clear();
+    ends.clear();
+  }
+
+  /// Turns `a` to `z` into capitals, eight bytes at a time.
+  private void foldAscii() {
+    for (int at = 0; at < size; at += Long.BYTES) {
+      long bytes = (long) LONGS.get(stretch, at);
+      long low = bytes & ~HIGH_BITS;
+      long fromA = low + (0x80 - 'a') * EACH_BYTE;
+      long pastZ = low + (0x7F - 'z') * EACH_BYTE;
+      LONGS.set(stretch, at, bytes ^ ((fromA & ~pastZ & ~bytes & HIGH_BITS) >>> 2));
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package reach.question;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.roaringbitmap.RoaringBitmap;
+
+class WordSieveTest {
+  private static List<RoaringBitmap> sift(List<String> words, List<String> texts) {
+    var sieve = new WordSieve(words);
+    for (int i = 0; i < texts.size(); i++) {
+      byte[] padded = ("é" + texts.get(i) + "é").getBytes(UTF_8);
+      sieve.offer(i, padded, 2, padded.length - 4);
+    }
+    return sieve.finish();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "electric,Auto > ELECTRIC cars",
+    "STRASSE,Hauptstraße",
+    "ẞ,gross",
+    "οδος,ΟΔΟΣΤΡΩΜΑ",
+    "CAFÉ,café",
+    "title,TITLE",
+    "𐐨,𐐀"
+  })
+  void aWordIsFoundInAnyCase(String word, String text) {
+    assertThat(sift(List.of(word), List.of("x", text)).getFirst().toArray()).containsExactly(1);
+  }
+
+  @Test
+  void itFindsWhatASearchOfEachTextAloneFinds() {
+    var random = new Random(1);
+    int[] letters = "abzABZ@[`{/sSßéÉΐ日😀 ".codePoints().toArray();
+    BiFunction<Integer, Integer, String> text =
+        (length, kinds) ->
+            new String(random.ints(length, 0, kinds).map(at -> letters[at]).toArray(), 0, length);
+    List<String> texts =
+        Stream.generate(
+                () ->
+                    text.apply(1 + random.nextInt(40), random.nextBoolean() ? 13 : letters.length))
+            .limit(20_000)
+            .toList();
+    List<String> words =
+        Stream.generate(() -> text.apply(1 + random.nextInt(3), letters.length - 1))
+            .limit(30)
+            .toList();
+    List<String> folded = texts.stream().map(WordSieveTest::fold).toList();
+    List<RoaringBitmap> found = sift(words, texts);
+    for (int i = 0; i < words.size(); i++) {
+      String word = fold(words.get(i));
+      assertThat(found.get(i).toArray())
+          .as(word)
+          .isEqualTo(
+              IntStream.range(0, texts.size())
+                  .filter(at -> folded.get(at).contains(word))
+                  .toArray());
+    }
+  }
+
+  private static String fold(String text) {
+    return text.toUpperCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,56 @@
+package reach.store.query;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+import reach.change.Detail;
+import reach.change.DetailColumn;
+import reach.question.Question;
+import reach.question.WordSieve;
+import reach.store.Store;
+import reach.store.details.DetailReader;
+
+/// Answers the questions about details.
+final class DetailAnswers {
+  private static final int NAMES_BETWEEN_CHECKPOINTS = 1 << 16;
+
+  private DetailAnswers() {}
+
+  /// A column for each detail, of the listed segments that this group keeps.
+  static List<DetailColumn> find(
+      Question.DetailsOf question, int group, Store store, long snapshot) {
+    int[] own =
+        Arrays.stream(question.segments())
+            .filter(segment -> segment % question.groups() == group)
+            .toArray();
+    if (own.length == 0) {
+      return List.of();
+    }
+    try (DetailReader details = store.details(snapshot)) {
+      return Arrays.stream(Detail.values()).map(detail -> details.find(detail, own)).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static List<RoaringBitmap> match(
+      Question.NamesWith question, Store store, long snapshot, Runnable checkpoint) {
+    var sieve = new WordSieve(question.words());
+    int[] seen = {0};
+    try (DetailReader details = store.details(snapshot)) {
+      details.forEach(
+          Detail.NAME,
+          (segment, bytes, offset, length) -> {
+            sieve.offer(segment / question.groups(), bytes, offset, length);
+            if (++seen[0] % NAMES_BETWEEN_CHECKPOINTS == 0) {
+              checkpoint.run();
+            }
+          });
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return sieve.finish();
+  }
+}
