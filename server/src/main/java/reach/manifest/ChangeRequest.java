@@ -55,7 +55,7 @@ public record ChangeRequest(
   public enum Kind {
     ADDS,
     REMOVES,
-    /// Changes the spec, a token, a drain or the case of digests.
+    /// Changes the spec, a token, a drain, the case of digests or segments' details.
     SETS;
 
     Kind undoes() {
@@ -102,6 +102,12 @@ public record ChangeRequest(
   /// Erases households, whose pairs must then be purged.
   public record Erase() implements Effect {}
 
+  /// Changes segments' details.
+  ///
+  /// @param knownSegments how many segments had a number. The request passed over any others, and
+  ///   the answer to each of its copies must say so.
+  public record Describe(int knownSegments) implements Effect {}
+
   /// Adds a part of a backup, for the [Restore] with this origin.
   public record Restored(long origin) implements Effect {}
 
@@ -118,9 +124,20 @@ public record ChangeRequest(
     return effect == null ? kinds != null && kinds.contains(Kind.ADDS) : effect instanceof Stage;
   }
 
+  /// A part of a backup that has details.
+  public static ChangeRequest restoringDetails(long origin) {
+    return new ChangeRequest(null, new Restored(origin), List.of(Kind.SETS), null, null);
+  }
+
+  boolean changesDetails() {
+    return effect instanceof Describe
+        || (effect instanceof Restored(long origin) && equals(restoringDetails(origin)));
+  }
+
   /// Whether no other request may share this one's block. An opening takes the block's number, and
-  /// an ending must come clearly before or after each batch of its load.
+  /// an ending must come clearly before or after each batch of its load. Details get a snapshot in
+  /// which no pair changes, as a spec does, so that solvers notice them in the stream.
   public boolean needsOwnBlock() {
-    return effect instanceof OpenLoad || effect instanceof CloseLoad;
+    return effect instanceof OpenLoad || effect instanceof CloseLoad || changesDetails();
   }
 }

@@ -137,7 +137,8 @@ public final class ManifestClient implements ManifestReader {
         outcome.progress().snapshot(),
         outcome.progress().horizon(),
         outcome.specs(),
-        outcome.unusedThrough());
+        outcome.unusedThrough(),
+        outcome.describedAt());
   }
 
   private Outcome read() {

@@ -80,6 +80,7 @@ public final class ManifestMachine implements StateMachine {
   private TreeMap<String, Long> householdLimits = new TreeMap<>();
   private long epoch;
   private long unusedThrough;
+  private long describedAt;
   private TreeSet<Long> backedUp = new TreeSet<>();
 
   /// The one that was noted last comes last.
@@ -219,6 +220,7 @@ public final class ManifestMachine implements StateMachine {
             progress(),
             timeline.specs(),
             unusedThrough,
+            describedAt,
             newer));
   }
 
@@ -412,6 +414,7 @@ public final class ManifestMachine implements StateMachine {
     skipIfFirst(strict);
     long snapshot = log.commit(block, strict ? era : 0);
     asked.forEach(request -> requests.add(request, snapshot, now));
+    describedAt = asked.stream().anyMatch(ChangeRequest::changesDetails) ? snapshot : describedAt;
     return Result.of(snapshot);
   }
 
@@ -609,7 +612,8 @@ public final class ManifestMachine implements StateMachine {
             List.copyOf(backedUp),
             new TreeMap<>(householdLimits),
             List.copyOf(backupFolders),
-            requests.digests().stored());
+            requests.digests().stored(),
+            describedAt == 0 ? null : describedAt);
     return new ManifestCheckpoint(fields, log, requests).capture();
   }
 
@@ -630,6 +634,7 @@ public final class ManifestMachine implements StateMachine {
     householdLimits = Objects.requireNonNullElseGet(saved.fields().householdLimits(), TreeMap::new);
     history = saved.fields().history();
     unusedThrough = Objects.requireNonNullElse(saved.fields().unusedThrough(), 0L);
+    describedAt = Objects.requireNonNullElse(saved.fields().describedAt(), 0L);
     backedUp = new TreeSet<>(Objects.requireNonNullElse(saved.fields().backedUp(), List.of()));
     backupFolders =
         new LinkedHashSet<>(Objects.requireNonNullElse(saved.fields().backupFolders(), List.of()));

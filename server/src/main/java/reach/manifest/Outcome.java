@@ -15,6 +15,7 @@ import reach.manifest.ManifestReader.ActiveSpec;
 /// @param load what a [Command.Judge] found in its load
 /// @param digests what a [Command.ReadDigests] found
 /// @param unusedThrough see [ManifestReader.Head]
+/// @param describedAt likewise
 /// @param view present when the sender's is older
 public record Outcome(
     @Nullable Reason refused,
@@ -26,4 +27,5 @@ public record Outcome(
     Progress progress,
     List<ActiveSpec> specs,
     long unusedThrough,
+    long describedAt,
     @Nullable View view) {}

@@ -114,7 +114,7 @@ record RequestTables(
   private Verdict judgeEffect(ChangeRequest request, long nowMillis) {
     return switch (request.effect()) {
       case null -> Verdict.NEW;
-      case ChangeRequest.Erase _, ChangeRequest.Restored _ -> Verdict.NEW;
+      case ChangeRequest.Erase _, ChangeRequest.Restored _, ChangeRequest.Describe _ -> Verdict.NEW;
       case ChangeRequest.OpenLoad() -> loads.judgeOpening();
       case Stage stage -> loads.judge(stage);
       case ChangeRequest.CloseLoad closing -> loads.judge(closing, nowMillis);
@@ -132,6 +132,11 @@ record RequestTables(
     switch (request.effect()) {
       case null -> {}
       case ChangeRequest.Restored _ -> {}
+      case ChangeRequest.Describe(int knownSegments) -> {
+        if (request.key() != null) {
+          long _ = keys.note(request.key(), knownSegments);
+        }
+      }
       case ChangeRequest.Erase() -> erasures.add(snapshot, nowMillis);
       case ChangeRequest.OpenLoad() -> loads.open(snapshot, nowMillis);
       case Stage stage -> loads.stage(stage, nowMillis);

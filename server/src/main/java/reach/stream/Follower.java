@@ -24,6 +24,7 @@ import reach.runtime.Timing;
 /// A step is passed on only with the spec that governs it. A rollout makes a snapshot of its own,
 /// in which no pair changes. So a step with a change has the spec of the one before, and is passed
 /// on at once. An empty one waits for a read of the catalog: a query's, or else the follower's own.
+/// A change of details is noticed in the same way.
 public final class Follower implements AutoCloseable {
   /// Further behind than this, a leap is quicker than the steps.
   public static final int MAX_LAG_SNAPSHOTS = 2_000;

@@ -1,5 +1,6 @@
 package reach.manifest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -8,6 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.ChangeLimits;
+import reach.base.Json;
 import reach.base.Reason;
 import reach.change.PairBatch;
 import reach.manifest.ChangeRequest.Fate;
@@ -184,6 +186,21 @@ class RequestsTest {
     long before = machine.progress().snapshot();
     machine.apply(Versioned.write(new Envelope(0, replayed, null, null)));
     assertThat(machine.progress().snapshot()).isEqualTo(before + 1);
+  }
+
+  @Test
+  void theLastSnapshotThatChangedDetailsIsRemembered() {
+    assertThat(apply(block(keyed(1, 1))).describedAt()).isZero();
+    String stored =
+        """
+        {"key":{"high":2,"low":0,"digest":2},"effect":{"type":"Describe","known_segments":40},"kinds":["SETS"]}""";
+    ChangeRequest describe = Json.read(stored.getBytes(UTF_8), ChangeRequest.class);
+    assertThat(Json.write(describe)).asString(UTF_8).isEqualTo(stored);
+
+    assertThat(apply(block(describe, keyed(3, 3))).refused()).isEqualTo(Reason.MALFORMED);
+    long snapshot = apply(block(describe)).number();
+    assertThat(apply(block(keyed(4, 4))).describedAt()).isEqualTo(snapshot);
+    assertThat(apply(new Command.NoteFigure(describe.key(), 99)).number()).isEqualTo(40);
   }
 
   @Test
