@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import reach.archive.Archive;
 import reach.archive.Backup;
 import reach.archive.Chunk;
+import reach.archive.DetailExport;
 import reach.archive.Location;
 import reach.archive.SavedErasures;
 import reach.archive.SavedStore;
@@ -102,13 +103,23 @@ public final class GroupRestore {
       }
       saved.fetch(archive, folder, job::check);
       job.leavePlace();
+      IntUnaryOperator numbers =
+          segments == null ? IntUnaryOperator.identity() : Renumbering.read(segments);
       new SnapshotExport(
-              segments == null ? IntUnaryOperator.identity() : Renumbering.read(segments),
+              numbers,
               host.config().sharding(),
               Runtime.getRuntime().maxMemory(),
               pace.mostInARound(),
               slices -> append(slices, request, pace, job))
           .run(folder, saved.identity(), request.snapshot(), segments != null);
+      if (segments != null) {
+        var change = ChangeRequest.restoringDetails(request.origin());
+        new DetailExport(
+                numbers,
+                host.config().sharding().groups(),
+                slices -> append(slices, change, pace, job))
+            .run(folder, saved.identity(), request.snapshot());
+      }
       return true;
     } finally {
       host.disk().delete(folder);
@@ -116,9 +127,13 @@ public final class GroupRestore {
   }
 
   private void append(byte[][] slices, Request request, RestorePace pace, Job job) {
+    append(
+        slices, new ChangeRequest(null, new ChangeRequest.Restored(request.origin())), pace, job);
+  }
+
+  private void append(byte[][] slices, ChangeRequest change, RestorePace pace, Job job) {
     BlockParts parts = BlockParts.of(slices);
     pace.awaitTurn(parts.bytes());
-    var change = new ChangeRequest(null, new ChangeRequest.Restored(request.origin()));
     var _ = job.insist(deadline -> blocks.append(parts, change, deadline));
   }
 }

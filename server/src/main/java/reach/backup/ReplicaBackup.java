@@ -41,7 +41,7 @@ public final class ReplicaBackup {
       long snapshot,
       Backup.@Nullable Group previous) {}
 
-  /// @param contents has the segments with pairs in the group
+  /// @param contents has the segments with pairs or details in the group
   record Result(Backup.Group group, long sentBytes, LoadContents contents) {}
 
   private final Host host;
@@ -85,7 +85,9 @@ public final class ReplicaBackup {
       var group =
           new Backup.Group(host.name(), saved.save(writer), sizes.total(), saved.bytes(), erased);
       return new Result(
-          group, writer.sentBytes(), LoadContents.of(group.pairs(), segmentsOf(sizes)));
+          group,
+          writer.sentBytes(),
+          LoadContents.of(group.pairs(), RoaringBitmap.or(segmentsOf(sizes), pinned.described())));
     } finally {
       watch.cancel();
     }

@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
 import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.cluster.NodeConfig;
@@ -31,6 +32,7 @@ import reach.runtime.Timing;
 import reach.sketch.Households;
 import reach.store.SnapshotReader;
 import reach.store.Store;
+import reach.store.details.DetailReader;
 import reach.stream.StepServer;
 import reach.stream.StreamRoutes;
 
@@ -158,7 +160,8 @@ public final class ShardNode implements AutoCloseable {
   }
 
   /// Files that can read a snapshot, and the segments' sizes and the erased households at it.
-  public record Pinned(Store.Checkpoint checkpoint, Tally sizes, Households erased) {}
+  public record Pinned(
+      Store.Checkpoint checkpoint, Tally sizes, Households erased, RoaringBitmap described) {}
 
   /// Flushes a replica past a snapshot, and links its files until the checkpoint is closed.
   public Pinned pin(int group, long snapshot, Deadline deadline) throws IOException {
@@ -171,8 +174,10 @@ public final class ShardNode implements AutoCloseable {
               store.flush();
               Store.Checkpoint checkpoint = store.checkpoint();
               // If the store can still read the snapshot now, so can the files just linked.
-              try (SnapshotReader reader = store.read(snapshot)) {
-                return new Pinned(checkpoint, reader.sums(0), store.erased(snapshot));
+              try (SnapshotReader reader = store.read(snapshot);
+                  DetailReader details = store.details(snapshot)) {
+                return new Pinned(
+                    checkpoint, reader.sums(0), store.erased(snapshot), details.described());
               } catch (IOException | RuntimeException e) {
                 checkpoint.close();
                 throw e;

@@ -9,15 +9,15 @@ import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
 /// The segments' names in a backup, in pages of 65,536 consecutive numbers. A page is a zstd frame
-/// of length-prefixed names, where a segment without pairs has the empty name. Numbers never
-/// change, so a page is sent again only if one of its segments has appeared or gone.
+/// of length-prefixed names, where a segment without pairs or details has the empty name. Numbers
+/// never change, so a page is sent again only if one of its segments has appeared or gone.
 public final class SavedNames {
   private static final int PAGE_NAMES = 1 << 16;
   private static final int ZSTD_LEVEL = 1;
 
   private SavedNames() {}
 
-  /// @param used the segments that have pairs
+  /// @param used the segments that have pairs or details
   /// @param beforePage may throw, which stops the work
   public static List<Chunk> save(
       RoaringBitmap used, IntFunction<String> names, ChunkWriter writer, Runnable beforePage) {

@@ -79,7 +79,8 @@ public record SnapshotExport(
     try (Stream<Path> files = Files.list(folder)) {
       return files
               .flatMap(path -> StoreFile.at(path).stream())
-              .filter(file -> file.kind() != StoreFile.Kind.RUN)
+              .filter(
+                  file -> file.kind() == StoreFile.Kind.LOG || file.kind() == StoreFile.Kind.TABLES)
               .mapToLong(file -> file.path().toFile().length())
               .sum()
           / STORED_BYTES_A_HOUSEHOLD;
