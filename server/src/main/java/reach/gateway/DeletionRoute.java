@@ -49,17 +49,17 @@ record DeletionRoute(Backend backend, Sharding sharding) {
   private Saved delete(
       JsonBody body, boolean knownOnly, Idempotency idempotency, Deadline deadline) {
     ChangeRequest request = idempotency.request(null, ChangeRequest.Kind.REMOVES);
-    Outcome judged = backend.manifest().judge(request, deadline);
+    Runnable checks =
+        () -> {
+          var _ = unknownSegments(body, knownOnly, deadline);
+          var _ = parts(body, deadline);
+        };
+    Outcome judged = idempotency.judge(request, checks, deadline);
     long first = judged.verdicts().getFirst().firstSnapshot();
     if (first > 0) {
       return new Saved(first, true);
     }
-    backend.dictionary().sync(deadline);
-    Names names = backend.dictionary().names();
-    List<String> unknown = body.ids("segments").stream().filter(id -> names.find(id) < 0).toList();
-    if (knownOnly) {
-      refuseUnknown(unknown, body.ids("prefixes"), deadline);
-    }
+    List<String> unknown = unknownSegments(body, knownOnly, deadline);
     if (!unknown.isEmpty()) {
       try {
         return idempotency.append(
@@ -72,6 +72,16 @@ record DeletionRoute(Backend backend, Sharding sharding) {
       }
     }
     return idempotency.append(parts(body, deadline), request, deadline);
+  }
+
+  private List<String> unknownSegments(JsonBody body, boolean knownOnly, Deadline deadline) {
+    backend.dictionary().sync(deadline);
+    Names names = backend.dictionary().names();
+    List<String> unknown = body.ids("segments").stream().filter(id -> names.find(id) < 0).toList();
+    if (knownOnly) {
+      refuseUnknown(unknown, body.ids("prefixes"), deadline);
+    }
+    return unknown;
   }
 
   /// A deleted segment keeps its name, so the repeat of a deletion passes.

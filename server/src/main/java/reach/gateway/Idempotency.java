@@ -22,12 +22,14 @@ import reach.api.Fence;
 import reach.api.Headers;
 import reach.base.Deadline;
 import reach.base.Json;
+import reach.base.Reason;
 import reach.base.Refusal;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.Administration;
 import reach.manifest.ChangeRequest;
 import reach.manifest.IdempotencyKey;
+import reach.manifest.Outcome;
 
 /// One change's `Idempotency-Key` and fence, if it has them, and a digest of what it says. Every
 /// change is made through here, so that all its copies end alike. Not thread-safe.
@@ -124,6 +126,23 @@ final class Idempotency {
         "a kept batch is repeated with its own Idempotency-Key and a new fence");
     repeated = its;
     return first.behind(fence);
+  }
+
+  /// Has the catalog judge the request. It remembers only the reason of an earlier refusal, so the
+  /// gateway's checks then run again, to give the same details for as long as they hold.
+  Outcome judge(ChangeRequest request, Runnable checks, Deadline deadline) {
+    try {
+      return backend.manifest().judge(request, deadline);
+    } catch (Refusal earlier) {
+      if (earlier.reason() == Reason.CONFLICT || earlier.reason() == Reason.TOO_LARGE) {
+        try {
+          checks.run();
+        } catch (Refusal again) {
+          throw again.reason() == earlier.reason() ? again : earlier;
+        }
+      }
+      throw earlier;
+    }
   }
 
   /// Saves the change, unless its sender goes before it can be committed.

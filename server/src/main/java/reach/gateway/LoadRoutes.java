@@ -41,10 +41,13 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
   }
 
   Reply measure(Exchange exchange) {
-    Deadline deadline = exchange.deadline();
-    var commit = new ChangeRequest(null, new CloseLoad(load(exchange), Fate.COMMITTED));
+    return Reply.ok(measure(load(exchange), exchange.deadline()));
+  }
+
+  private LoadSize measure(long load, Deadline deadline) {
+    var commit = new ChangeRequest(null, new CloseLoad(load, Fate.COMMITTED));
     LoadContents contents = requireNonNull(backend.manifest().judge(commit, deadline).load());
-    return Reply.ok(sizeOf(contents, deadline));
+    return sizeOf(contents, deadline);
   }
 
   Reply commit(Exchange exchange) throws IOException {
@@ -59,12 +62,17 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
   private Saved commit(long load, boolean allowShrink, Idempotency idempotency, Deadline deadline) {
     ChangeRequest request =
         idempotency.request(new CloseLoad(load, Fate.COMMITTED), Kind.ADDS, Kind.REMOVES);
-    Outcome judged = backend.manifest().judge(request, deadline);
+    Outcome judged =
+        idempotency.judge(request, () -> check(measure(load, deadline), allowShrink), deadline);
     long first = judged.verdicts().getFirst().firstSnapshot();
     if (first > 0) {
       return new Saved(first, true);
     }
-    LoadSize size = sizeOf(requireNonNull(judged.load()), deadline);
+    check(sizeOf(requireNonNull(judged.load()), deadline), allowShrink);
+    return idempotency.append(parts(new Change.Commit(load)), request, deadline);
+  }
+
+  private void check(LoadSize size, boolean allowShrink) {
     new ChangeSize(size.segments(), size.pairs(), sharding).check("the load, which stays open,");
     if (!allowShrink) {
       Shrinkage.check(
@@ -72,7 +80,6 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
           size.pairsBefore(),
           "commit the load, which stays open, with allow_shrink=true");
     }
-    return idempotency.append(parts(new Change.Commit(load)), request, deadline);
   }
 
   Reply abandon(Exchange exchange) throws IOException {

@@ -62,6 +62,17 @@ class DeletionsTest extends WithGateway {
   }
 
   @Test
+  void aRetryOfARefusedDeletionGetsTheFirstAnswerAndStaysRefusedOnceTheNameIsKnown() {
+    String typo = "{'segments': ['crs']}";
+    var first = json(delete("k", typo), 409);
+    assertThat(json(delete("k", typo), 409)).isEqualTo(first);
+
+    server.upload("segment,household\ncrs,h\n");
+    assertThat(problem(delete("k", typo), 409)).contains("refused before");
+    assertThat(server.blocks).hasSize(1);
+  }
+
+  @Test
   void nothingAndEverythingAreRefused() {
     problem(delete("k", "{}"), 400);
     problem(delete("k", "{'segments': []}"), 400);

@@ -82,6 +82,17 @@ class LoadsTest extends WithGateway {
   }
 
   @Test
+  void aRetryOfARefusedCommitGetsTheFirstAnswer() {
+    server.segmentSize = 20_000;
+    String load = openLoad();
+    json(stage(load, "a,h\n"), 200);
+    String commit = "/v1/loads/" + load + "/commit";
+
+    var first = json(keyed(commit, "k", ""), 409);
+    assertThat(json(keyed(commit, "k", ""), 409)).isEqualTo(first);
+  }
+
+  @Test
   void dailyRefreshesUseNoNewNames() {
     json(server.upload("segment,household\na,0\nb,0\n"), 200);
     long logged = server.catalog.namesLogged();
