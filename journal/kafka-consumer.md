@@ -41,3 +41,8 @@ The gateway now folds digests, so the waves, kinds and retries in another case a
 
 Noting each length's case in the offsets would need no option, but is the old logic again, with a race between consumers. Instead, keys on a topic of several partitions must have one stated case. That needs no memory,
 and a producer that keys in lower case may spell its households as it likes. The cost is `--key-case` for a topic with upper-case keys.
+
+## A transaction's marker
+
+The consumer committed the offset after its last message, which under transactions is the closing marker. Once an idle topic had expired, that offset was gone, and it stopped though it had missed nothing.
+Letting one expired offset pass would also hide one lost removal. So it now asks for Kafka's notice of a partition's end, which comes in order with the messages, and commits that offset.

@@ -38,6 +38,16 @@ def checked(results):
     return results
 
 
+def is_end(message):
+    """Whether it is no message, but Kafka's notice that a partition has been read to its present end."""
+    return bool(message.error()) and message.error().code() == kafka.KafkaError._PARTITION_EOF
+
+
+def offset_after(message):
+    """The end lies past a transaction's closing marker, which would look like an unread message once it expired."""
+    return message.offset() if is_end(message) else message.offset() + 1
+
+
 class Group:
     """A cluster's place in the topic. It has an offset for every partition that the topic had when it began."""
 
@@ -48,7 +58,7 @@ class Group:
         self.consumer = self.connect(self.name)
 
     def connect(self, name):
-        settings = {"auto.offset.reset": "error", "enable.auto.commit": False}
+        settings = {"auto.offset.reset": "error", "enable.auto.commit": False, "enable.partition.eof": True}
         return kafka.Consumer({"bootstrap.servers": self.options.brokers, "group.id": name, **settings})
 
     def partitions(self):
@@ -164,7 +174,7 @@ class Copier:
                     raise kafka.KafkaException("the topic's partitions have changed")
                 self.save(messages)
                 # Only now, so that a crash repeats messages and never loses one.
-                self.commit({each.partition(): each.offset() + 1 for each in messages})
+                self.commit({each.partition(): offset_after(each) for each in messages})
 
     def take_over(self, consumer, partitions):
         offsets = checked(consumer.committed(partitions, timeout=60)) if partitions else []
@@ -185,10 +195,12 @@ class Copier:
 
     def rows_of(self, messages):
         for message in messages:
-            if message.error():
+            if message.error() and not is_end(message):
                 raise kafka.KafkaException(message.error())
             place = f"offset {message.offset()} of partition {message.partition()}"
             self.note_gap(message, place)
+            if is_end(message):
+                continue
             try:
                 change = json.loads(message.value())
                 row = row_of(change)
@@ -208,7 +220,7 @@ class Copier:
         # The end of a transaction takes one offset.
         if (gap := message.offset() - self.next_offsets[message.partition()]) > 1:
             log(f"{gap} messages before {place} are gone: they were aborted, or the topic was once compacted")
-        self.next_offsets[message.partition()] = message.offset() + 1
+        self.next_offsets[message.partition()] = offset_after(message)
 
     def require_one_key(self, message, place):
         """Reach takes a digest's two cases for one household, and Kafka sends them to two partitions."""

@@ -139,6 +139,17 @@ class KafkaConsumerIT extends WithCluster {
   }
 
   @Test
+  void aTransactionsMarkerThatExpiresDoesNotStopIt() throws Exception {
+    publish(0, message("s", "a", "add"), "");
+    copyThrough("2");
+    Files.writeString(temp.resolve("oldest"), "2");
+
+    publish(0, message("s", "b", "add"));
+    copyThrough("3");
+    assertThat(count("s")).isEqualTo(4);
+  }
+
+  @Test
   void addedPartitionsStopItWhetherOrNotItsGroupSawThemCome() throws Exception {
     publish(0, message("s", "a", "add"));
     Process running = consumer(gateway);

@@ -20,6 +20,13 @@ class KafkaException(Exception):
     pass
 
 
+class KafkaError(str):
+    _PARTITION_EOF = "the partition has no more messages"
+
+    def code(self):
+        return self
+
+
 class Message:
     def __init__(self, partition, offset, line, error=None):
         key, _, value = line.partition(b"\t")
@@ -37,6 +44,7 @@ class Consumer:
         self.resets = settings["auto.offset.reset"] != "error"
         self.offsets = self.folder / "offsets" / settings["group.id"]
         self.member = self.folder / "members" / settings["group.id"]
+        self.tells_ends = settings.get("enable.partition.eof")
         self.positions = None
 
     def lines(self, partition):
@@ -63,8 +71,10 @@ class Consumer:
         for number, position in self.positions.items():
             lines, oldest = self.lines(number), int(read(self.folder / "oldest", "0"))
             if position < oldest and not self.resets:
-                return [Message(number, position, b"", "the offset is out of range")]
+                return [Message(number, position, b"", KafkaError("the offset is out of range"))]
             messages += [Message(number, at, lines[at]) for at in range(max(position, oldest), len(lines)) if lines[at]]
+            if self.tells_ends and position < len(lines):
+                messages.append(Message(number, len(lines), b"", KafkaError(KafkaError._PARTITION_EOF)))
             self.positions[number] = len(lines)
         return messages
 
