@@ -5,6 +5,7 @@ import static reach.base.Checks.require;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -124,8 +125,9 @@ public final class ShardNode implements AutoCloseable {
         (replica, identity) -> {
           try {
             newest.accumulateAndGet(flushed(opener, replica, identity), Math::max);
-          } catch (Refusal _) {
-            // The role cannot open it either, and will rebuild it.
+          } catch (IOException | UncheckedIOException | Refusal _) {
+            // The role will name it and rebuild it. If it opens after all, the role first checks
+            // that the log has its newest slot.
           }
         });
     return newest.get();

@@ -131,6 +131,33 @@ class HistoryIT extends WithCluster {
         .hasMessageContaining("no pair");
   }
 
+  @Test
+  void aReplicaThatIsUnreadableAfterALossNeitherStopsItsNodeNorBringsBackWhatWasLost()
+      throws Exception {
+    up("--nodes", 2, "--groups", 1, "--port", TestPorts.reserve()).succeeded();
+    ingestOnce("kept");
+    awaitStored();
+    down();
+    backUp("old", 0);
+    up().succeeded();
+    ingestOnce("lost");
+    awaitStored();
+    down();
+    restore("old", 0);
+    acceptLoss(0);
+    assertThat(up().err()).contains("Restart");
+    awaitCause(0, "Restart n0");
+    awaitCause(1, "Restart n1");
+    down();
+
+    Path index = replicas(1).getFirst().resolveSibling("index");
+    Files.delete(index);
+    Files.createDirectory(index);
+    up().succeeded();
+    assertThat(count("kept")).isEqualTo(2);
+    assertThatThrownBy(() -> count("lost")).hasMessageContaining("no pair");
+  }
+
   /// Each waiting voter may begin a history. They are done when every node has heard of the same.
   private boolean forksAreSettled() throws IOException {
     var disk = new SystemDisk();
