@@ -31,6 +31,7 @@ import reach.generate.Chunks;
 import reach.generate.Generator;
 import reach.generate.Order;
 import reach.generate.PairSink;
+import reach.generate.Recipe;
 import reach.generate.Shape;
 import reach.plan.Names;
 import reach.plan.PlanQuery;
@@ -79,8 +80,25 @@ class WorkTest {
   @ParameterizedTest
   @EnumSource
   void plansTakeNoMoreWorkThanTheirBudgets(Shape shape, @TempDir Path dir) throws IOException {
+    assertWithinBudgets(recipeOf(shape), dir);
+  }
+
+  /// These are the shapes on which plans lose their challenges, and the quickest to load.
+  @ParameterizedTest
+  @EnumSource(names = {"SPARSE", "SMALL"})
+  void plansAmongBandsTakeNoMoreWorkThanTheirBudgets(Shape shape, @TempDir Path dir)
+      throws IOException {
+    assertWithinBudgets(recipeOf(shape).withBands(), dir);
+  }
+
+  private static Recipe recipeOf(Shape shape) {
+    return new Recipe(shape, DATA_SEED, (long) sizeOf(shape).loadedMillions() * BATCH_ROWS);
+  }
+
+  private static void assertWithinBudgets(Recipe recipe, Path dir) throws IOException {
+    Shape shape = recipe.shape();
     Size size = sizeOf(shape);
-    Generator data = Generator.of(shape, DATA_SEED, (long) size.loadedMillions() * BATCH_ROWS);
+    Generator data = recipe.generator();
     var softly = new SoftAssertions();
     try (var product = new OneProcess(dir, SHARDING, LsmStore::openRepeatable)) {
       Chunks loaded = data.chunks(Order.HOUSEHOLD, BATCH_ROWS);
@@ -90,7 +108,7 @@ class WorkTest {
       product.flush();
       for (Mix mix :
           shape.isClassic() ? List.of(Mix.CLASSIC) : List.of(Mix.STANDARD, Mix.NEW_TARGETS)) {
-        String name = shape + "/" + mix;
+        String name = shape + (recipe.bands() ? "+bands/" : "/") + mix;
         List<PlanAnswer> answers = ask(product, data, mix);
         if (mix == Mix.usualFor(shape)) {
           softly
