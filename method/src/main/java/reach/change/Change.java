@@ -21,7 +21,11 @@ public sealed interface Change {
   /// @param load [#LIVE], or the load under which these pairs wait unseen. A load only adds.
   /// @param starts household `i` has the `entries` from `starts[i]` up to `starts[i + 1]`
   /// @param entries a segment's number to add the pair, or its complement (`~`) to remove it
-  record Pairs(long load, Households households, int[] starts, int[] entries) implements Change {
+  /// @param day an added pair keeps the greatest [day][Days] that it has had since it came. It is
+  ///   `NONE` for live pairs of segments that do not expire, and for a load's that are to take the
+  ///   day of its [Commit].
+  record Pairs(long load, Households households, int[] starts, int[] entries, int day)
+      implements Change {
     /// In place of a load's ID: the pairs take effect at once.
     public static final long LIVE = 0;
 
@@ -29,6 +33,15 @@ public sealed interface Change {
       require(
           starts.length == households.size() + 1 && starts[households.size()] == entries.length,
           "the households' counts do not add up to their pairs");
+    }
+
+    /// With no day.
+    public Pairs(long load, Households households, int[] starts, int[] entries) {
+      this(load, households, starts, entries, Days.NONE);
+    }
+
+    public Pairs on(int newDay) {
+      return new Pairs(load, households, starts, entries, newDay);
     }
 
     public int segment(int entry) {
@@ -50,7 +63,22 @@ public sealed interface Change {
   record Declare(long load, int[] segments) implements Change {}
 
   /// Makes each declared segment hold exactly the load's households, and ends the load.
-  record Commit(long load) implements Change {}
+  ///
+  /// @param day of the load's pairs that have none
+  /// @param expiring the segments that take the days. Those of other pairs are dropped.
+  record Commit(long load, int day, RoaringBitmap expiring) implements Change {
+    /// For a load none of whose segments expires.
+    public Commit(long load) {
+      this(load, Days.NONE, new RoaringBitmap());
+    }
+  }
+
+  /// Gives every live pair of these segments one day, whatever it had. `NONE` takes the days away.
+  record Redate(int day, RoaringBitmap segments) implements Change {}
+
+  /// Removes the live pairs of these segments that are `days` old or more, and dates today those
+  /// that have no day.
+  record Expire(int today, int days, RoaringBitmap segments) implements Change {}
 
   /// Drops a load's pairs, and ends it.
   record Abandon(long load) implements Change {}

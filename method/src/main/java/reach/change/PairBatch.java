@@ -90,6 +90,11 @@ public final class PairBatch {
 
   /// The same, for pairs that wait under a load.
   public byte[][] slices(Sharding sharding, long load) {
+    return slices(sharding, load, Days.NONE);
+  }
+
+  /// The same, with a [day][Change.Pairs#day].
+  public byte[][] slices(Sharding sharding, long load, int day) {
     int[] groupOf = new int[positions.size()];
     int[] households = new int[sharding.groups()];
     int[] pairs = new int[sharding.groups()];
@@ -107,7 +112,7 @@ public final class PairBatch {
     }
     byte[][] slices = new byte[shares.length][];
     for (int group = 0; group < slices.length; group++) {
-      slices[group] = shares[group].slice(load);
+      slices[group] = shares[group].slice(load, day);
     }
     return slices;
   }
@@ -139,10 +144,10 @@ public final class PairBatch {
       ownStarts[++taken] = next;
     }
 
-    byte[] slice(long load) {
+    byte[] slice(long load, int day) {
       return taken == 0
           ? SliceFormat.write()
-          : SliceFormat.write(new Change.Pairs(load, households, ownStarts, ownEntries));
+          : SliceFormat.write(new Change.Pairs(load, households, ownStarts, ownEntries, day));
     }
   }
 }

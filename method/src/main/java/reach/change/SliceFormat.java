@@ -31,6 +31,10 @@ import reach.wire.WireWriter;
 ///                 entry. Rows that come segment by segment then take 12 bytes instead of 16.
 ///     8  Delete   segments as a RoaringBitmap in its portable format, where that is the shorter
 ///     9  Describe a [DetailColumn]
+///    10  Pairs    day, and then a record of kind 1 or 7
+///    11  Commit   load, day, the expiring segments as in 8
+///    12  Redate   day, segments as in 8
+///    13  Expire   today, days, segments as in 8
 ///
 /// Release 0.3.0 wrote version 1, which only adds. After the version it has, until the end,
 ///
@@ -51,6 +55,10 @@ public final class SliceFormat {
   private static final int PAIRS_IN_RUNS = 7;
   private static final int DELETE_BY_BITMAP = 8;
   private static final int DESCRIBE = 9;
+  private static final int DATED_PAIRS = 10;
+  private static final int DATED_COMMIT = 11;
+  private static final int REDATE = 12;
+  private static final int EXPIRE = 13;
 
   private SliceFormat() {}
 
@@ -76,7 +84,11 @@ public final class SliceFormat {
 
   private static void write(Change change, WireWriter out) {
     switch (change) {
-      case Change.Pairs(long load, Households households, int[] starts, int[] entries) -> {
+      case Change.Pairs(long load, Households households, int[] starts, int[] entries, int day) -> {
+        if (day != Days.NONE) {
+          out.writeVarint(DATED_PAIRS);
+          out.writeVarint(day);
+        }
         int runs = countRuns(entries);
         boolean inRuns = runs < entries.length / 2 && allowsRuns(households, entries.length);
         out.writeVarint(inRuns ? PAIRS_IN_RUNS : PAIRS);
@@ -102,9 +114,26 @@ public final class SliceFormat {
         out.writeVarint(load);
         out.writeInts(segments);
       }
-      case Change.Commit(long load) -> {
+      case Change.Commit commit when commit.expiring().isEmpty() -> {
         out.writeVarint(COMMIT);
+        out.writeVarint(commit.load());
+      }
+      case Change.Commit(long load, int day, RoaringBitmap expiring) -> {
+        out.writeVarint(DATED_COMMIT);
         out.writeVarint(load);
+        out.writeVarint(day);
+        out.writeBytes(bytesOf(expiring));
+      }
+      case Change.Redate(int day, RoaringBitmap segments) -> {
+        out.writeVarint(REDATE);
+        out.writeVarint(day);
+        out.writeBytes(bytesOf(segments));
+      }
+      case Change.Expire(int today, int days, RoaringBitmap segments) -> {
+        out.writeVarint(EXPIRE);
+        out.writeVarint(today);
+        out.writeVarint(days);
+        out.writeBytes(bytesOf(segments));
       }
       case Change.Describe(DetailColumn column) -> {
         out.writeVarint(DESCRIBE);
@@ -116,10 +145,8 @@ public final class SliceFormat {
       }
       case Change.Delete(RoaringBitmap listed)
           when listed.serializedSizeInBytes() < Integer.BYTES * listed.getLongCardinality() -> {
-        var bytes = ByteBuffer.allocate(listed.serializedSizeInBytes());
-        listed.serialize(bytes);
         out.writeVarint(DELETE_BY_BITMAP);
-        out.writeBytes(bytes.array());
+        out.writeBytes(bytesOf(listed));
       }
       case Change.Delete delete -> {
         out.writeVarint(DELETE);
@@ -193,11 +220,17 @@ public final class SliceFormat {
   }
 
   private static Change readChange(WireReader in) {
-    return switch ((int) in.readVarint()) {
-      case PAIRS ->
-          new Change.Pairs(
-              in.readVarint(), Households.read(in), startsOf(in.readPacked()), in.readInts());
-      case PAIRS_IN_RUNS -> readInRuns(in);
+    int kind = (int) in.readVarint();
+    return switch (kind) {
+      case DATED_PAIRS -> {
+        int day = (int) in.readVarint();
+        yield readPairs((int) in.readVarint(), in).on(day);
+      }
+      case DATED_COMMIT ->
+          new Change.Commit(in.readVarint(), (int) in.readVarint(), bitmapOf(in.readBytes()));
+      case REDATE -> new Change.Redate((int) in.readVarint(), bitmapOf(in.readBytes()));
+      case EXPIRE ->
+          new Change.Expire((int) in.readVarint(), (int) in.readVarint(), bitmapOf(in.readBytes()));
       case ERASE -> new Change.Erase(Households.read(in));
       case DECLARE -> new Change.Declare(in.readVarint(), in.readInts());
       case COMMIT -> new Change.Commit(in.readVarint());
@@ -205,6 +238,16 @@ public final class SliceFormat {
       case DESCRIBE -> new Change.Describe(DetailColumn.read(in));
       case DELETE -> new Change.Delete(in.readInts());
       case DELETE_BY_BITMAP -> new Change.Delete(bitmapOf(in.readBytes()));
+      default -> readPairs(kind, in);
+    };
+  }
+
+  private static Change.Pairs readPairs(int kind, WireReader in) {
+    return switch (kind) {
+      case PAIRS ->
+          new Change.Pairs(
+              in.readVarint(), Households.read(in), startsOf(in.readPacked()), in.readInts());
+      case PAIRS_IN_RUNS -> readInRuns(in);
       default -> throw new Refusal(Reason.MALFORMED, "a slice has a record of an unknown kind");
     };
   }
@@ -250,13 +293,19 @@ public final class SliceFormat {
     return joined.toByteArray();
   }
 
+  private static byte[] bytesOf(RoaringBitmap segments) {
+    var bytes = ByteBuffer.allocate(segments.serializedSizeInBytes());
+    segments.serialize(bytes);
+    return bytes.array();
+  }
+
   private static RoaringBitmap bitmapOf(byte[] bytes) {
     var bitmap = new RoaringBitmap();
     try {
       bitmap.deserialize(ByteBuffer.wrap(bytes));
     } catch (IOException | RuntimeException _) {
       // The library reports a garbled bitmap with all kinds of exceptions.
-      throw new Refusal(Reason.DAMAGED, "a deletion's segments are garbled");
+      throw new Refusal(Reason.DAMAGED, "a change's segments are garbled");
     }
     return bitmap;
   }

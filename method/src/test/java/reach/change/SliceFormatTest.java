@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
 import reach.base.Refusal;
 import reach.sketch.Household;
 import reach.sketch.Households;
@@ -59,6 +60,31 @@ class SliceFormatTest {
                 + ("0901" + "010304000000" + "010202000000" + "02e209"));
     assertThat(SliceFormat.write(SliceFormat.read(slices[1]).toArray(Change[]::new)))
         .isEqualTo(slices[1]);
+  }
+
+  @Test
+  void recordsWithDaysKeepTheirBytes() {
+    var segment = RoaringBitmap.bitmapOf(3);
+    Change[] changes = {
+      new Change.Pairs(0, ONE, new int[] {0, 2}, new int[] {3, ~4}, 20_000),
+      new Change.Commit(9, 20_000, segment),
+      new Change.Redate(20_000, segment),
+      new Change.Expire(20_000, 30, segment)
+    };
+    String pairs = "0100" + "0105000000000000000106000000" + "010202000000" + "0203000000fbffffff";
+    String day = "a09c01";
+    String bitmap = "123a3000000100000000000000100000000300";
+
+    byte[] slice = SliceFormat.write(changes);
+
+    assertThat(HexFormat.of().formatHex(slice))
+        .isEqualTo(
+            "02"
+                + ("0a" + day + pairs)
+                + ("0b09" + day + bitmap)
+                + ("0c" + day + bitmap)
+                + ("0d" + day + "1e" + bitmap));
+    assertThat(SliceFormat.write(SliceFormat.read(slice).toArray(Change[]::new))).isEqualTo(slice);
   }
 
   @Test

@@ -85,6 +85,11 @@ public final class DiskStores implements StoreOpener {
   }
 
   @Override
+  public Optional<Donors.GivenDays> days(Path folder, String identity, Donors.LostDays lost) {
+    return Mender.days(folder, identity, lost);
+  }
+
+  @Override
   public Optional<Donors.Pairs> pairs(Path folder, String identity, Donors.Lost lost) {
     return Mender.pairs(folder, identity, lost);
   }

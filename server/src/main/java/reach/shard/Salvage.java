@@ -36,6 +36,7 @@ final class Salvage {
   private static final String DAMAGED_FRAME = "shard.damaged-frame";
   private static final String PARTS = "shard.parts";
   private static final String LOGGED = "shard.logged";
+  private static final String DAYS = "shard.days";
   private static final String OUTLINE = "shard.outline";
   private static final String PAIRS = "shard.pairs";
   private static final String DETAILS = "shard.details";
@@ -57,6 +58,8 @@ final class Salvage {
   record Frame(int group, Donors.Wanted wanted) {}
 
   record Logged(int group, Donors.Stretch stretch) {}
+
+  record BorrowDays(int group, Donors.LostDays lost) {}
 
   record Outline(int group, long snapshot, boolean damagedToo) {}
 
@@ -93,6 +96,7 @@ final class Salvage {
     serve(DAMAGED_FRAME, Frame.class, this::giveDamaged, worker);
     serve(LOGGED, Logged.class, this::give, worker);
     serve(PARTS, Logged.class, this::giveParts, worker);
+    serve(DAYS, BorrowDays.class, this::give, worker);
     serve(OUTLINE, Outline.class, this::give, worker);
     serve(PAIRS, Borrow.class, this::give, worker);
     serve(DETAILS, Details.class, this::give, worker);
@@ -130,6 +134,13 @@ final class Salvage {
         : opener
             .outline(folder, identity(request.group), request.snapshot, request.damagedToo)
             .orElse(new byte[0]);
+  }
+
+  private byte[] give(BorrowDays request) throws IOException {
+    return Optional.ofNullable(folders.current().get(request.group))
+        .flatMap(folder -> opener.days(folder, identity(request.group), request.lost))
+        .map(Versioned::write)
+        .orElse(new byte[0]);
   }
 
   private byte[] give(Borrow request) throws IOException {
@@ -280,6 +291,13 @@ final class Salvage {
     @Override
     public List<byte[]> outlines(long snapshot, boolean damagedToo) {
       return replies(OUTLINE, new Outline(group, snapshot, damagedToo));
+    }
+
+    @Override
+    public List<GivenDays> days(LostDays lost) {
+      return replies(DAYS, new BorrowDays(group, lost)).stream()
+          .map(reply -> Versioned.read(reply, GivenDays.class))
+          .toList();
     }
 
     @Override

@@ -70,6 +70,11 @@ public interface StoreOpener {
     return Optional.empty();
   }
 
+  /// The same for [Donors#days].
+  default Optional<Donors.GivenDays> days(Path folder, String identity, Donors.LostDays lost) {
+    return Optional.empty();
+  }
+
   /// The same for [Donors#pairs].
   default Optional<Donors.Pairs> pairs(Path folder, String identity, Donors.Lost lost) {
     return Optional.empty();

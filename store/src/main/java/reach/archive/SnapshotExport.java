@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 import reach.change.ErasureSlices;
 import reach.change.PairBatch;
 import reach.sketch.Household;
@@ -17,6 +18,7 @@ import reach.sketch.Sharding;
 import reach.store.HouseholdNumbers;
 import reach.store.PairKeys;
 import reach.store.SnapshotReader;
+import reach.store.days.DaySink;
 import reach.store.engine.LsmStore;
 import reach.store.engine.SharedHeap;
 import reach.store.file.StoreFile;
@@ -62,13 +64,22 @@ public record SnapshotExport(
       Path folder, String identity, long snapshot, boolean withPairs, long householdsAtOnce)
       throws IOException {
     long eachBucket = mostHouseholdsIn(folder) / BUCKETS;
+    var dated = new RoaringBitmap();
     for (int first = 0, end; first < BUCKETS; first = end) {
       end = first + Math.clamp(householdsAtOnce / (eachBucket + 1), 1, BUCKETS - first);
       try (LsmStore store = LsmStore.openBuckets(folder, identity, first, end);
           SnapshotReader reader = store.read(snapshot)) {
         SavedErasures.pages(store.erased(snapshot)).forEachOrdered(this::erase);
         if (withPairs) {
-          addAll(reader);
+          dated = first == 0 ? store.datedSegments(snapshot) : dated;
+          addAll(reader, dated);
+          // Days are kept in the order of lists.
+          var export = new DatedExport(sharding, batchPairs(), changes);
+          DaySink sink =
+              (segment, number, day) ->
+                  export.add(household(reader, number), segments.applyAsInt(segment), day);
+          store.readDays(snapshot, dated.toArray(), first, end, sink);
+          export.flush();
         }
         eachBucket = store.householdNumbers() / (end - first);
       }
@@ -96,7 +107,8 @@ public record SnapshotExport(
     changes.accept(ErasureSlices.of(households, sharding));
   }
 
-  private void addAll(SnapshotReader reader) {
+  /// Adds the pairs of all segments but the dated ones.
+  private void addAll(SnapshotReader reader, RoaringBitmap dated) {
     var households = new IntArrayList();
     long pairs = 0;
     for (int bucket = 0; bucket < BUCKETS; bucket++) {
@@ -104,7 +116,7 @@ public record SnapshotExport(
         int household = HouseholdNumbers.of(bucket, slot);
         int degree = reader.degree(household);
         if (pairs + degree > batchPairs()) {
-          add(reader, households.toIntArray());
+          add(reader, households.toIntArray(), dated);
           households.clear();
           pairs = 0;
         }
@@ -112,13 +124,18 @@ public record SnapshotExport(
         pairs += degree;
       }
     }
-    add(reader, households.toIntArray());
+    add(reader, households.toIntArray(), dated);
   }
 
-  private void add(SnapshotReader reader, int[] households) {
+  private void add(SnapshotReader reader, int[] households, RoaringBitmap dated) {
     reader.rows(
         households,
-        (keys, count) -> {
+        (keys, all) -> {
+          int count = 0;
+          for (int i = 0; i < all; i++) {
+            keys[count] = keys[i];
+            count += dated.contains(PairKeys.minor(keys[i])) ? 0 : 1;
+          }
           // One household's row can be longer than the log's largest batch.
           for (int from = 0; from < count; from += batchPairs()) {
             add(reader, keys, from, Math.min(count, from + batchPairs()));

@@ -78,6 +78,18 @@ public interface Donors {
     }
   }
 
+  /// Pairs whose days at a snapshot are wanted: a household and a segment for each.
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  record LostDays(long era, long snapshot, Households households, int[] segments) {}
+
+  /// @param oldest the first snapshot that the copy can read
+  /// @param days for each pair that was asked for, its [day][reach.change.Days] or [#UNKNOWN]
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  record GivenDays(long oldest, int[] days) {
+    /// Below every day.
+    public static final int UNKNOWN = -1;
+  }
+
   /// The content of a sound frame that [is the one][Wanted#isMetBy].
   Optional<byte[]> find(Wanted wanted);
 
@@ -97,6 +109,9 @@ public interface Donors {
   ///
   /// @param damagedToo whether frames count that fail their checksums
   List<byte[]> outlines(long snapshot, boolean damagedToo);
+
+  /// From each copy of that era.
+  List<GivenDays> days(LostDays lost);
 
   /// From each copy that can read such a snapshot.
   List<Pairs> pairs(Lost lost);

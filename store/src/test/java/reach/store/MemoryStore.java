@@ -10,11 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.change.Change;
+import reach.change.Days;
 import reach.change.SliceFormat;
 import reach.question.Request;
 import reach.question.Step;
@@ -30,10 +33,13 @@ import reach.wire.WireWriter;
 public final class MemoryStore implements Store {
   public record Pair(Household household, int segment) {}
 
-  private record Load(Set<Integer> declared, Set<Pair> pairs) {}
+  private record Load(Set<Integer> declared, Set<DatedPair> pairs) {}
+
+  private record DatedPair(Pair pair, int day) {}
 
   private final List<byte[]> slices = new ArrayList<>();
   private final Set<Pair> live = new HashSet<>();
+  private final Map<Pair, Integer> days = new HashMap<>();
   private final Map<Household, Long> erasedAt = new HashMap<>();
   private final Map<Long, Load> loads = new HashMap<>();
 
@@ -91,8 +97,21 @@ public final class MemoryStore implements Store {
       }
       case Change.Declare(long load, int[] segments) ->
           IntStream.of(segments).forEach(load(load).declared::add);
-      case Change.Commit(long load) -> {
+      case Change.Redate(int day, RoaringBitmap segments) ->
+          liveIn(segments).forEach(pair -> days.put(pair, day));
+      case Change.Expire(int today, int lifetime, RoaringBitmap segments) -> {
+        for (Pair pair : liveIn(segments)) {
+          date(pair, dayOf(pair) == Days.NONE ? today : Days.NONE);
+          set(pair, dayOf(pair) + lifetime > today);
+        }
+      }
+      case Change.Commit(long load, int day, RoaringBitmap expiring) -> {
+        Map<Pair, Integer> before = new HashMap<>(days);
         replace(load(load));
+        before.forEach(this::date);
+        load(load).pairs.stream()
+            .filter(each -> expiring.contains(each.pair.segment))
+            .forEach(each -> date(each.pair, each.day == Days.NONE ? day : each.day));
         loads.remove(load);
       }
       case Change.Abandon(long load) -> loads.remove(load);
@@ -108,11 +127,31 @@ public final class MemoryStore implements Store {
         Pair pair = new Pair(at(pairs.households(), i), pairs.segment(entry));
         if (pairs.load() == Change.Pairs.LIVE) {
           set(pair, !pairs.removes(entry));
+          date(pair, pairs.day());
         } else {
-          load(pairs.load()).pairs.add(pair);
+          load(pairs.load()).pairs.add(new DatedPair(pair, pairs.day()));
         }
       }
     }
+  }
+
+  private void date(Pair pair, int day) {
+    if (day != Days.NONE && live.contains(pair)) {
+      days.merge(pair, day, Math::max);
+    }
+  }
+
+  private int dayOf(Pair pair) {
+    return days.getOrDefault(pair, Days.NONE);
+  }
+
+  private List<Pair> liveIn(RoaringBitmap segments) {
+    return live.stream().filter(pair -> segments.contains(pair.segment)).toList();
+  }
+
+  /// Each pair of the newest snapshot, with its day.
+  public synchronized Map<Pair, Integer> days() {
+    return live.stream().collect(Collectors.toMap(pair -> pair, this::dayOf));
   }
 
   private Load load(long id) {
@@ -121,13 +160,14 @@ public final class MemoryStore implements Store {
 
   private void replace(Load load) {
     List.copyOf(live).forEach(pair -> set(pair, !load.declared.contains(pair.segment)));
-    load.pairs.forEach(pair -> set(pair, true));
+    load.pairs.forEach(each -> set(each.pair, true));
   }
 
   /// Adds or removes a pair. One of an erased household is always removed.
   private void set(Pair pair, boolean wanted) {
     boolean present = wanted && !erasedAt.containsKey(pair.household);
     if (present ? live.add(pair) : live.remove(pair)) {
+      days.remove(pair);
       // A second change in one snapshot undoes the first.
       changes.getLast().merge(pair, present, (_, _) -> null);
       int bucket = HouseholdNumbers.bucketAt(pair.household.position());

@@ -362,7 +362,7 @@ public abstract class StoreContract {
     store.apply(List.of(SliceFormat.write(changes)));
   }
 
-  public static Change pairs(long load, Household household, int... entries) {
+  public static Change.Pairs pairs(long load, Household household, int... entries) {
     return new Change.Pairs(load, only(household), new int[] {0, entries.length}, entries);
   }
 

@@ -61,7 +61,7 @@ final class Claims {
   /// These trees with their small idle partitions joined.
   SortedMap<TreeName, Tree> joined(SortedMap<TreeName, Tree> trees, Limits limits) {
     SortedMap<TreeName, Tree> joined = new TreeMap<>(trees);
-    joined.replaceAll((name, tree) -> tree.joined(limits.policyFor(name), this::isIdle));
+    joined.replaceAll((name, tree) -> tree.joined(limits.policyFor(name, tree), this::isIdle));
     return joined;
   }
 }

@@ -6,14 +6,21 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.roaringbitmap.RoaringBitmap;
 import reach.base.Refusal;
 import reach.change.Change;
+import reach.change.Days;
 import reach.sketch.Households;
+import reach.store.days.DayRecords;
+import reach.store.days.DaySource;
+import reach.store.days.KeyRanges;
 import reach.store.log.LogEntry;
 import reach.store.record.Longs;
-import reach.store.record.Merge;
 import reach.store.record.Probe;
 import reach.store.record.RecordSource;
 import reach.store.record.Records;
@@ -31,9 +38,9 @@ import reach.store.tree.TreeName;
 /// whole snapshot is applied again over the parts that were saved. That ends in the same state,
 /// since each change sets pairs whatever they were, and only the last part closes loads.
 final class Draft implements AutoCloseable {
-  private static final int MOST_BATCH_PAIRS = 1 << 18;
 
   private static final int STAGE = 1024;
+  private static final RoaringBitmap NO_SEGMENTS = new RoaringBitmap();
 
   private final Views views;
   private final Tables tables;
@@ -42,7 +49,6 @@ final class Draft implements AutoCloseable {
   private final Consumer<List<LogEntry>> parts;
   private final int partRecords;
 
-  /// Replacing and erasing read about this many pairs at a time.
   private final int batchPairs;
 
   private final List<LogEntry> entries = new ArrayList<>();
@@ -52,6 +58,11 @@ final class Draft implements AutoCloseable {
 
   /// Ascending batches of changes that the tables have yet to count.
   private final List<long[]> found = new ArrayList<>();
+
+  /// The segments in which a change that is found clears its pair's day.
+  private RoaringBitmap expiring = NO_SEGMENTS;
+
+  private final DraftDays days;
 
   /// This part's changes so far, oldest first.
   private List<Delta> own = List.of();
@@ -68,7 +79,8 @@ final class Draft implements AutoCloseable {
     this.work = work;
     this.parts = parts;
     partRecords = limits.memtableRecords();
-    batchPairs = Math.min(MOST_BATCH_PAIRS, partRecords);
+    batchPairs = limits.batchPairs();
+    days = new DraftDays(work.sorter());
     households = tables.households();
     view = views.open();
   }
@@ -84,21 +96,21 @@ final class Draft implements AutoCloseable {
       case Change.Pairs pairs -> stage(pairs);
       case Change.Erase(Households erased) -> erase(erased);
       case Change.Declare(long load, int[] segments) ->
-          entries.add(new LogEntry.Staged(load, declarations(segments)));
-      case Change.Commit(long load) -> commit(load);
+          entries.add(new LogEntry.Staged(load, Days.NONE, declarations(segments)));
+      case Change.Commit commit -> commit(commit);
       case Change.Abandon _, Change.Describe _ -> {}
-      case Change.Delete delete -> {
-        int[] present = delete.listed().stream().filter(at -> tables.sizes().of(at) > 0).toArray();
-        replace(RecordSource.of(declarations(present)));
-      }
+      case Change.Delete(RoaringBitmap listed) -> delete(withPairs(listed));
+      case Change.Redate(int day, RoaringBitmap segments) -> redate(withPairs(segments), day);
+      case Change.Expire expire -> expire(expire);
     }
+    expiring = NO_SEGMENTS;
     closeLoadOf(change);
   }
 
   /// All that is left to do for a change that an earlier part has.
   void closeLoadOf(Change change) {
-    if (change instanceof Change.Commit(long load)) {
-      closed.add(new LogEntry.Closed(load));
+    if (change instanceof Change.Commit commit) {
+      closed.add(new LogEntry.Closed(commit.load()));
     } else if (change instanceof Change.Abandon(long load)) {
       closed.add(new LogEntry.Closed(load));
     }
@@ -117,13 +129,13 @@ final class Draft implements AutoCloseable {
       for (int i = from; i < to; i++) {
         int number = numbers[i - from] == ABSENT ? numberOf(pairs, i) : numbers[i - from];
         if (number != ABSENT) {
-          offer(number, pairs.entries(), starts[i], starts[i + 1], allNew);
+          offer(number, pairs, starts[i], starts[i + 1], allNew);
         }
       }
     }
   }
 
-  private void offer(int number, int[] entries, int from, int to, boolean allNew) {
+  private void offer(int number, Change.Pairs pairs, int from, int to, boolean allNew) {
     for (int at = from, end; at < to; at = end) {
       // A look-up takes five times the heap that its changes take in a memtable.
       if (work.net().size() >= partRecords) {
@@ -138,7 +150,10 @@ final class Draft implements AutoCloseable {
       if (idle) {
         households.unmark(number);
       }
-      work.net().offer(number, entries, at, end, allNew || idle);
+      work.net().offer(number, pairs.entries(), at, end, allNew || idle);
+      if (pairs.day() != Days.NONE) {
+        days.offer(number, pairs.entries(), at, end, pairs.day());
+      }
     }
   }
 
@@ -161,6 +176,7 @@ final class Draft implements AutoCloseable {
           new LogEntry.Numbered(
               new Households(newPositions.toLongArray(), newPlacements.toIntArray())));
     }
+    days.moveTo(entries);
     List<LogEntry> taken = List.copyOf(entries);
     entries.clear();
     newPositions.clear();
@@ -175,12 +191,16 @@ final class Draft implements AutoCloseable {
     if (changes.length == 0) {
       return;
     }
+    makeRoom(order);
+    found.add(changes);
+    records += changes.length;
+  }
+
+  private void makeRoom(TreeName order) {
     if (records >= partRecords) {
       changeFound(order);
       endPart();
     }
-    found.add(changes);
-    records += changes.length;
   }
 
   private void endPart() {
@@ -200,6 +220,7 @@ final class Draft implements AutoCloseable {
     long[] swapped = work.sorter().swapped(changes);
     if (order.equals(TreeName.LISTS)) {
       change(changes, swapped);
+      days.clear(changes, expiring);
     } else {
       change(swapped, changes);
     }
@@ -230,7 +251,7 @@ final class Draft implements AutoCloseable {
     if (work.net().size() > 0) {
       NetChanges.Result net = work.net().resolve(this::search);
       change(net.lists(), net.rows());
-      records += net.lists().length;
+      records += Math.max(net.lists().length, days.resolve(net.lists()));
     }
   }
 
@@ -278,7 +299,7 @@ final class Draft implements AutoCloseable {
         }
       }
     }
-    entries.add(new LogEntry.Staged(pairs.load(), distinct(staged)));
+    entries.add(new LogEntry.Staged(pairs.load(), pairs.day(), distinct(staged)));
   }
 
   /// A staged list has no removals, so one such record marks its segment as declared.
@@ -295,42 +316,34 @@ final class Draft implements AutoCloseable {
     return staged.toArray();
   }
 
-  private void commit(long load) throws IOException {
+  /// A pair that the replacement adds or removes has its day cleared, and the load's days then
+  /// raise what is left.
+  private void commit(Change.Commit commit) throws IOException {
     try (var mappings = new StagedMappings()) {
-      replace(stagedUnder(load, stagedRuns(TreeName.staged(load), mappings)));
+      Map<TreeName, Tree> runs = stagedRuns(commit.load(), mappings);
+      var staged = new StagedLoad(commit.load(), runs, view.memory(), entries);
+      expiring = commit.expiring();
+      replace(staged.lists());
+      if (!expiring.isEmpty()) {
+        LongPredicate kept = record -> !households.isErased(Records.minor(record));
+        date(staged.days(commit.day(), new InSegments(expiring).and(kept)));
+      }
     }
   }
 
   /// A merge may have deleted the files of the view's runs. A newer view then has its output.
-  private Tree stagedRuns(TreeName name, StagedMappings mappings) throws IOException {
+  private Map<TreeName, Tree> stagedRuns(long load, StagedMappings mappings) throws IOException {
     while (true) {
-      Tree tree = view.index().tree(name);
+      Map<TreeName, Tree> trees = TreeName.stagedUnder(load, view.index().trees());
       try {
-        return mappings.readable(name, tree);
+        return mappings.readable(trees);
       } catch (IOException | Refusal failure) {
         renewView();
-        if (view.index().tree(name).equals(tree)) {
+        if (TreeName.stagedUnder(load, view.index().trees()).equals(trees)) {
           throw failure;
         }
       }
     }
-  }
-
-  private RecordSource stagedUnder(long load, Tree runs) {
-    TreeName name = TreeName.staged(load);
-    RecordSource newer = RecordSource.of();
-    for (LogEntry entry : entries) {
-      if (entry instanceof LogEntry.Staged staged && staged.load() == load) {
-        newer = Merge.UNION.of(newer, RecordSource.of(staged.records()));
-      }
-    }
-    if (!view.memory().loads().contains(load)) {
-      return newer;
-    }
-    for (Memtable memtable : view.memory().memtables()) {
-      newer = Merge.UNION.of(newer, memtable.merged(name));
-    }
-    return Merge.UNION.of(runs.merged(Merge.UNION), newer);
   }
 
   private void replace(RecordSource staged) {
@@ -339,6 +352,59 @@ final class Draft implements AutoCloseable {
     new Replacement(staged, tables, live, batchPairs)
         .forEachBatch(changes -> collect(TreeName.LISTS, changes));
     changeFound(TreeName.LISTS);
+  }
+
+  private int[] withPairs(RoaringBitmap segments) {
+    return segments.stream().filter(segment -> tables.sizes().of(segment) > 0).toArray();
+  }
+
+  private void delete(int[] segments) {
+    if (!days.over(view).isEmpty()) {
+      redate(segments, Days.NONE);
+    }
+    replace(RecordSource.of(declarations(segments)));
+  }
+
+  private void redate(int[] segments, int day) {
+    for (int from = 0; from < segments.length; from += batchPairs) {
+      int to = Math.min(segments.length, from + batchPairs);
+      long[] headers = Arrays.stream(segments, from, to).mapToLong(DayRecords::header).toArray();
+      date(DayRecords.of(headers, DayRecords.set(day)));
+    }
+  }
+
+  private void expire(Change.Expire expire) {
+    expiring = expire.segments();
+    new DayBatches(tables.sizes()::of, () -> days.over(view), batchPairs)
+        .forEach(
+            withPairs(expiring),
+            0,
+            KeyRanges.LAST_HOUSEHOLD,
+            (ranges, known) -> {
+              var segments = IntArrayList.wrap(ranges.segments());
+              Longs pairs =
+                  removalsOf(
+                      TreeName.LISTS, segments, ranges.firstHousehold(), ranges.lastHousehold());
+              Expiration expiration = Expiration.of(expire, pairs, known);
+              collect(TreeName.LISTS, expiration.removals());
+              date(expiration.dated());
+            });
+    changeFound(TreeName.LISTS);
+  }
+
+  private void date(DaySource source) {
+    while (source.has(1)) {
+      date(source.take(batchPairs));
+    }
+  }
+
+  /// Takes changes of days, and first ends the part if it is full.
+  private void date(DayRecords changes) {
+    if (changes.size() > 0) {
+      makeRoom(TreeName.LISTS);
+      days.add(changes);
+      records += changes.size();
+    }
   }
 
   private void erase(Households erased) {
@@ -373,7 +439,7 @@ final class Draft implements AutoCloseable {
   /// Only one row may have more than a batch of pairs, and it is read a range of segments at a
   /// time.
   private void removeRows(IntArrayList numbers, long pairs) {
-    long width = pairs > batchPairs ? MOST_BATCH_PAIRS : 1L << 31;
+    long width = pairs > batchPairs ? Limits.MOST_BATCH_PAIRS : 1L << 31;
     for (long first = 0, left = pairs; left > 0 && first <= Integer.MAX_VALUE; first += width) {
       Longs removals = removalsOf(TreeName.ROWS, numbers, (int) first, (int) (first + width - 1));
       left -= removals.size;

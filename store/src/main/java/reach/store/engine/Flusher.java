@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import reach.store.details.DetailStore;
 import reach.store.file.StoreFile;
@@ -51,7 +50,7 @@ record Flusher(
     }
     try (var created = new NewFiles(folder, views::isClosed)) {
       SortedMap<TreeName, Tree> trees = new TreeMap<>(old.trees());
-      trees.keySet().removeIf(name -> name.isStaged() && !memory.loads().contains(name.load()));
+      trees.keySet().removeIf(name -> name.isStaged() && !memory.loads().contains(name.number()));
       List<Flushed> history = new ArrayList<>(old.history());
       for (Memtable memtable : memory.frozen()) {
         history.add(
@@ -60,10 +59,15 @@ record Flusher(
                 memtable.deltas().stream().mapToLong(Delta::gained).sum(),
                 write(memtable, TreeName.LISTS, trees, created),
                 write(memtable, TreeName.ROWS, trees, created)));
-        for (long load : new TreeSet<>(memtable.staged().keySet())) {
-          if (memory.loads().contains(load)) {
-            var _ = write(memtable, TreeName.staged(load), trees, created);
+        for (TreeName staged : memtable.staged().keySet()) {
+          if (memory.loads().contains(staged.number())) {
+            var _ = write(memtable, staged, trees, created);
           }
+        }
+        if (!memtable.days().isEmpty()) {
+          TreeName name = TreeName.recentDays(memtable.generation().last());
+          List<Run> runs = created.writeDays(memtable.days(), memtable.generation().first() - 1);
+          trees.put(name, trees.getOrDefault(name, Tree.EMPTY).with(runs));
         }
       }
       Memtable active = memory.active();

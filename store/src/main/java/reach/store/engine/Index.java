@@ -43,6 +43,11 @@ record Index(
     return trees.getOrDefault(name, Tree.EMPTY);
   }
 
+  /// The oldest snapshot that its files can give.
+  long oldest() {
+    return Math.max(trimmed, totals.imported());
+  }
+
   long tablesGeneration() {
     return tables == null ? 0 : tables.generation;
   }
@@ -82,7 +87,7 @@ record Index(
 
   /// Those that are mapped, which are all but [the open loads'][StagedMappings].
   List<Run> liveRuns() {
-    return runsWith(Stream.of(tree(TreeName.LISTS), tree(TreeName.ROWS)));
+    return runsWith(trees.keySet().stream().filter(name -> !name.isStaged()).map(this::tree));
   }
 
   private List<Run> runsWith(Stream<Tree> some) {
@@ -130,6 +135,12 @@ record Index(
         active,
         trees,
         newDetails);
+  }
+
+  Index with(TreeName name, Tree tree) {
+    SortedMap<TreeName, Tree> newTrees = new TreeMap<>(trees);
+    newTrees.put(name, tree);
+    return with(newTrees);
   }
 
   /// With other runs for one generation, if that is still kept.

@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.change.Days;
 import reach.store.details.DetailFiles;
 import reach.store.file.StoreFile;
 import reach.store.log.LogFile;
@@ -29,7 +30,7 @@ import reach.wire.WireWriter;
 ///     the tables, if saved: salt, length, generation
 ///     the history: each one's generation, gained, runs of lists, runs of rows
 ///     the active generation, if any
-///     each tree's kind, load, and partitions: first record, runs
+///     each tree's kind, number, day (not in version 2), and partitions: first record, runs
 ///     the totals' era, and each generation's digest; releases before 0.6.0 wrote neither
 ///     the [DetailFiles]; version 2, of releases before 0.7.0, lacks them
 ///     CRC32C of all that
@@ -87,7 +88,7 @@ final class IndexFormat {
         .forEach(
             (name, tree) -> {
               out.writeText(name.kind().name());
-              writeAll(out, name.load(), tree.partitions().size());
+              writeAll(out, name.number(), name.day(), tree.partitions().size());
               for (Partition partition : tree.partitions()) {
                 out.writeVarint(partition.first());
                 write(partition.runs(), places, out);
@@ -158,7 +159,7 @@ final class IndexFormat {
               readGeneration(in, folder), in.readVarint(), readRuns(in, runs), readRuns(in, runs)));
     }
     Generation active = in.readBoolean() ? readGeneration(in, folder) : null;
-    SortedMap<TreeName, Tree> trees = readTrees(in, runs);
+    SortedMap<TreeName, Tree> trees = readTrees(in, version, runs);
     long era = in.hasMore() ? in.readVarint() : 0;
     if (in.hasMore()) {
       history.replaceAll(
@@ -205,15 +206,17 @@ final class IndexFormat {
         of.number(), of.log(), of.logBytes(), of.first(), of.last(), in.readLong());
   }
 
-  private static SortedMap<TreeName, Tree> readTrees(WireReader in, List<Run> runs) {
+  private static SortedMap<TreeName, Tree> readTrees(WireReader in, int version, List<Run> runs) {
     SortedMap<TreeName, Tree> trees = new TreeMap<>();
     for (int left = in.readCount(1); left > 0; left--) {
-      var name = new TreeName(TreeName.Kind.valueOf(in.readText()), in.readVarint());
+      var kind = TreeName.Kind.valueOf(in.readText());
+      long number = in.readVarint();
+      int day = version == OLDEST_VERSION ? Days.NONE : (int) in.readVarint();
       List<Partition> partitions = new ArrayList<>();
       for (int count = in.readCount(1); count > 0; count--) {
         partitions.add(new Partition(in.readVarint(), readRuns(in, runs)));
       }
-      trees.put(name, new Tree(partitions));
+      trees.put(new TreeName(kind, number, day), new Tree(partitions));
     }
     return trees;
   }

@@ -39,6 +39,7 @@ final class JoinedChanges {
       case LogEntry.Numbered _ -> 0;
       case LogEntry.Changed _ -> 1;
       case LogEntry.Staged _, LogEntry.Closed _, LogEntry.Erased _ -> 2;
+      case LogEntry.Dated _ -> 3;
     };
   }
 

@@ -34,7 +34,7 @@ import reach.store.tree.TreeName;
 /// given, so the caller can tell by their count whether it has all.
 final class LostPairs {
   /// A copy that gives holds the households of this many buckets at a time.
-  private static final int MOST_BUCKETS = BUCKETS / 16;
+  static final int MOST_BUCKETS = BUCKETS / 16;
 
   private final Index index;
   private final Remains lists;
@@ -75,7 +75,7 @@ final class LostPairs {
             HouseholdNumbers.bucket(Records.major(numbers.get().last())));
     Totals totals = index.totals();
     var wanted =
-        new Donors.Lost(totals.era(), oldestIn(index), totals.snapshot(), region, mostPairs);
+        new Donors.Lost(totals.era(), index.oldest(), totals.snapshot(), region, mostPairs);
     for (Donors.Pairs given : donors.pairs(wanted)) {
       Optional<long[]> pairs = given.tooMany() ? Optional.empty() : inTrees(given, region);
       if (pairs.isEmpty()) {
@@ -119,7 +119,7 @@ final class LostPairs {
   /// One copy's part of [Donors#pairs].
   static Optional<Donors.Pairs> lend(Index index, Donors.Lost lost) throws IOException {
     long snapshot = Math.min(lost.newest(), index.totals().snapshot());
-    if (index.totals().era() != lost.era() || snapshot < Math.max(lost.oldest(), oldestIn(index))) {
+    if (index.totals().era() != lost.era() || snapshot < Math.max(lost.oldest(), index.oldest())) {
       return Optional.empty();
     }
     Region region = lost.region();
@@ -209,10 +209,6 @@ final class LostPairs {
     var pairs = new Longs();
     changes.keySet().longStream().filter(pair -> changes.get(pair) == sign).forEach(pairs::add);
     return pairs;
-  }
-
-  private static long oldestIn(Index index) {
-    return Math.max(index.trimmed(), index.totals().imported());
   }
 
   private static boolean isIn(Region region, long pair) {

@@ -74,7 +74,7 @@ record Memory(
         case LogEntry.Staged staged -> open.add(staged.load());
         case LogEntry.Closed closed -> open.remove(closed.load());
         case LogEntry.Erased(int[] households) -> erased += households.length;
-        case LogEntry.Numbered _, LogEntry.Changed _ -> {}
+        case LogEntry.Numbered _, LogEntry.Changed _, LogEntry.Dated _ -> {}
       }
     }
     long added = 0;

@@ -1,9 +1,10 @@
 package reach.store.engine;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import reach.store.days.DayRecords;
 import reach.store.log.LogEntry;
 import reach.store.record.BloomFilter;
 import reach.store.record.Merge;
@@ -15,43 +16,49 @@ import reach.store.tree.TreeName;
 ///
 /// @param deltas oldest first
 /// @param staged the records of each open load
+/// @param days oldest first
 /// @param records how many it has taken, whether or not they cancelled
 /// @param filter shared by all the generation's memtables
 record Memtable(
     Generation generation,
     List<Delta> deltas,
-    Map<Long, List<long[]>> staged,
+    SortedMap<TreeName, List<long[]>> staged,
+    List<DayRecords> days,
     long records,
     MemtableFilter filter) {
   /// A log may grow without records, by new households or erasures.
   private static final int LOG_BYTES_A_RECORD = 16;
 
   static Memtable empty(Generation generation) {
-    return new Memtable(generation, List.of(), Map.of(), 0, new MemtableFilter());
+    return new Memtable(generation, List.of(), new TreeMap<>(), List.of(), 0, new MemtableFilter());
   }
 
   boolean isFull(Limits limits) {
-    return Math.max(records, generation.logBytes() / LOG_BYTES_A_RECORD)
+    // A pair that is only renewed has a day and no record.
+    long dated = days.stream().mapToLong(DayRecords::size).sum();
+    return Math.max(Math.max(records, dated), generation.logBytes() / LOG_BYTES_A_RECORD)
         >= limits.memtableRecords();
   }
 
   /// With one more snapshot, which its generation's log has by now.
   Memtable with(Generation grown, Delta delta, List<LogEntry> entries, Limits limits) {
-    Map<Long, List<long[]>> loads = new HashMap<>(staged);
+    SortedMap<TreeName, List<long[]>> loads = new TreeMap<>(staged);
     long total = records + delta.records();
     for (LogEntry entry : entries) {
-      if (entry instanceof LogEntry.Staged(long load, long[] added)) {
-        loads.put(load, push(loads.getOrDefault(load, List.of()), added));
+      if (entry instanceof LogEntry.Staged(long load, int day, long[] added)) {
+        TreeName name = TreeName.staged(load, day);
+        loads.put(name, push(loads.getOrDefault(name, List.of()), added));
         total += added.length;
       } else if (entry instanceof LogEntry.Closed(long load)) {
-        loads.remove(load);
+        TreeName.stagedUnder(load, loads).clear();
       }
     }
+    List<DayRecords> dated = DayLayers.push(days, DayLayers.in(entries));
     if (delta.records() == 0) {
-      return new Memtable(grown, deltas, loads, total, filter);
+      return new Memtable(grown, deltas, loads, dated, total, filter);
     }
     filter.add(delta, total, limits);
-    return new Memtable(grown, Delta.push(deltas, delta), loads, total, filter);
+    return new Memtable(grown, Delta.push(deltas, delta), loads, dated, total, filter);
   }
 
   private static List<long[]> push(List<long[]> older, long[] newest) {
@@ -73,10 +80,10 @@ record Memtable(
     }
   }
 
-  /// What it holds for a tree, oldest first.
+  /// What it holds for a tree of pairs, oldest first.
   List<long[]> arraysOf(TreeName tree) {
     return tree.isStaged()
-        ? staged.getOrDefault(tree.load(), List.of())
+        ? staged.getOrDefault(tree, List.of())
         : deltas.stream().map(delta -> delta.in(tree)).toList();
   }
 

@@ -45,6 +45,7 @@ import reach.store.tree.TreeName;
 /// |---|---|
 /// | a run of lists or rows | the same pairs in the other order |
 /// | the same pair in both orders | the kept changes if they add it, or else [other copies][LostPairs] |
+/// | a run of days | its generation's log, or else [other copies][LostDays] |
 /// | a generation's runs in both orders | its log |
 /// | a frame of a log or of the tables | another copy's frame with the same checksum, or a splice |
 /// | a stretch of a log | other copies' frames or joined parts, if they give the log its digest |
@@ -169,6 +170,16 @@ public final class Mender {
           .filter(file -> file.kind() == StoreFile.Kind.LOG)
           .sorted(Comparator.comparingLong(file -> file.path().toFile().lastModified()))
           .toList();
+    }
+  }
+
+  /// One copy's part of [Donors#days]. It needs a sound index and sound tables.
+  public static Optional<Donors.GivenDays> days(Path dir, String identity, Donors.LostDays lost) {
+    try {
+      var folder = new Folder(dir, identity, Environment.ofNode());
+      return withIndex(folder, index -> LostDays.lend(index, lost));
+    } catch (IOException | Refusal _) {
+      return Optional.empty();
     }
   }
 
@@ -298,7 +309,7 @@ public final class Mender {
         next = next.with(trees);
       }
     }
-    return next;
+    return new LostDays(folder, donors, created, this::isDamaged).mended(next);
   }
 
   /// Every pair that it takes is certain, so a partition is whole if it has as many as it had.

@@ -39,14 +39,18 @@ record MergePlanner(Folder folder, Claims claims, PurgeBudget budget) {
   }
 
   private Optional<Claims.Claim> due(TreeName name, Tree tree, long roomBytes) {
+    if (name.kind() == TreeName.Kind.RECENT_DAYS && tree.runs().count() <= Limits.MAX_RUNS) {
+      // They are merged anyway when they are settled.
+      return Optional.empty();
+    }
     long stored = tree.runs().mapToLong(Run::records).sum();
     long bytes = tree.partitions().stream().mapToLong(Partition::bytes).sum();
     long room = (long) ((double) roomBytes * (double) stored / (double) Math.max(1, bytes));
     List<MergePolicy.Shape> shapes = tree.partitions().stream().map(claims::shapeOf).toList();
     return folder
         .limits()
-        .policyFor(name)
-        .next(shapes, name.isStaged() ? stored : tree.pairs(), room)
+        .policyFor(name, tree)
+        .next(shapes, liveIn(name, tree, stored), room)
         .map(
             choice -> {
               Partition inputs = tree.partitions().get(choice.partition()).from(choice.first());
@@ -54,6 +58,20 @@ record MergePlanner(Folder folder, Claims claims, PurgeBudget budget) {
               return new Claims.Claim(name, inputs, choice.first() == 0, cuts);
             })
         .filter(claim -> claim.inputs().bytes() <= roomBytes);
+  }
+
+  /// How many records would be left once all were merged.
+  private static long liveIn(TreeName name, Tree tree, long stored) {
+    return switch (name.kind()) {
+      case LISTS, ROWS -> tree.pairs();
+      case STAGED, RECENT_DAYS -> stored;
+      // Only a merge tells a renewal from a new pair, so half of the later records count as each.
+      case DAYS -> {
+        long later =
+            tree.partitions().stream().mapToLong(each -> MergePolicy.sum(each.sizes(), 1)).sum();
+        yield stored - later / 2 - tree.runs().mapToLong(run -> run.summary().removals()).sum();
+      }
+    };
   }
 
   /// Where to split some runs into about equal pieces.
@@ -65,7 +83,8 @@ record MergePlanner(Folder folder, Claims claims, PurgeBudget budget) {
     long[] sample = firsts.length >= FEWEST_PAGES * pieces ? firsts : all(name, inputs);
     return IntStream.range(1, sample.length == 0 ? 1 : pieces)
         .mapToLong(piece -> sample[(int) ((long) piece * sample.length / pieces)])
-        .map(record -> record & ~Records.REMOVAL)
+        // A segment's days stay in the partition of its header, which may void them.
+        .map(record -> record & (name.holdsDays() ? Records.MAJOR : ~Records.REMOVAL))
         .filter(cut -> cut > inputs.first())
         .distinct()
         .toArray();

@@ -1,17 +1,21 @@
 package reach.store.engine;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import reach.store.days.DayRecords;
+import reach.store.days.DaySource;
 import reach.store.file.Reservation;
+import reach.store.record.Merge;
 import reach.store.record.RecordSource;
 import reach.store.record.Records;
+import reach.store.run.DayScan;
 import reach.store.run.Run;
 import reach.store.table.Tables;
-import reach.store.tree.MergePolicy;
 import reach.store.tree.Partition;
 import reach.store.tree.Tree;
 import reach.store.tree.TreeName;
@@ -27,8 +31,8 @@ record Merger(
     Filters filters) {
 
   /// @param inputs the claim's, as runs that can be read
-  /// @param durable the totals of the index that it was chosen from
-  private record Job(Claims.Claim claim, Partition inputs, Totals durable, Reservation room) {}
+  /// @param index the one that it was chosen from, for its figures only
+  private record Job(Claims.Claim claim, Partition inputs, Index index, Reservation room) {}
 
   /// Does one merge if one is due and fits the disk, and says whether it did.
   boolean mergeOne() throws IOException {
@@ -65,30 +69,44 @@ record Merger(
     claim.inputs().runs().forEach(Run::retain);
     planner.claims().add(claim);
     long bytes = (long) (MergePlanner.ROOM_FACTOR * (double) claim.inputs().bytes());
-    return Optional.of(new Job(claim, inputs, index.totals(), new Reservation(bytes)));
+    return Optional.of(new Job(claim, inputs, index, new Reservation(bytes)));
   }
 
   private NewFiles.Content contentOf(Job job) {
     TreeName tree = job.claim.tree();
     Partition inputs = job.inputs;
-    RecordSource source = inputs.merged(tree.merge());
-    long records = MergePolicy.sum(inputs.sizes(), 0);
-    long mask =
-        inputs.runs().stream().mapToLong(run -> run.summary().mask()).reduce(0, (a, b) -> a | b);
-    if (!tree.isStaged()) {
+    long records = inputs.records();
+    long mask = inputs.mask();
+    if (tree.isNet()) {
       // Once the oldest run is in, every removal has met its addition.
       long signs = job.claim.whole() ? mask & ~Records.REMOVAL : mask;
-      return new NewFiles.Content(tree, source, records, signs, inputs.cleanThrough());
+      return new NewFiles.Content(
+          tree, inputs.merged(tree.merge()), records, signs, inputs.cleanThrough());
     }
     // Only durable erasures count. After a crash, a commit that came before a later one is
     // repeated.
-    var erased = new IntOpenHashSet(tables.households().firstErased(job.durable.erased()));
-    RecordSource kept =
-        erased.isEmpty()
-            ? source
-            : source.filtered(
-                record -> Records.sign(record) < 0 || !erased.contains(Records.minor(record)));
-    return new NewFiles.Content(tree, kept, records, mask, job.durable.snapshot());
+    var erased = new IntOpenHashSet(tables.households().firstErased(job.index.totals().erased()));
+    RecordSource kept = tree.holdsDays() ? daysWithout(erased, job) : stagedWithout(erased, inputs);
+    return new NewFiles.Content(tree, kept, records, mask, job.index.totals().snapshot());
+  }
+
+  private static RecordSource stagedWithout(IntSet erased, Partition inputs) {
+    RecordSource source = inputs.merged(Merge.UNION);
+    return erased.isEmpty()
+        ? source
+        : source.filtered(
+            record -> Records.sign(record) < 0 || !erased.contains(Records.minor(record)));
+  }
+
+  private static DaySource daysWithout(IntSet erased, Job job) {
+    // Once the oldest run is in, nothing is left to clear.
+    boolean oldest = job.claim.whole() && job.claim.tree().equals(TreeName.DAYS);
+    return DayScan.of(job.inputs.runs())
+        .keeping(
+            (key, update) ->
+                !(oldest && update == DayRecords.CLEAR)
+                    && !erased.contains(DayRecords.householdOf(key)))
+        .voiding(oldest ? _ -> 0 : job.index.tree(TreeName.DAYS)::recordsOf);
   }
 
   private boolean commit(Index index, Claims.Claim claim, List<Run> outputs, NewFiles created)

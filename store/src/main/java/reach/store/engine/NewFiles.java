@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import reach.store.days.DayRecords;
+import reach.store.days.DaySource;
 import reach.store.file.StoreFile;
 import reach.store.record.BloomFilter;
 import reach.store.record.Merge;
@@ -56,17 +59,28 @@ final class NewFiles implements AutoCloseable {
       var writer = new RunWriter(create(StoreFile.Kind.RUN), content.mask, filter);
       writer.write(folder.disk(), source, next < cuts.length ? cuts[next] : Records.END, cancelled);
       boolean removes = writer.removals() > 0;
-      if (removes && (content.mask & Records.REMOVAL) == 0) {
+      if (removes && content.tree.isNet() && (content.mask & Records.REMOVAL) == 0) {
         throw Merge.badSum();
       }
       runs.add(
-          writer.open(removes || content.tree.isStaged() ? content.cleanThrough : Long.MAX_VALUE));
+          writer.open(removes || !content.tree.isNet() ? content.cleanThrough : Long.MAX_VALUE));
       written.add(runs.getLast());
       if (!content.tree.isStaged()) {
         runs.getLast().map();
       }
     }
     return written;
+  }
+
+  /// Writes the effect of some changes of days as one run, if there are any.
+  List<Run> writeDays(List<DayRecords> arrays, long cleanThrough) throws IOException {
+    long[] sizes = arrays.stream().mapToLong(DayRecords::size).toArray();
+    long mask =
+        arrays.stream().mapToLong(each -> Records.maskOf(each.keys())).reduce(0, (a, b) -> a | b);
+    DaySource source = DaySource.inTurn(arrays.stream().map(DaySource::of).toList(), sizes);
+    var content =
+        new Content(TreeName.DAYS, source, LongStream.of(sizes).sum(), mask, cleanThrough);
+    return write(content, new long[0], _ -> null);
   }
 
   /// Gives the files up to the caller, who must see that they are deleted if no index names them.

@@ -47,16 +47,21 @@ final class Recovery {
     List<Run> runs = new ArrayList<>();
     try {
       Index index = IndexFormat.read(readIndex(folder), folder.path(), folder.identity(), runs);
-      for (Run run : index.liveRuns()) {
-        run.map();
-      }
       for (DetailFile each : index.details().files()) {
         each.file().expectLength(each.bytes());
       }
-      return new Views(index, replay(folder, index, tables));
+      return read(folder, index, tables);
     } finally {
       runs.forEach(Run::release);
     }
+  }
+
+  /// The same for an index that need not be the folder's yet.
+  static Views read(Folder folder, Index index, Tables tables) throws IOException {
+    for (Run run : index.liveRuns()) {
+      run.map();
+    }
+    return new Views(index, replay(folder, index, tables));
   }
 
   static byte[] readIndex(Folder folder) throws IOException {
@@ -98,7 +103,7 @@ final class Recovery {
     Set<Long> loads =
         index.trees().keySet().stream()
             .filter(TreeName::isStaged)
-            .map(TreeName::load)
+            .map(TreeName::number)
             .collect(Collectors.toSet());
     var none = Recent.since(index.newestBegun());
     var memory =
@@ -149,7 +154,7 @@ final class Recovery {
         }
       }
       case LogEntry.Erased(int[] households) -> tables.households().markErased(households);
-      case LogEntry.Staged _, LogEntry.Closed _ -> {}
+      case LogEntry.Staged _, LogEntry.Closed _, LogEntry.Dated _ -> {}
     }
   }
 

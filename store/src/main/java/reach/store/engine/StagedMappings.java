@@ -3,6 +3,8 @@ package reach.store.engine;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import reach.store.run.Run;
 import reach.store.tree.Partition;
 import reach.store.tree.Tree;
@@ -26,12 +28,16 @@ final class StagedMappings implements AutoCloseable {
     return new Partition(partition.first(), List.copyOf(mapped.subList(first, mapped.size())));
   }
 
-  Tree readable(TreeName name, Tree tree) throws IOException {
-    List<Partition> partitions = new ArrayList<>();
-    for (Partition partition : tree.partitions()) {
-      partitions.add(readable(name, partition));
+  Map<TreeName, Tree> readable(Map<TreeName, Tree> trees) throws IOException {
+    Map<TreeName, Tree> readable = new TreeMap<>();
+    for (Map.Entry<TreeName, Tree> tree : trees.entrySet()) {
+      List<Partition> partitions = new ArrayList<>();
+      for (Partition partition : tree.getValue().partitions()) {
+        partitions.add(readable(tree.getKey(), partition));
+      }
+      readable.put(tree.getKey(), new Tree(partitions));
     }
-    return new Tree(partitions);
+    return readable;
   }
 
   @Override

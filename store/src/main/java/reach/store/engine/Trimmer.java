@@ -1,10 +1,14 @@
 package reach.store.engine;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import reach.store.log.LogFile;
+import reach.store.run.Run;
+import reach.store.tree.Tree;
+import reach.store.tree.TreeName;
 
 /// Deletes the changes that are past the horizon, once the runs and the saved tables have them.
 /// Whole generations go, unless a purge or the [Forgetter] waits for a part of one.
@@ -68,7 +72,20 @@ final class Trimmer {
     if (isWorthCutting(index, through)) {
       try (var created = new NewFiles(folder, views::isClosed)) {
         Flushed rest = GenerationCutter.after(through, index.history().getFirst(), folder, created);
-        return commit(now -> now.trimmedTo(through, rest), created);
+        // A reader of the rest needs the days that go with the log's start.
+        Generation whole = index.history().getFirst().generation();
+        List<Run> days =
+            index.trees().containsKey(TreeName.recentDays(whole.last()))
+                ? created.writeDays(List.of(DayLayers.loggedIn(whole, through)), whole.first() - 1)
+                : List.of();
+        return commit(
+            now -> {
+              Index cut = now.trimmedTo(through, rest);
+              return days.isEmpty()
+                  ? cut
+                  : cut.with(TreeName.recentDays(through), Tree.EMPTY.with(days));
+            },
+            created);
       }
     }
     if (!isWorthEnding(index, expired)) {

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import reach.base.Refusal;
 import reach.sketch.Households;
 import reach.store.Donors;
+import reach.store.days.DayRecords;
 import reach.store.file.FramePatcher;
 import reach.store.file.StoreFile;
 import reach.store.log.LogEntry;
@@ -91,6 +92,10 @@ final class WholeFrames {
           entries.add(entry);
         }
       }
+    }
+    DayRecords days = DayLayers.in(entries);
+    if (entries.removeIf(LogEntry.Dated.class::isInstance)) {
+      entries.add(new LogEntry.Dated(days));
     }
     if (!numbered.isEmpty()) {
       entries.add(new LogEntry.Numbered(Households.concatenate(numbered)));

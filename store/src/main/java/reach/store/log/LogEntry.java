@@ -1,6 +1,7 @@
 package reach.store.log;
 
 import reach.sketch.Households;
+import reach.store.days.DayRecords;
 
 /// One effect of a snapshot on a store. Replaying it needs no look-up.
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
@@ -14,7 +15,12 @@ public sealed interface LogEntry {
   record Changed(long[] lists, long[] rows, int gained) implements LogEntry {}
 
   /// Ascending records for a load's staged lists.
-  record Staged(long load, long[] records) implements LogEntry {}
+  ///
+  /// @param day that their batch named, or `NONE`
+  record Staged(long load, int day, long[] records) implements LogEntry {}
+
+  /// Changes to the days of live pairs.
+  record Dated(DayRecords days) implements LogEntry {}
 
   /// A load was committed or abandoned, and its staged lists are dropped.
   record Closed(long load) implements LogEntry {}

@@ -5,7 +5,10 @@ import java.util.Arrays;
 import java.util.List;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.change.Days;
 import reach.sketch.Households;
+import reach.store.days.DayRecords;
+import reach.store.days.UpdateFormat;
 import reach.store.record.BlockFormat;
 import reach.store.record.LittleEndian;
 import reach.store.record.RadixSort;
@@ -21,6 +24,8 @@ import reach.wire.WireWriter;
 ///     3  Staged    load, records
 ///     4  Closed    load
 ///     5  Erased    households
+///     6  Staged    load, day, records
+///     7  Dated     records, each of whose blocks ends with an [UpdateFormat]
 ///
 /// A frame has at most one of the first kind, and that comes first.
 ///
@@ -35,7 +40,12 @@ public final class LogFormat {
   private static final int STAGED = 3;
   private static final int CLOSED = 4;
   private static final int ERASED = 5;
+  private static final int STAGED_ON_A_DAY = 6;
+  private static final int DATED = 7;
   private static final int BLOCK_HEADER = 10;
+  private static final int MAX_BLOCK_BYTES =
+      BLOCK_HEADER + BlockFormat.MAX_BYTES + UpdateFormat.MAX_BYTES;
+  private static final int[] NO_UPDATES = {};
 
   private final BlockFormat blocks = new BlockFormat();
   private final RadixSort sorter = new RadixSort();
@@ -77,12 +87,19 @@ public final class LogFormat {
         out.writeVarint(CHANGED);
         out.writeInt(gained);
         out.writeBoolean(byRow);
-        writeRecords(byRow ? rows : lists, out);
+        writeRecords(byRow ? rows : lists, NO_UPDATES, out);
       }
-      case LogEntry.Staged(long load, long[] records) -> {
-        out.writeVarint(STAGED);
+      case LogEntry.Staged(long load, int day, long[] records) -> {
+        out.writeVarint(day == Days.NONE ? STAGED : STAGED_ON_A_DAY);
         out.writeVarint(load);
-        writeRecords(records, out);
+        if (day != Days.NONE) {
+          out.writeVarint(day);
+        }
+        writeRecords(records, NO_UPDATES, out);
+      }
+      case LogEntry.Dated(DayRecords days) -> {
+        out.writeVarint(DATED);
+        writeRecords(days.keys(), days.updates(), out);
       }
       case LogEntry.Closed(long load) -> {
         out.writeVarint(CLOSED);
@@ -115,6 +132,12 @@ public final class LogFormat {
           long _ = in.readVarint();
           skipRecords(in);
         }
+        case STAGED_ON_A_DAY -> {
+          long _ = in.readVarint();
+          long _ = in.readVarint();
+          skipRecords(in);
+        }
+        case DATED -> skipRecords(in);
         case CLOSED -> in.readVarint();
         case ERASED -> in.readInts();
         default -> throw unknownEntry();
@@ -149,7 +172,10 @@ public final class LogFormat {
           switch ((int) in.readVarint()) {
             case NUMBERED -> new LogEntry.Numbered(Households.read(in));
             case CHANGED -> readChanged(in);
-            case STAGED -> new LogEntry.Staged(in.readVarint(), readRecords(in));
+            case STAGED -> new LogEntry.Staged(in.readVarint(), Days.NONE, readRecords(in));
+            case STAGED_ON_A_DAY ->
+                new LogEntry.Staged(in.readVarint(), (int) in.readVarint(), readRecords(in));
+            case DATED -> readDated(in);
             case CLOSED -> new LogEntry.Closed(in.readVarint());
             case ERASED -> new LogEntry.Erased(in.readInts());
             default -> throw unknownEntry();
@@ -166,17 +192,20 @@ public final class LogFormat {
     return new LogEntry.Changed(byRow ? swapped : records, byRow ? records : swapped, gained);
   }
 
-  private void writeRecords(long[] records, WireWriter out) {
+  private void writeRecords(long[] records, int[] updates, WireWriter out) {
     long mask = Records.maskOf(records);
     byte[] bytes = new byte[0];
     int size = 0;
     for (int from = 0, count; from < records.length; from += count) {
-      if (bytes.length < size + BLOCK_HEADER + BlockFormat.MAX_BYTES) {
+      if (bytes.length < size + MAX_BLOCK_BYTES) {
         int likely = 4 * (records.length - from);
-        bytes = Arrays.copyOf(bytes, size + likely + 2 * BlockFormat.MAX_BYTES);
+        bytes = Arrays.copyOf(bytes, size + likely + MAX_BLOCK_BYTES * 3 / 2);
       }
       count = BlockFormat.fitting(records, from, records.length, mask);
       int end = blocks.encode(records, from, count, mask, bytes, size + BLOCK_HEADER);
+      if (updates.length > 0) {
+        end = UpdateFormat.encode(updates, from, count, bytes, end);
+      }
       LittleEndian.putLong(bytes, size, records[from]);
       LittleEndian.putChar(bytes, size + Long.BYTES, end - size - BLOCK_HEADER);
       size = end;
@@ -186,17 +215,30 @@ public final class LogFormat {
     out.writeBytes(Arrays.copyOf(bytes, size));
   }
 
+  private static LogEntry readDated(WireReader in) {
+    int[] updates = new int[Math.toIntExact(in.readVarint())];
+    return new LogEntry.Dated(new DayRecords(readBlocks(in, updates.length, updates), updates));
+  }
+
   private static long[] readRecords(WireReader in) {
-    long[] records = new long[Math.toIntExact(in.readVarint())];
+    return readBlocks(in, Math.toIntExact(in.readVarint()), NO_UPDATES);
+  }
+
+  private static long[] readBlocks(WireReader in, int total, int[] updates) {
+    long[] records = new long[total];
     long mask = in.readLong();
     byte[] exact = in.readBytes();
     // Decoding reads whole words.
     byte[] bytes = Arrays.copyOf(exact, exact.length + Long.BYTES);
     for (int at = 0, count = 0; at < exact.length; ) {
       long first = LittleEndian.longAt(bytes, at);
+      int before = count;
       count =
           BlockFormat.decode(bytes, at + BLOCK_HEADER, first, mask, Records.END, records, count);
       at += BLOCK_HEADER + LittleEndian.charAt(bytes, at + Long.BYTES);
+      if (updates.length > 0) {
+        UpdateFormat.decode(bytes, at, count - before, updates, before);
+      }
     }
     return records;
   }

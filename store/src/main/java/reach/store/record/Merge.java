@@ -36,11 +36,7 @@ public enum Merge {
     if (sources.size() <= 1) {
       return sources.isEmpty() ? RecordSource.of() : sources.getFirst();
     }
-    int middle = 1;
-    long excess = Arrays.stream(sizes).sum() - 2 * sizes[0];
-    for (; middle < sizes.length - 1 && excess > sizes[middle]; middle++) {
-      excess -= 2 * sizes[middle];
-    }
+    int middle = middleOf(sizes);
     return of(
         of(sources.subList(0, middle), Arrays.copyOf(sizes, middle)),
         of(sources.subList(middle, sizes.length), Arrays.copyOfRange(sizes, middle, sizes.length)));
@@ -113,6 +109,16 @@ public enum Merge {
     System.arraycopy(a, i, out, at, aEnd - i);
     System.arraycopy(b, j, out, at, bEnd - j);
     return combineTwins(out, start, end);
+  }
+
+  /// Where to cut two or more sources, so that each side has about half of the records.
+  public static int middleOf(long[] sizes) {
+    int middle = 1;
+    long excess = Arrays.stream(sizes).sum() - 2 * sizes[0];
+    for (; middle < sizes.length - 1 && excess > sizes[middle]; middle++) {
+      excess -= 2 * sizes[middle];
+    }
+    return middle;
   }
 
   /// Merges a few records into many. Copying the stretches between them is quicker than a merge

@@ -18,15 +18,29 @@ public abstract class RecordSource {
   /// Buffers at least `wanted` records, or all that are left, and says whether there are any.
   public final boolean has(int wanted) {
     if (end - at < wanted) {
-      System.arraycopy(records, at, records, 0, end - at);
-      end -= at;
-      at = 0;
+      moveToFront();
       boolean more = true;
       while (more && end < wanted) {
         more = produce();
       }
     }
     return at < end;
+  }
+
+  /// How many older records the buffered ones in `[from, to)` cancel.
+  public long removalsIn(int from, int to) {
+    long removals = 0;
+    for (int i = from; i < to; i++) {
+      removals += records[i] & Records.REMOVAL;
+    }
+    return removals;
+  }
+
+  /// Moves the buffered records to the start of the buffer.
+  protected void moveToFront() {
+    System.arraycopy(records, at, records, 0, end - at);
+    end -= at;
+    at = 0;
   }
 
   /// Moves as many of another's records here as fit, and says whether it had any.

@@ -31,14 +31,19 @@ public final class RunScan extends RecordSource {
     return end > before;
   }
 
+  /// Keeps the disk ahead of a scan that has come to this page.
+  static void readAhead(Run run, int page) {
+    if (page % PAGES_AHEAD == 0 && run.needsAdvice()) {
+      run.startReading(page == 0 ? 0 : page + PAGES_AHEAD, page + 2 * PAGES_AHEAD);
+    }
+  }
+
   private boolean nextPage() {
     int next = page.page() + 1;
     if (next == run.firsts.length) {
       return false;
     }
-    if (next % PAGES_AHEAD == 0 && run.needsAdvice()) {
-      run.startReading(next == 0 ? 0 : next + PAGES_AHEAD, next + 2 * PAGES_AHEAD);
-    }
+    readAhead(run, next);
     page.open(run, next);
     block = 0;
     return true;

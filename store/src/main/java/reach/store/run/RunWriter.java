@@ -70,14 +70,12 @@ public final class RunWriter {
       if (page.isEmpty()) {
         firsts.add(source.records[source.at]);
       }
-      source.at += page.addBlock(source.records, source.at, end);
+      source.at += page.addBlock(source, end);
     } while (end - source.at >= BlockFormat.RECORDS);
     if (filter != null) {
       filter.addAscending(source.records, start, source.at);
     }
-    for (int i = start; i < source.at; i++) {
-      removals += source.records[i] & Records.REMOVAL;
-    }
+    removals += source.removalsIn(start, source.at);
     records += source.at - start;
     last = source.records[source.at - 1];
   }
@@ -94,7 +92,7 @@ public final class RunWriter {
     }
   }
 
-  /// How many of the records written have the sign of a removal.
+  /// The [removals][RecordSource#removalsIn] among the records written.
   public long removals() {
     return removals;
   }

@@ -16,6 +16,15 @@ public record Partition(long first, List<Run> runs) {
     return runs.stream().mapToLong(Run::records).toArray();
   }
 
+  public long records() {
+    return runs.stream().mapToLong(Run::records).sum();
+  }
+
+  /// Every bit that one of its records has.
+  public long mask() {
+    return runs.stream().mapToLong(run -> run.summary().mask()).reduce(0, (a, b) -> a | b);
+  }
+
   /// The runs from one on.
   public Partition from(int run) {
     return new Partition(first, runs.subList(run, runs.size()));

@@ -1,10 +1,10 @@
 package reach.store.tree;
 
+import static reach.store.tree.Holes.pairOf;
+
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import reach.store.record.Merge;
 import reach.store.record.RecordSource;
@@ -26,9 +26,7 @@ public final class Remains {
 
   private final Tree tree;
   private final Span span;
-
-  /// The first and last pair of each range that is lost, as additions. None overlap.
-  private final TreeMap<Long, Long> holes = new TreeMap<>();
+  private final Holes holes = new Holes();
 
   private Remains(Tree tree, Span span) {
     this.tree = tree;
@@ -50,12 +48,12 @@ public final class Remains {
     for (Partition partition : tree.partitions()) {
       for (Run run : partition.runs()) {
         if (!run.isOpened()) {
-          remains.addHole(partition.first(), run.last() + 1);
+          remains.holes.add(partition.first(), run.last() + 1);
           continue;
         }
         run.map();
         if (isDamaged.test(run)) {
-          for (var scan = remains.scan(run, remains::addHole); scan.has(1); ) {
+          for (var scan = remains.scan(run, remains.holes); scan.has(1); ) {
             scan.at = scan.end;
           }
         }
@@ -66,18 +64,12 @@ public final class Remains {
 
   /// Whether a record's pair is in a range that is lost.
   public boolean lacks(long record) {
-    Map.Entry<Long, Long> hole = holes.floorEntry(record);
-    return hole != null && pairOf(record) <= hole.getValue();
+    return holes.covers(record);
   }
 
   /// From the first to the last of some pairs that are in a range that is lost.
   public Optional<Span> lostIn(Span some) {
-    Map.Entry<Long, Long> last = holes.floorEntry(some.last);
-    if (last == null || last.getValue() < some.first) {
-      return Optional.empty();
-    }
-    long first = lacks(some.first) ? some.first : holes.tailMap(some.first).firstKey();
-    return Optional.of(new Span(first, Math.min(some.last, last.getValue())));
+    return holes.within(some);
   }
 
   /// The pairs of the whole tree that are certain, ascending.
@@ -95,8 +87,7 @@ public final class Remains {
   private RecordSource certainIn(Run run) {
     DamagedScan.Losses known =
         (from, to) -> {
-          Map.Entry<Long, Long> hole = holes.floorEntry(from);
-          if (hole == null || hole.getValue() < pairOf(to - 1)) {
+          if (!holes.covers(from, to - 1)) {
             throw run.file().damaged("has new damage");
           }
         };
@@ -105,22 +96,5 @@ public final class Remains {
 
   private DamagedScan scan(Run run, DamagedScan.Losses losses) {
     return new DamagedScan(run, span.first, span.last | Records.REMOVAL, losses);
-  }
-
-  private void addHole(long from, long to) {
-    long first = pairOf(from);
-    long last = pairOf(to - 1);
-    for (var met = holes.floorEntry(last);
-        met != null && met.getValue() >= first;
-        met = holes.floorEntry(last)) {
-      first = Math.min(first, met.getKey());
-      last = Math.max(last, met.getValue());
-      holes.remove(met.getKey());
-    }
-    holes.put(first, last);
-  }
-
-  private static long pairOf(long record) {
-    return record & ~Records.REMOVAL;
   }
 }

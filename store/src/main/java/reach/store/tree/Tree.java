@@ -51,6 +51,12 @@ public record Tree(List<Partition> partitions) {
     return p;
   }
 
+  /// As [Run#recordsOf], for a list that is all in one partition.
+  public long recordsOf(int segment) {
+    Partition partition = partitions.get(partitionOf(Records.of(segment, 0)));
+    return partition.runs().stream().mapToLong(run -> run.recordsOf(segment)).sum();
+  }
+
   public long endOf(int partition) {
     return partition + 1 < partitions.size() ? partitions.get(partition + 1).first() : Records.END;
   }

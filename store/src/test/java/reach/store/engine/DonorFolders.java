@@ -50,6 +50,11 @@ record DonorFolders(List<Path> folders, boolean allAreLost) implements Donors {
         .toList();
   }
 
+  @Override
+  public List<GivenDays> days(LostDays lost) {
+    return folders.stream().flatMap(at -> Mender.days(at, Stores.IDENTITY, lost).stream()).toList();
+  }
+
   /// It asks for few at a time, so that small stores have their regions halved too.
   @Override
   public List<Pairs> pairs(Lost lost) {

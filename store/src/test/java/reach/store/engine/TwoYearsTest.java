@@ -46,8 +46,8 @@ class TwoYearsTest {
   @ParameterizedTest
   @EnumSource
   void filesHeapDiskAndWritesStayBounded(Traffic traffic) {
-    var lists = new Tree(LIMITS.policyFor(TreeName.LISTS), LIST_BYTES);
-    var rows = new Tree(LIMITS.policyFor(TreeName.ROWS), ROW_BYTES);
+    var lists = new Tree(LIMITS.policyFor(TreeName.LISTS, reach.store.tree.Tree.EMPTY), LIST_BYTES);
+    var rows = new Tree(LIMITS.policyFor(TreeName.ROWS, reach.store.tree.Tree.EMPTY), ROW_BYTES);
     int flush = LIMITS.memtableRecords();
     while (lists.live < PAIRS) {
       lists.flush(Traffic.DRIFTING, flush, 0);

@@ -1,0 +1,35 @@
+package reach.store.days;
+
+import reach.change.Days;
+import reach.store.record.Records;
+
+/// Finds the days of ascending pairs, in records that have the effect of all that were ever written
+/// for those pairs and their segments.
+public final class DayLookup {
+  private static final int UNCHANGED = DayRecords.raiseTo(Days.NONE);
+
+  private final DayRecords records;
+  private int at;
+  private int segment = -1;
+  private int header;
+
+  public DayLookup(DayRecords records) {
+    this.records = records;
+  }
+
+  /// The day of a pair that is in the store, by its [key][DayRecords#key]. It is [Days#NONE] if the
+  /// pair came without one, and no header has dated it since.
+  public int dayOf(long key) {
+    if (Records.major(key) != segment) {
+      segment = Records.major(key);
+      header = updateAt(DayRecords.header(segment));
+    }
+    int update = DayRecords.then(header, updateAt(key));
+    return DayRecords.sets(update) ? DayRecords.dayOf(update) : Days.NONE;
+  }
+
+  private int updateAt(long key) {
+    at = Records.gallop(records.keys(), at, records.size(), key);
+    return at < records.size() && records.keys()[at] == key ? records.updates()[at++] : UNCHANGED;
+  }
+}

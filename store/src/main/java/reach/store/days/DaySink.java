@@ -1,0 +1,7 @@
+package reach.store.days;
+
+/// Takes pairs in the order of lists, each with its [day][reach.change.Days] or `NONE`.
+@FunctionalInterface
+public interface DaySink {
+  void accept(int segment, int household, int day);
+}

@@ -1,0 +1,184 @@
+package reach.store.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reach.store.HouseholdNumbers.BUCKETS;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+import reach.change.Change;
+import reach.change.Days;
+import reach.change.PairBatch;
+import reach.change.SliceFormat;
+import reach.sketch.Household;
+import reach.sketch.Households;
+import reach.sketch.Sharding;
+import reach.store.MemoryStore;
+import reach.store.MemoryStore.Pair;
+import reach.store.SnapshotReader;
+import reach.store.Store;
+import reach.store.days.DaySink;
+
+/// A seeded history of days, with renewals, late batches, removals, loads, deletions, erasures and
+/// changed rules, and what a [MemoryStore] holds after each of its snapshots.
+final class DatedHistory {
+  private static final Sharding ONE_GROUP = new Sharding(1, 1);
+
+  private final Random random;
+  private final int households;
+  private final int batchRows;
+
+  /// The days of each segment's rule, or 0.
+  private final int[] rules;
+
+  private final MemoryStore model = new MemoryStore();
+  private final List<byte[]> slices = new ArrayList<>();
+  private final List<Map<Pair, Integer>> states = new ArrayList<>(List.of(Map.of()));
+  private final Set<Household> erased = new HashSet<>();
+  private int today = 20_000;
+  private long load = 1;
+
+  DatedHistory(long seed, int households, int segments, int batchRows, int days) {
+    random = new Random(seed * 7919);
+    this.households = households;
+    this.batchRows = batchRows;
+    rules = random.ints(segments, 0, 8).toArray();
+    for (int end = today + days; today < end; today++) {
+      for (int left = 1 + random.nextInt(4); left > 0; left--) {
+        change();
+      }
+      // A sweep may be late.
+      add(segments(true).filter(_ -> random.nextInt(4) > 0).mapToObj(this::expire).toList());
+    }
+  }
+
+  private void change() {
+    int segment = random.nextInt(rules.length);
+    switch (random.nextInt(14)) {
+      case 0, 1, 2 -> stage();
+      case 3, 4 -> {
+        var commit =
+            new Change.Commit(load++, today, RoaringBitmap.bitmapOf(segments(true).toArray()));
+        add(Stream.concat(Stream.of(commit), segments(true).mapToObj(this::expire)).toList());
+      }
+      case 5 -> add(List.of(new Change.Delete(new int[] {segment})));
+      case 6 -> {
+        Household gone = household();
+        erased.add(gone);
+        add(List.of(new Change.Erase(Households.of(List.of(gone)))));
+      }
+      case 7, 8 -> changeRule(segment);
+      default -> add(Stream.of(true, false, true, true).flatMap(this::batch).toList());
+    }
+  }
+
+  private void changeRule(int segment) {
+    int before = rules[segment];
+    rules[segment] = random.nextInt(3) == 0 ? 0 : 1 + random.nextInt(30);
+    if (before == 0 || rules[segment] == 0) {
+      int day = rules[segment] == 0 ? Days.NONE : today;
+      add(List.of(new Change.Redate(day, RoaringBitmap.bitmapOf(segment))));
+    } else {
+      add(List.of(expire(segment)));
+    }
+  }
+
+  private Change expire(int segment) {
+    return new Change.Expire(today, rules[segment], RoaringBitmap.bitmapOf(segment));
+  }
+
+  private Stream<Change> batch(boolean expiring) {
+    int[] segments = segments(expiring).toArray();
+    var batch = new PairBatch();
+    for (int left = segments.length == 0 ? 0 : random.nextInt(batchRows); left > 0; left--) {
+      int segment = segments[random.nextInt(segments.length)];
+      if (random.nextInt(5) == 0) {
+        batch.remove(household(), segment);
+      } else {
+        batch.add(household(), segment);
+      }
+    }
+    int day = expiring ? someDay() : Days.NONE;
+    return SliceFormat.read(batch.slices(ONE_GROUP, Change.Pairs.LIVE, day)[0]).stream();
+  }
+
+  private void stage() {
+    int segment = random.nextInt(Math.min(3, rules.length));
+    var batch = new PairBatch();
+    for (int left = random.nextInt(batchRows); left > 0; left--) {
+      batch.add(household(), segment);
+    }
+    int day = random.nextInt(3) == 0 ? Days.NONE : someDay();
+    List<Change> changes = new ArrayList<>(List.of(new Change.Declare(load, new int[] {segment})));
+    changes.addAll(SliceFormat.read(batch.slices(ONE_GROUP, load, day)[0]));
+    add(changes);
+  }
+
+  private int someDay() {
+    return today + 1 - random.nextInt(6);
+  }
+
+  /// Households come and go, so that their numbers are used again.
+  private Household household() {
+    return Stores.household(today * (1 + households / 16) + random.nextInt(households));
+  }
+
+  private IntStream segments(boolean expiring) {
+    return IntStream.range(0, rules.length).filter(segment -> (rules[segment] > 0) == expiring);
+  }
+
+  private void add(List<Change> changes) {
+    slices.add(SliceFormat.write(changes.toArray(Change[]::new)));
+    model.apply(List.of(slices.getLast()));
+    states.add(model.days());
+  }
+
+  int snapshots() {
+    return slices.size();
+  }
+
+  /// Applies up to this many more snapshots.
+  void feed(Store store, int count) {
+    int from = (int) store.applied();
+    store.apply(slices.subList(from, Math.min(snapshots(), from + count)));
+  }
+
+  void check(LsmStore store, long snapshot) throws IOException {
+    check(daysIn(store, snapshot, IntStream.range(0, rules.length).toArray()), snapshot);
+  }
+
+  /// A household that is erased later may have lost its days, but not its pairs.
+  void check(Map<Pair, Integer> found, long snapshot) {
+    Map<Pair, Integer> expected = states.get((int) snapshot);
+    assertThat(found.size()).as("the pairs at snapshot %d", snapshot).isEqualTo(expected.size());
+    expected.forEach(
+        (pair, day) -> {
+          if (!day.equals(found.get(pair))
+              && !(erased.contains(pair.household()) && found.containsKey(pair))) {
+            assertThat(found.get(pair)).as("%s at snapshot %d", pair, snapshot).isEqualTo(day);
+          }
+        });
+  }
+
+  static Map<Pair, Integer> daysIn(LsmStore store, long snapshot, int... segments)
+      throws IOException {
+    Map<Pair, Integer> days = new HashMap<>();
+    try (SnapshotReader reader = store.read(snapshot)) {
+      DaySink sink =
+          (segment, number, day) -> {
+            var household = new Household(reader.position(number), reader.placement(number));
+            days.put(new Pair(household, segment), day);
+          };
+      store.readDays(snapshot, segments, 0, BUCKETS, sink);
+    }
+    return days;
+  }
+}
