@@ -105,4 +105,4 @@ It ran with races off, but for three catalogs whose challengers were under 95%, 
 ## Untested
 
 Real nodes, bursts, and over 200M pairs. At production size most races would pass their allowance, and the challenger would stand unproved. Alone, it got as little as 81% on the regional
-catalogs, as it mends only the regions that it saw. [A later test](bugs/many-regions-outlast-the-guard.md) met that at 239M pairs. A target of over 2M pairs with a family of very unequal members may fail as the random plan did.
+catalogs, as it mends only the regions that it saw. [A later test](bugs/many-regions-outlast-the-guard.md) met that at 239M pairs, and a beaten plan is now [raced until it is proved](proof.md#racing-a-beaten-plan). A target of over 2M pairs with a family of very unequal members may fail as the random plan did.

@@ -81,3 +81,50 @@ So proofs cost the others no more than the same questions without them, though e
 With the races on the ordinary threads, one warm run of six provers had 13 hedges against 1, and a median of 201 ms against 155. The same runs with no provers gave 129 and 72 ms, so on this machine the separate thread showed no gain in waits.
 
 When a caller hung up, the cluster's CPU was back at its idle level within a second. A timeout of 1,920 ms gave 503 after 1,924. A pinned proof had the same picks and floor at both gateways.
+
+## Racing a beaten plan
+
+A plan that lost its challenge was raced within 600M pairs and 40 rounds, and otherwise returned as it was. [With 239M pairs](bugs/many-regions-outlast-the-guard.md) that gave 80.7% of greedy, and at production size few races would have started.
+Now it is raced until it is proved. That catalog gets 100%, in 12 heats, 1.3B pairs and 15 s of one busy core. With scaled-down budgets, `ProofTest` goes from 86.6% to a proved plan.
+
+| design | outcome |
+|---|---|
+| No allowance, every round in the background, and always to greedy's end | Built first, and not committed. A race takes little of the solver's time, so by the scheduler's rules it would keep a plan's place and samples until its timeout, and become the oldest plan, which owns the headroom. It also raced plans that sizes had already proved. |
+| Every beaten plan goes to the proofs' queue | Not built. A race of three rounds could wait behind two proofs of ten minutes. |
+| The allowance chooses the lane | In use. A race of up to 600M pairs and 60 rounds runs as before. A longer one goes on in the proofs' queue, asks for only 95%, and holds no sample, as it starts after the planner has returned. |
+
+The switch counts estimated pairs and rounds, never time, because the share that is asked for can change the picks. A thousand regions with `k` = 2,000 take 34 heats, and 251M pairs in all.
+
+On seven real nodes, with the switch lowered to one round, 12 such plans at once all moved to the proofs' queue and gave the same picks as `prove` did. One with too short a timeout got 503.
+
+**How often ordinary plans race.** These are 300 standard questions for each shape, on 200M pairs in 20 groups, before the challenge was changed to see many small regions.
+
+| data | raced | pairs that such a plan reads | heats |
+|---|---|---|---|
+| flat, gentle and small, without bands | none | | |
+| flat, gentle and deep, with bands | none | | |
+| small, with bands | 2 | 135M to 137M | 3 |
+| wide, with bands | 3 | 17M to 131M | 2 or 3 |
+| sparse, with bands | 2 | 238M to 261M | 3 |
+
+Six of the seven ask for ten picks from the whole catalog, with no target. All seven challengers already had 99.9% to 106% of greedy's reach, so the race only confirmed them.
+
+### Samples first
+
+Those races read about as many pairs as there are. But their picks are large, and mostly lead by a few percent. So a long race is first run on samples, each four times the last.
+A step is settled if its pick leads every other segment by eight deviations. Greedy then reaches at most what the settled steps cover, plus the largest gains that are left.
+
+To see what sample is enough, all 200M pairs were treated as a sample of larger data, with the same margins:
+
+| ten picks, no target | smallest lead | steps settled | the plan over the bound |
+|---|---|---|---|
+| small | 3.7% | 6 | 0.98, so proved |
+| wide | 4.5% | 6 | 0.98, so proved |
+| sparse | 0.27% | 1 | 0.82 |
+
+So the first two stop growing at about the cost that they have here. By calculation the third stops at a sample of 2.4B pairs. No run was that large.
+Exact ties, as between one model's deciles, are never settled on a sample, and those races still grow with the data.
+
+Samples that fail cost little: 100 proofs on wide data with bands read 46.7M pairs each, against 45.5M without them, and 323M against 304M at the p99.
+
+Not tried: following both sides of a near tie on the sample, which would settle the sparse case early. A sample cannot settle disjoint picks together as a heat does, since it cannot show that two segments share no household.

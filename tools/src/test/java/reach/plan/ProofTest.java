@@ -134,6 +134,29 @@ class ProofTest {
     }
   }
 
+  /// Each of two traits is sold in six versions, which cover less and less of it.
+  @Test
+  void aProofAmongClearLeadersReadsOnlyAPartOfThePairs() throws IOException {
+    SetSystem data = new SetSystem();
+    data.add("others", data.fresh(300_000));
+    long pairs = 0;
+    for (int size : new int[] {900_000, 400_000}) {
+      int[] households = data.fresh(size);
+      for (int tenths = 10; tenths > 4; tenths--) {
+        data.add("s/%d/%d".formatted(size, tenths), Arrays.copyOf(households, size / 10 * tenths));
+        pairs += size / 10L * tenths;
+      }
+    }
+    var scaled = new Budgets(20_000, 133, 1_024, 5_000, 16_000_000, 1_800_000, 3_000_000, 30, 200);
+    try (Lab lab = new Lab(data.source(), dir)) {
+      PlanRequest request = Ask.plan(2).from("s/").request();
+      assertThat(lab.plan(request, Ask.seeded(0), scaled).proved()).isFalse();
+      PlanAnswer answer = lab.plan(request.withProof(), Ask.seeded(0), scaled);
+      assertThat(answer.proved()).isTrue();
+      assertThat(answer.sketch().scannedPairs()).isLessThan(pairs / 2);
+    }
+  }
+
   @Test
   void aPlanThatOutgrowsItsSamplesIsStillProved() throws IOException {
     SetSystem data = new SetSystem();

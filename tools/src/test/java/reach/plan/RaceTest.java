@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,7 +43,12 @@ class RaceTest {
       try (OneProcess product = load(catalog.source, dir.resolve("catalog-" + seed))) {
         for (int question = 0; question < 4; question++) {
           PlanRequest request = catalog.ask(150).request();
-          var race = new Raced(request, new SourceNames(catalog.source), TinyCatalog.BUDGETS);
+          var race =
+              new Raced<>(
+                  request,
+                  new SourceNames(catalog.source),
+                  TinyCatalog.BUDGETS,
+                  RaceTest::toTheEnd);
           Outcome outcome = product.answer(race, Ask.seeded(seed)).outcome();
           ExactGreedy.Plan greedy = exact.plan(request);
           assertThat(outcome.picks())
@@ -82,12 +88,71 @@ class RaceTest {
     assertThat(roundsToFollowGreedy(data, 2_000)).isLessThan(20);
   }
 
+  /// Each trait is sold in three versions, so neither sizes nor the target bound greedy well.
+  @Test
+  void aSampleBoundsGreedysReachCloselyFromAbove() throws IOException {
+    SetSystem data = new SetSystem();
+    Random random = new Random(1);
+    int[] all = data.fresh(400_000);
+    data.add("all", all).add("some", SetSystem.some(all, 100_000, random));
+    for (int trait = 0, from = 0; trait < 6; trait++) {
+      int size = (int) (100_000 * Math.pow(0.75, trait));
+      for (int version = 0; version < 3; version++) {
+        int[] members = Arrays.copyOfRange(all, from + version * size / 8, from + size);
+        data.add("s/" + (3 * trait + version), members);
+      }
+      from += size;
+    }
+    PairSource source = data.source();
+    ExactGreedy exact = new ExactGreedy(new PairIndex(source));
+    try (OneProcess product = load(source, dir)) {
+      for (int seed = 0; seed < 60; seed++) {
+        Ask ask = Ask.plan(2 + seed % 5).from("s/");
+        ask = seed % 2 == 0 ? ask.noneOf("some") : ask;
+        ask = seed % 3 == 0 ? ask.including("s/" + random.nextInt(16)) : ask;
+        var race =
+            new Raced<>(
+                ask.request(),
+                new SourceNames(source),
+                Budgets.of(Ask.seeded(0)),
+                RaceTest::sampledBound);
+        double bound = product.answer(race, Ask.seeded(seed)).outcome();
+        double truth = (double) exact.plan(ask.request()).reach();
+        assertThat(bound).as("seed %d, %s", seed, ask.request()).isBetween(truth, 1.05 * truth);
+      }
+    }
+  }
+
+  private static double sampledBound(Context context, ReachCounter counter) {
+    int[] largest =
+        Contenders.bySize(context.problem.pool(), context.problem.byName())
+            .upTo(Contenders.Entry.above(0), 16);
+    new SampledRace(
+            context,
+            includedOnly(context, counter),
+            largest,
+            question -> context.source.shares(question, 1, /* background= */ true))
+        .proves(context.circle.atRate(0.5));
+    return context.ceiling.greedy();
+  }
+
+  private static Outcome toTheEnd(Context context, ReachCounter counter) {
+    return new Race(context, counter).against(includedOnly(context, counter), 1);
+  }
+
+  private static Outcome includedOnly(Context context, ReachCounter counter) {
+    int[] include = context.problem.include();
+    return new Outcome(include, counter.exactly(new Segments.Ranked(include)), 0, 0);
+  }
+
   private int roundsToFollowGreedy(SetSystem data, int k) throws IOException {
     PairSource source = data.source();
     PlanRequest request = Ask.plan(k).request();
     try (OneProcess product = load(source, dir)) {
-      var race = new Raced(request, new SourceNames(source), Budgets.of(Ask.seeded(0)));
-      Raced.Result result = product.answer(race, Ask.seeded(0));
+      var race =
+          new Raced<>(
+              request, new SourceNames(source), Budgets.of(Ask.seeded(0)), RaceTest::toTheEnd);
+      Raced.Result<Outcome> result = product.answer(race, Ask.seeded(0));
       assertThat(result.outcome().picks())
           .isEqualTo(new ExactGreedy(new PairIndex(source)).plan(request).picks().toIntArray());
       return result.rounds();
@@ -122,9 +187,10 @@ class RaceTest {
     }
   }
 
-  private record Raced(PlanRequest request, Names names, Budgets budgets)
-      implements Query<Raced.Result> {
-    record Result(Outcome outcome, int rounds) {}
+  private record Raced<T>(
+      PlanRequest request, Names names, Budgets budgets, BiFunction<Context, ReachCounter, T> race)
+      implements Query<Raced.Result<T>> {
+    record Result<T>(T outcome, int rounds) {}
 
     @Override
     public RoaringBitmap segments() {
@@ -132,7 +198,7 @@ class RaceTest {
     }
 
     @Override
-    public Job<Result> survey(SizeTable sizes) {
+    public Job<Result<T>> survey(SizeTable sizes) {
       int[] include = new Named(request.include(), names).numbers();
       RoaringBitmap pool =
           RoaringBitmap.andNot(names.withPrefixes(List.of("s/")), RoaringBitmap.bitmapOf(include));
@@ -151,16 +217,13 @@ class RaceTest {
       return setting -> run(problem, setting);
     }
 
-    private Result run(Problem problem, Setting setting) {
+    private Result<T> run(Problem problem, Setting setting) {
       Memory memory = new Memory(setting.limit());
       Source source = new Source(new CountsOnly(setting.shards()), memory, budgets.pageWeight());
       Arc circle = Arc.whole(setting.spec().seed());
       var counter = new ReachCounter(source, problem.audience(), circle);
-      Counts included = counter.exactly(new Segments.Ranked(problem.include()));
-      Outcome outcome =
-          new Race(new Context(problem, budgets, source, memory, circle), counter)
-              .against(new Outcome(problem.include(), included, 0, 0), 1);
-      return new Result(outcome, setting.shards().usage().rounds());
+      T outcome = race.apply(new Context(problem, budgets, source, memory, circle), counter);
+      return new Result<>(outcome, setting.shards().usage().rounds());
     }
   }
 }
