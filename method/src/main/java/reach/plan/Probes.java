@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reach.question.Audience;
@@ -37,6 +38,9 @@ final class Probes {
   /// A segment is known to be near the probes once it has shown this often.
   private static final int SHOWN = 8;
 
+  /// One with under this share of a pick's mean hits lies outside the probes' regions.
+  private static final double OUTSIDE = 0.25;
+
   /// A segment is a suspect if it shows so many deviations too seldom. That lets in a few of every
   /// hundred unrelated ones, which peeling drops again.
   private static final double LACKING = 1.5;
@@ -60,6 +64,11 @@ final class Probes {
   /// @param households its size in the target
   /// @param share of those, what a like segment near it holds
   record Pick(int segment, double households, double share) {
+    /// A pick that gets just enough rows to show pairs, which leaves room for many probes.
+    Pick briefly() {
+      return new Pick(segment, households, PAIR_SHARE);
+    }
+
     /// The share of its households that a probe needs.
     double rate() {
       return Math.min(1, Math.max(PAIR_ROWS, HITS / share) / households);
@@ -270,23 +279,42 @@ final class Probes {
     return bits;
   }
 
-  /// How often these picks show, in rows that were not read for their own sake.
-  double usualHits(int[] typical) {
+  /// How often each of these picks shows, in rows that were not read for its own sake.
+  private int[] hitsOf(int[] segments) {
     int[] hits = IntStream.range(0, rows.places()).map(rows::hits).toArray();
     for (int probe = 0; probe < inside.size(); probe++) {
-      int place = rows.placeOf(this.picks.get(probe).segment);
+      int place = rows.placeOf(picks.get(probe).segment);
       if (place >= 0) {
         hits[place] -= inside.get(probe).cardinality();
       }
     }
-    int[] shown =
-        Arrays.stream(typical)
-            .map(rows::placeOf)
-            .filter(p -> p >= 0)
-            .map(p -> hits[p])
-            .sorted()
-            .toArray();
+    return Arrays.stream(segments).map(rows::placeOf).map(p -> p < 0 ? 0 : hits[p]).toArray();
+  }
+
+  /// The median hits of those of these picks that show at all.
+  double usualHits(int[] typical) {
+    int[] shown = hitsOf(Arrays.stream(typical).filter(s -> rows.placeOf(s) >= 0).toArray());
+    Arrays.sort(shown);
     return shown.length == 0 ? 0 : shown[shown.length / 2];
+  }
+
+  /// The candidates in the probes' regions, the most shown first. It is empty unless these picks
+  /// keep to regions, so that those outside seldom show at all.
+  Optional<int[]> regionsOf(List<Pick> typical) {
+    List<Pick> others = typical.stream().filter(pick -> !isProbed(pick.segment)).toList();
+    int[] hits = hitsOf(segmentsOf(others));
+    double total = Arrays.stream(hits).sum();
+    double least = Math.max(SHOWN, OUTSIDE * total / Math.max(1, hits.length));
+    int[] outside = IntStream.range(0, hits.length).filter(i -> hits[i] < least).toArray();
+    double shown = Arrays.stream(outside).map(i -> hits[i]).sum();
+    double size = households(Arrays.stream(outside).mapToObj(others::get).toList());
+    return shown * households(others) < OUTSIDE * total * size
+        ? Optional.of(rows.shownAtLeast(least).best(rows.places()))
+        : Optional.empty();
+  }
+
+  private boolean isProbed(int segment) {
+    return picks.stream().anyMatch(pick -> pick.segment == segment);
   }
 
   /// The candidates that show about as often as is usual for a pick, or more. They are ranked by

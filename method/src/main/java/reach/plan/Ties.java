@@ -80,7 +80,12 @@ final class Ties {
 
   /// The loss of all picks, as a share of the draft's reach.
   double stake() {
-    return (double) Arrays.stream(lost).sum() / Math.max(1, draft.value());
+    return stakeOf(IntStream.range(0, lost.length));
+  }
+
+  /// The same for the picks of some steps.
+  double stakeOf(IntStream steps) {
+    return (double) steps.mapToLong(step -> lost[step]).sum() / Math.max(1, draft.value());
   }
 
   /// About how many picks bear most of that loss.
@@ -108,20 +113,41 @@ final class Ties {
         : 0;
   }
 
+  /// Whether much of the stake lies in large overlaps, as it does among the picks of one region.
+  boolean hasCloseNeighbours() {
+    return 4 * Arrays.stream(takenMeasured).sum() > Arrays.stream(taken).sum();
+  }
+
   /// Up to `count` contested steps, the most telling first. Early picks are the likeliest to be
   /// exact greedy's too, so the first ones alternate with others that are spread over the stake.
   int[] telling(int count) {
     int[] contested = contested();
-    long[] sums = Arrays.stream(contested).mapToLong(step -> taken[step]).toArray();
-    Arrays.parallelPrefix(sums, Long::sum);
+    int[] spread = spread(taken, count);
     IntArrayList steps = new IntArrayList();
     for (int i = 0; i < Math.min(count, contested.length); i++) {
       steps.add(contested[i]);
+      steps.add(spread[i]);
+    }
+    return SegmentLists.first(SegmentLists.join(steps.toIntArray()), count);
+  }
+
+  /// Up to `count` contested steps, each drawn with a chance in proportion to its loss.
+  int[] sampled(int count) {
+    return SegmentLists.join(spread(lost, count));
+  }
+
+  /// Contested steps, with repeats, of which any first few are spread evenly over the weights.
+  private int[] spread(long[] weights, int count) {
+    int[] contested = contested();
+    long[] sums = Arrays.stream(contested).mapToLong(step -> weights[step]).toArray();
+    Arrays.parallelPrefix(sums, Long::sum);
+    int[] steps = new int[count];
+    for (int i = 0; i < count; i++) {
       // Reversed bits give a half, the quarters, the eighths and so on.
       double share = (double) Integer.toUnsignedLong(Integer.reverse(i + 1)) * 0x1p-32;
       int found = Arrays.binarySearch(sums, (long) (share * (double) sums[sums.length - 1]));
-      steps.add(contested[found < 0 ? -found - 1 : found]);
+      steps[i] = contested[found < 0 ? -found - 1 : found];
     }
-    return SegmentLists.first(SegmentLists.join(steps.toIntArray()), count);
+    return steps;
   }
 }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.PlanRequest;
 import reach.study.Lab;
 
@@ -45,9 +44,6 @@ class HardCatalogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the few regions that are probed add up to no lead, so no race is run",
-      withExceptions = AssertionError.class)
   void planForAThousandRegionsWithTheirOwnFamiliesReaches95PercentOfGreedy() throws IOException {
     Ask question = HardCatalog.addOwnersAndRenters(data, 1_000, 40, 400).getFirst();
     try (Lab lab = new Lab(data.source(), dir)) {
