@@ -184,7 +184,8 @@ final class Reconciler {
             last.isPresent() ? last.get().room().full() : manifest.full().orElse(null),
             last.map(round -> round.room().overfull()).orElseGet(manifest::overfull),
             capacity.room(),
-            state.log().blocks().size());
+            state.log().blocks().size(),
+            null);
     return new Heartbeat(
         bulletin,
         state.boots().getOrDefault(node, 0L),

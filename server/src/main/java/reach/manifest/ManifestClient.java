@@ -446,7 +446,8 @@ public final class ManifestClient implements ManifestReader {
             old.full(),
             old.overfull(),
             old.room(),
-            old.logBlocks());
+            old.logBlocks(),
+            null);
     eras.incrementAndGet();
   }
 
@@ -569,6 +570,11 @@ public final class ManifestClient implements ManifestReader {
   /// Whether the leader has lately asked writers to wait for the shards.
   public boolean backedUp() {
     return bulletin.backedUp() && !bulletinExpiry.passed();
+  }
+
+  /// How far the replicas have come, if the leader has lately said.
+  public Optional<Bulletin.Applied> applied() {
+    return Optional.ofNullable(bulletin.applied()).filter(_ -> !bulletinExpiry.passed());
   }
 
   /// These log nodes in their order, but with those that the leader cannot reach last.

@@ -184,6 +184,16 @@ class RestorePaceTest {
     var room = new Bulletin.Room(0, 0, limit);
     manifest.hear(
         new Bulletin(
-            "n0", new Progress(0, 0, 0, 0, 0), 0, List.of(), false, null, null, false, room, 0));
+            "n0",
+            new Progress(0, 0, 0, 0, 0),
+            0,
+            List.of(),
+            false,
+            null,
+            null,
+            false,
+            room,
+            0,
+            null));
   }
 }

@@ -130,7 +130,8 @@ class ConfirmationTest {
   void aRestoreIsRefusedOnlyByACountOfItsOwnHouseholds() {
     var room = new Bulletin.Room(2, 1, 1);
     manifest.hear(
-        new Bulletin("n0", Progress.START, 0, List.of(), false, null, "n1 is full", true, room, 0));
+        new Bulletin(
+            "n0", Progress.START, 0, List.of(), false, null, "n1 is full", true, room, 0, null));
     var counted = new ChangeRequest(null, new ChangeRequest.Restored(1));
     var next = new ChangeRequest(null, new ChangeRequest.Restored(2));
 

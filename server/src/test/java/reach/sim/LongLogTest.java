@@ -35,7 +35,17 @@ class LongLogTest {
           cluster.clients.busy = false;
           var nearlyFull =
               new Bulletin(
-                  "n0", cluster.progress(), 0, List.of(), false, null, null, false, null, 400_000);
+                  "n0",
+                  cluster.progress(),
+                  0,
+                  List.of(),
+                  false,
+                  null,
+                  null,
+                  false,
+                  null,
+                  400_000,
+                  null);
           var telling = new AtomicBoolean(true);
           cluster.spawn(
               () -> {
