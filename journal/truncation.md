@@ -54,4 +54,4 @@ off: it might return with the last copy, and the list goes away with the block a
 
 Throttling on the slowest replica would let one straggler stop ingest, and throttling only on disk space would let a bulk
 load run minutes ahead of every replica, with all plans refused meanwhile. Ingest waits when a group's middle replica is
-32 MB behind. A dead replica only pins the log.
+32 MB behind. A dead replica only pins the log. [A limit in time](backpressure.md) has since replaced that one.

@@ -1,6 +1,6 @@
 package reach.api;
 
-/// The HTTP headers that make a retry safe.
+/// The HTTP headers of changes.
 public final class Headers {
   /// A client's name for one change, the same in every attempt at it.
   public static final String IDEMPOTENCY_KEY = "Idempotency-Key";
@@ -14,6 +14,10 @@ public final class Headers {
   /// Comes with a batch's 412. Given as the query parameter `kept` at the same gateway, it stands
   /// for the batch's body and other parameters.
   public static final String KEPT = "Reach-Kept";
+
+  /// In a batch's answer, for how many milliseconds it waited for the shards to catch up, if it
+  /// did.
+  public static final String HELD = "Reach-Held-Ms";
 
   private Headers() {}
 }

@@ -53,6 +53,7 @@ final class Failover {
   private final String token;
   private final Sender sender = new Sender();
   private final AtomicLong refusalsSeen = new AtomicLong();
+  private final AtomicLong heldMillis = new AtomicLong();
   private volatile boolean closed;
 
   Failover(Supplier<HttpClient> connect, Gateways gateways, String token) {
@@ -99,6 +100,11 @@ final class Failover {
           }
           Answer answer = race.run();
           made = true;
+          answer
+              .response()
+              .headers()
+              .firstValueAsLong(Headers.HELD)
+              .ifPresent(heldMillis::addAndGet);
           return answer.body();
         } catch (Refusal refusal) {
           if (fence != null && race.unanswered) {
@@ -120,6 +126,10 @@ final class Failover {
       }
       call.body().close();
     }
+  }
+
+  Duration heldBack() {
+    return Duration.ofMillis(heldMillis.get());
   }
 
   long refusalsSeen() {

@@ -281,6 +281,12 @@ public final class ReachClient implements AutoCloseable {
     return failover.refusalsSeen();
   }
 
+  /// How long this client's saved batches have waited, all told, for the shards to apply earlier
+  /// ones. While it grows, more batches in flight gain nothing.
+  public Duration heldBack() {
+    return failover.heldBack();
+  }
+
   /// Escapes text for use as one part of a path or as a query value.
   public static String encode(String text) {
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");

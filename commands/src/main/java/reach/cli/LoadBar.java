@@ -1,5 +1,6 @@
 package reach.cli;
 
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
@@ -7,6 +8,7 @@ import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
 import org.jspecify.annotations.Nullable;
 import reach.load.Progress;
+import reach.load.Throttle;
 
 /// Draws a load's progress on standard error, and erases it at the end.
 final class LoadBar implements Progress, AutoCloseable {
@@ -17,14 +19,20 @@ final class LoadBar implements Progress, AutoCloseable {
   private final boolean visible;
   private final AtomicLong pairs = new AtomicLong();
   private volatile @Nullable ProgressBar bar;
+  private volatile @Nullable Throttle throttle;
 
   LoadBar(boolean visible) {
     this.visible = visible;
   }
 
+  /// Marks the bar while the load is slowed, and says at the end if it was for long.
+  void show(Throttle throttle) {
+    this.throttle = throttle;
+  }
+
   @Override
   public void start(long totalBytes) {
-    close();
+    erase();
     pairs.set(0);
     if (visible) {
       bar =
@@ -48,12 +56,18 @@ final class LoadBar implements Progress, AutoCloseable {
   @Override
   public void saved(long morePairs) {
     if (bar != null) {
-      bar.setExtraMessage(AnswerText.count(pairs.addAndGet(morePairs), "pair"));
+      String pace = throttle != null && throttle.isSlowed() ? ", slowed" : "";
+      bar.setExtraMessage(AnswerText.count(pairs.addAndGet(morePairs), "pair") + pace);
     }
   }
 
   @Override
   public void close() {
+    erase();
+    Optional.ofNullable(throttle).flatMap(Throttle::note).ifPresent(Terminal::note);
+  }
+
+  private void erase() {
     if (bar != null) {
       bar.close();
       draw(" ".repeat(WIDTH) + "\r");

@@ -28,6 +28,7 @@ import reach.load.LoadReport;
 import reach.load.Loader;
 import reach.load.ReadOptions;
 import reach.load.Replacer;
+import reach.load.Throttle;
 
 @Command(
     name = "load",
@@ -149,14 +150,20 @@ public final class LoadCommand implements Callable<Integer> {
         if (manySegments) {
           meant.add(BatchOption.MANY_SEGMENTS);
         }
+        var throttle = new Throttle(parallel, client::heldBack);
+        bar.show(throttle);
         if (replace) {
-          var cluster = Replacer.Cluster.of(client, timeout, meant);
+          var cluster = Replacer.Cluster.of(client, throttle, timeout, meant);
           Replacer.Result result = new Replacer(loader(), cluster, parallel, bar).run(allowShrink);
           return new Outcome(
               result.read(), amount -> List.of(replaced(result, amount)), result.left());
         }
         LoadReport report =
-            loader().load(csv -> client.ingest(csv, timeout, meant).snapshot(), parallel, bar);
+            loader()
+                .load(
+                    csv -> throttle.save(() -> client.ingest(csv, timeout, meant).snapshot()),
+                    parallel,
+                    bar);
         return new Outcome(report, amount -> List.of(loaded(report, amount)));
       }
     }

@@ -47,7 +47,8 @@ public final class Replacer {
     void abandon(String load);
 
     /// @param timeout for one batch
-    static Cluster of(ReachClient client, Duration timeout, Set<Waiver> options) {
+    static Cluster of(
+        ReachClient client, Throttle throttle, Duration timeout, Set<Waiver> options) {
       return new Cluster() {
         @Override
         public OpenLoad openLoad() {
@@ -56,7 +57,7 @@ public final class Replacer {
 
         @Override
         public long stage(String load, byte[] csv) {
-          return client.stage(load, csv, timeout, options).snapshot();
+          return throttle.save(() -> client.stage(load, csv, timeout, options).snapshot());
         }
 
         @Override

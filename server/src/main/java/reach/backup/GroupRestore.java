@@ -18,10 +18,12 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Words;
 import reach.change.ErasureSlices;
+import reach.cluster.Role;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ManifestClient;
+import reach.manifest.SendWindow;
 import reach.runtime.Host;
 import reach.runtime.Timing;
 import reach.shard.ReplicaFolders;
@@ -49,6 +51,7 @@ public final class GroupRestore {
   private final Host host;
   private final ManifestClient manifest;
   private final Log blocks;
+  private final SendWindow window;
   private final Path folders;
   private final PlaceTurns turns = new PlaceTurns();
 
@@ -56,6 +59,7 @@ public final class GroupRestore {
     this.manifest = manifest;
     this.host = host;
     this.blocks = blocks;
+    window = new SendWindow(manifest, SendWindow.Traffic.BULK, Role.SHARD);
     folders = new ReplicaFolders(host.disk(), host.config().data()).restoring();
   }
 
@@ -134,6 +138,14 @@ public final class GroupRestore {
   private void append(byte[][] slices, ChangeRequest change, RestorePace pace, Job job) {
     BlockParts parts = BlockParts.of(slices);
     pace.awaitTurn(parts.bytes());
-    var _ = job.insist(deadline -> blocks.append(parts, change, deadline));
+    var _ = job.insist(deadline -> appendInTurn(parts, change, deadline));
+  }
+
+  private Saved appendInTurn(BlockParts parts, ChangeRequest change, Deadline deadline) {
+    try (SendWindow.Permit permit = window.acquire(parts.bytes(), () -> false, deadline)) {
+      Saved saved = blocks.append(parts, change, deadline);
+      permit.savedIn(saved.snapshot());
+      return saved;
+    }
   }
 }

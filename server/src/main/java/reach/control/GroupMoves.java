@@ -84,7 +84,7 @@ final class GroupMoves {
     if (incoming != null) {
       if (mustLeave(incoming, group)) {
         move(group, Placement.settled(placement.holders()));
-      } else if (observation.hasCaughtUp(incoming, group)) {
+      } else if (observation.hasCaughtUp(incoming, group) || hasOvertaken(incoming, group)) {
         move(group, Placement.settled(placement.future()));
       } else if (isNeedless(group, placement)) {
         move(group, Placement.settled(placement.holders()));
@@ -109,6 +109,12 @@ final class GroupMoves {
           .filter(target -> needed || !isOnProbation(target))
           .ifPresent(target -> move(group, new Placement(holders, target.name(), outgoing)));
     }
+  }
+
+  /// Whether a copy is as far as the group's middle one, which in an overload lags too.
+  private boolean hasOvertaken(String node, int group) {
+    long middle = observation.middleApplied(group).orElse(Long.MAX_VALUE);
+    return observation.copy(node, group).filter(copy -> copy.applied() >= middle).isPresent();
   }
 
   /// Whether the log cannot rebuild a group, and no holder is left that could serve it.
@@ -288,7 +294,7 @@ final class GroupMoves {
     }
     for (String node : placement.keepers()) {
       inHeapOf(node).add(group);
-      if (observation.shard(node).flatMap(shard -> shard.claim(group)).isEmpty()) {
+      if (observation.claim(node, group).isEmpty()) {
         promisedBytes.merge(node, sign * observation.bytesOf(group), Long::sum);
       }
     }

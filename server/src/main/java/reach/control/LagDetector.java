@@ -51,17 +51,16 @@ final class LagDetector {
     }
   }
 
-  private record Copy(String node, int group) {}
-
   private final Duration dead;
-  private final SnapshotAges ages = new SnapshotAges();
+  private final SnapshotAges ages;
   private final Map<String, Long> processes = new HashMap<>();
   private final Set<String> failed = new TreeSet<>();
   private final Map<String, Integer> failures = new HashMap<>();
   private final Map<String, Long> probationEndsMillis = new TreeMap<>();
-  private Map<Copy, Straggler> stragglers = new HashMap<>();
+  private Map<ReplicaId, Straggler> stragglers = new HashMap<>();
 
-  LagDetector(Duration dead) {
+  LagDetector(SnapshotAges ages, Duration dead) {
+    this.ages = ages;
     this.dead = dead;
   }
 
@@ -71,14 +70,13 @@ final class LagDetector {
   }
 
   Verdict update(Observation observation) {
-    ages.update(observation.progress());
     Set<String> restarted = restarted(observation);
-    Map<Copy, Straggler> found = new HashMap<>();
+    Map<ReplicaId, Straggler> found = new HashMap<>();
     for (int group : observation.groups().toArray()) {
       List<Claim> peers = observation.copies(group);
       if (!peers.isEmpty()) {
         for (String node : observation.layout().placement(group).keepers()) {
-          var copy = new Copy(node, group);
+          var copy = new ReplicaId(node, group);
           follow(copy, peers, restarted.contains(node), observation)
               .ifPresent(straggler -> found.put(copy, straggler));
         }
@@ -103,7 +101,7 @@ final class LagDetector {
   }
 
   private Optional<Straggler> follow(
-      Copy copy, List<Claim> peers, boolean restarted, Observation observation) {
+      ReplicaId copy, List<Claim> peers, boolean restarted, Observation observation) {
     long now = observation.progress().timeMillis();
     if (!restarted
         && observation.copy(copy.node(), copy.group()).filter(c -> isLevel(c, peers)).isPresent()) {
@@ -111,12 +109,11 @@ final class LagDetector {
     }
     Straggler straggler = stragglers.computeIfAbsent(copy, _ -> new Straggler(now, dead));
     straggler.noteTrouble(now, restarted);
-    Optional<Claim> open = observation.shard(copy.node()).flatMap(s -> s.claim(copy.group()));
+    Optional<Claim> open = observation.claim(copy.node(), copy.group());
     if (open.isPresent()) {
       long applied = open.get().applied();
       boolean behind = trails(open.get(), peers, Claim::applied, APPLY_SLACK_MILLIS);
-      straggler.notePosition(
-          observation, applied, behind ? foremost(peers, Claim::applied) : applied);
+      straggler.notePosition(observation, applied, behind);
     }
     return Optional.of(straggler);
   }
@@ -140,7 +137,7 @@ final class LagDetector {
   /// A node that has failed stays so until each of its replicas is level, or has moved.
   private Verdict judge(Observation observation) {
     long now = observation.progress().timeMillis();
-    failed.retainAll(stragglers.keySet().stream().map(Copy::node).toList());
+    failed.retainAll(stragglers.keySet().stream().map(ReplicaId::node).toList());
     int most = Math.ceilDiv(observation.layout().ring(Role.SHARD).size(), FAILED_DIVISOR);
     for (String node : newlyFailed(now).limit(Math.max(0, most - failed.size())).toList()) {
       failed.add(node);

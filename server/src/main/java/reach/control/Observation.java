@@ -3,6 +3,7 @@ package reach.control;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import reach.log.LogNode;
 import reach.manifest.Block;
@@ -72,10 +73,7 @@ record Observation(
 
   /// Whether a node's replica of a group waits for a block that no log node has.
   boolean isStranded(String node, int group) {
-    return shard(node)
-        .flatMap(shard -> shard.claim(group))
-        .filter(claim -> claim.applied() < lostThrough)
-        .isPresent();
+    return claim(node, group).filter(claim -> claim.applied() < lostThrough).isPresent();
   }
 
   Layout layout() {
@@ -135,10 +133,14 @@ record Observation(
     return shard(node).filter(shard -> !shard.diskFailing()).isPresent();
   }
 
+  /// What a node says of its replica of a group, if it has one open.
+  Optional<ShardReport.Claim> claim(String node, int group) {
+    return shard(node).flatMap(shard -> shard.claim(group));
+  }
+
   /// A copy that is verified and, with the log, holds everything durably.
   Optional<ShardReport.Claim> copy(String node, int group) {
-    return shard(node)
-        .flatMap(shard -> shard.claim(group))
+    return claim(node, group)
         .filter(claim -> claim.verified() && claim.flushed() >= progress().truncated())
         .filter(claim -> claim.flushed() >= lostThrough);
   }
@@ -158,8 +160,20 @@ record Observation(
             shard -> shard.starting() || shard.claim(group).filter(c -> !c.verified()).isPresent());
   }
 
+  /// The snapshot of a group's middle copy, or the better of two. Replicas that are being converted
+  /// count while there is no other, since the conversion needs the disk.
+  OptionalLong middleApplied(int group) {
+    List<ShardReport.Claim> copies = copies(group);
+    long[] applied =
+        (copies.isEmpty() ? claimsOfConverting(group) : copies)
+            .stream().mapToLong(ShardReport.Claim::applied).sorted().toArray();
+    return applied.length == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(applied[applied.length / 2]);
+  }
+
   /// What those holders of a group say of it that are converting their replicas from 0.3.0.
-  List<ShardReport.Claim> claimsOfConverting(int group) {
+  private List<ShardReport.Claim> claimsOfConverting(int group) {
     return layout().placement(group).holders().stream()
         .flatMap(node -> shard(node).stream())
         .filter(shard -> shard.converting() != null)

@@ -34,7 +34,7 @@ final class Reconciler {
       Observation observation,
       long lostThrough,
       List<String> silentLogs,
-      boolean backedUp,
+      Bulletin.Applied applied,
       Heartbeat.Totals totals,
       Optional<String> unservable,
       Capacity.Verdict room) {}
@@ -49,7 +49,9 @@ final class Reconciler {
   private final FailureDetector silentLogs;
   private final FailureDetector goneLogs;
   private final FailureDetector goneShards;
+  private final SnapshotAges ages = new SnapshotAges();
   private final LagDetector lagging;
+  private final Backpressure backpressure;
   private final Capacity capacity = new Capacity();
   private Optional<PreviousRound> last = Optional.empty();
   private Deadline notBefore;
@@ -67,7 +69,8 @@ final class Reconciler {
     silentLogs = new FailureDetector(host.scheduler(), SILENT_AFTER);
     goneLogs = new FailureDetector(host.scheduler(), dead);
     goneShards = new FailureDetector(host.scheduler(), dead);
-    lagging = new LagDetector(dead);
+    lagging = new LagDetector(ages, dead);
+    backpressure = new Backpressure(ages, dead);
     notBefore = host.scheduler().after(Duration.ZERO);
     continuousUntil = notBefore;
   }
@@ -79,6 +82,7 @@ final class Reconciler {
     if (continuousUntil.passed()) {
       List.of(silentLogs, goneLogs, goneShards).forEach(FailureDetector::reset);
       lagging.reset();
+      backpressure.reset();
       last = Optional.empty();
       manifest.room().ifPresent(capacity::takeOver);
     }
@@ -98,6 +102,7 @@ final class Reconciler {
     var holders = BlockCopies.plan(observation, goneLogs.update(logs, observation::keepsBlocks));
     Capacity.Verdict room = capacity.update(observation);
     Set<String> gone = goneShards.update(nodes, observation::hasWorkingShardDisk);
+    ages.update(state.progress());
     LagDetector.Verdict lag = lagging.update(observation);
     var moves = GroupMoves.plan(observation, gone, lag, capacity);
     Optional<String> unservable =
@@ -114,7 +119,7 @@ final class Reconciler {
                 observation,
                 observation.copyInsteadThrough(),
                 List.copyOf(silent),
-                Truncation.isBackedUp(observation) || room.mustWait(),
+                backpressure.update(observation, lag.failed()),
                 totals(status),
                 unservable,
                 room));
@@ -179,19 +184,28 @@ final class Reconciler {
             state.progress(),
             state.layout().view().version(),
             last.map(PreviousRound::silentLogs).orElse(List.of()),
-            last.map(PreviousRound::backedUp).orElse(false),
+            last.map(round -> round.room().mustWait()).orElse(false),
             unservable().orElse(null),
             last.isPresent() ? last.get().room().full() : manifest.full().orElse(null),
             last.map(round -> round.room().overfull()).orElseGet(manifest::overfull),
             capacity.room(),
             state.log().blocks().size(),
-            null);
+            applied(state.progress()).orElse(null));
     return new Heartbeat(
         bulletin,
         state.boots().getOrDefault(node, 0L),
         last.map(round -> round.observation().deletableGroups(node)).orElse(List.of()),
         last.map(PreviousRound::lostThrough).orElse(0L),
         last.map(PreviousRound::totals).orElse(Heartbeat.Totals.NONE));
+  }
+
+  private Optional<Bulletin.Applied> applied(Progress now) {
+    return last.map(
+            round ->
+                round
+                    .applied()
+                    .aged(now.timeMillis() - round.observation().progress().timeMillis()))
+        .or(manifest::applied);
   }
 
   /// A new leader goes on from what the last one told this node.

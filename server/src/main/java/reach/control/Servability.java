@@ -103,7 +103,8 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
       if (shownBefore && observation.shard(node).isEmpty()) {
         return OptionalLong.of(observation.progress().snapshot());
       }
-      best = Math.max(best, claim(node, group).map(ShardReport.Claim::applied).orElse(0L));
+      best =
+          Math.max(best, observation.claim(node, group).map(ShardReport.Claim::applied).orElse(0L));
     }
     return best >= observation.progress().truncated()
         ? OptionalLong.of(best)
@@ -131,9 +132,5 @@ record Servability(Observation observation, Sharding sharding, boolean shownBefo
                 !log.lacking().contains(snapshot)
                     && (shownBefore || log.missing() == log.lacking().size()))
         .orElse(shownBefore);
-  }
-
-  private Optional<ShardReport.Claim> claim(String node, int group) {
-    return observation.shard(node).flatMap(shard -> shard.claim(group));
   }
 }

@@ -40,13 +40,13 @@ final class Straggler {
     return restarts == 0 || nowMillis - troubledAtMillis >= patienceMillis;
   }
 
-  /// @param leading the snapshot of the group's foremost copy
-  void notePosition(Observation observation, long applied, long leading) {
+  /// @param behind whether it lags far more than its peers do
+  void notePosition(Observation observation, long applied, boolean behind) {
     long now = observation.progress().timeMillis();
     long period = Math.min(now - sampledAtMillis, LONGEST_SAMPLE_MILLIS);
     if (period >= SAMPLE_MILLIS) {
-      long backlog = observation.bytesBetween(applied, leading);
-      boolean gains = applied >= leading || backlog < sampledBacklog;
+      long backlog = observation.bytesBetween(applied, Long.MAX_VALUE);
+      boolean gains = !behind || backlog < sampledBacklog;
       losingMillis = Math.max(0, losingMillis + (gains ? -period / 2 : period));
       sampledBacklog = backlog;
       sampledAtMillis = now;

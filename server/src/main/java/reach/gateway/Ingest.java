@@ -4,6 +4,7 @@ import static reach.base.Checks.require;
 import static reach.change.Change.Pairs.LIVE;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,12 +30,14 @@ import reach.change.Change;
 import reach.change.PairBatch;
 import reach.change.SliceFormat;
 import reach.cluster.NodeConfig;
+import reach.cluster.Role;
 import reach.gateway.KeptBatches.Sliced;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.DigestUse;
 import reach.manifest.LoadContents;
+import reach.manifest.SendWindow;
 import reach.sketch.Sharding;
 
 /// Serves `POST /v1/batches`.
@@ -64,7 +67,12 @@ final class Ingest {
   /// A block is joined from slices and framed for sending, so several copies exist at once.
   private static final int COPIES_IN_FLIGHT = 4;
 
+  /// A larger batch is bulk work, and so is every batch of a load.
+  private static final int MOST_LIVE_ROWS = 50_000;
+
   private final Backend backend;
+  private final SendWindow live;
+  private final SendWindow bulk;
   private final Sharding sharding;
   private final ChangeIds loads;
   private final ClusterName cluster;
@@ -84,9 +92,14 @@ final class Ingest {
   Ingest(NodeConfig config, Backend backend, ClusterName cluster, MeterRegistry meters) {
     this.backend = backend;
     this.cluster = cluster;
+    live = new SendWindow(backend.manifest(), SendWindow.Traffic.LIVE, Role.GATEWAY);
+    bulk = new SendWindow(backend.manifest(), SendWindow.Traffic.BULK, Role.GATEWAY);
     sharding = config.sharding();
     loads = ChangeIds.ofLoads(cluster);
     scratch = config.scratch();
+    Gauge.builder("reach.ingest.held.batches", () -> live.waiting() + bulk.waiting())
+        .description("Batches that wait for the replicas to apply earlier ones")
+        .register(meters);
     acknowledged = meters.counter("reach.ingest.pairs");
   }
 
@@ -116,7 +129,7 @@ final class Ingest {
       return receipt(idempotency.settle(refusal), rows.get());
     }
     exchange.reservation().shrinkTo(COPIES_IN_FLIGHT * sliced.parts().bytes());
-    return save(sliced, idempotency, exchange);
+    return saveInTurn(sliced, idempotency, exchange);
   }
 
   /// Saves a batch that was overtaken here, behind this request's fence.
@@ -130,22 +143,47 @@ final class Ingest {
     var again = new Sliced(first.parts(), idempotency.repeating(first.request()), first.rows());
     exchange.reservation().growTo(COPIES_IN_FLIGHT * again.parts().bytes());
     try {
-      return save(again, idempotency, exchange);
+      return saveInTurn(again, idempotency, exchange);
     } finally {
       // After a failure it must be read and checked anew.
       kept.drop(id);
     }
   }
 
-  private Reply save(Sliced batch, Idempotency idempotency, Exchange exchange) {
+  private Reply saveInTurn(Sliced batch, Idempotency idempotency, Exchange exchange) {
+    Deadline deadline = exchange.deadline();
+    try (SendWindow.Permit permit = awaitReplicas(batch, exchange, deadline)) {
+      Reply reply = save(batch, permit, idempotency, exchange, deadline);
+      long held = permit.held().toMillis();
+      return held > 0 ? reply.with(Headers.HELD, Long.toString(held)) : reply;
+    }
+  }
+
+  /// A batch that was overtaken has waited already, and other changes now wait for it.
+  private SendWindow.Permit awaitReplicas(Sliced batch, Exchange exchange, Deadline deadline) {
+    ChangeRequest request = batch.request();
+    SendWindow window = batch.rows() > MOST_LIVE_ROWS || request.effect() != null ? bulk : live;
+    return request.fence() != null && request.fence().overtaken() > 0
+        ? window.acquireNow(batch.parts().bytes())
+        : window.acquire(batch.parts().bytes(), exchange::senderHasGone, deadline);
+  }
+
+  private Reply save(
+      Sliced batch,
+      SendWindow.Permit permit,
+      Idempotency idempotency,
+      Exchange exchange,
+      Deadline deadline) {
     ChangeRequest request = batch.request();
     try {
-      Deadline deadline = exchange.deadline();
-      return receipt(
-          batch.rows() == 0 && request.key() == null && request.effect() == null
-              ? new Saved(backend.manifest().markedSnapshot(deadline), false)
-              : idempotency.append(batch.parts(), request, deadline),
-          batch.rows());
+      if (batch.rows() == 0 && request.key() == null && request.effect() == null) {
+        return receipt(new Saved(backend.manifest().markedSnapshot(deadline), false), 0);
+      }
+      Saved saved = idempotency.append(batch.parts(), request, deadline);
+      if (!saved.replayed()) {
+        permit.savedIn(saved.snapshot());
+      }
+      return receipt(saved, batch.rows());
     } catch (Refusal refusal) {
       if (refusal.reason() == Reason.STALE) {
         // These list no length, so the next batch of digests reads the cluster's.

@@ -54,6 +54,11 @@ final class GuardedStore {
         });
   }
 
+  /// It advances during a long call to apply, too.
+  long applied() {
+    return store.applied();
+  }
+
   long households() {
     return store.households();
   }

@@ -92,7 +92,7 @@ final class Replica {
   }
 
   ShardReport.Claim claim() {
-    return new ShardReport.Claim(group, applied, flushed, scrubs.isVerified(), diskBytes);
+    return new ShardReport.Claim(group, store.applied(), flushed, scrubs.isVerified(), diskBytes);
   }
 
   /// Completes when it next applies a snapshot, or is retired.

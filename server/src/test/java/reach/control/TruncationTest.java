@@ -2,6 +2,7 @@ package reach.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -57,14 +58,18 @@ class TruncationTest {
 
   @Test
   void ingestWaitsForMostOfAGroupButNotForAStragglerOrTheDead() {
-    assertThat(Truncation.isBackedUp(observation())).isFalse();
+    assertThat(applied()).isEqualTo(110);
     answer("n0", BOOT, 110, true);
     answer("n1", BOOT, 20, true);
-    assertThat(Truncation.isBackedUp(observation())).isFalse();
+    assertThat(applied()).isEqualTo(110);
     answer("n2", BOOT, 78, true);
-    assertThat(Truncation.isBackedUp(observation())).isFalse();
-    answer("n2", BOOT, 77, true);
-    assertThat(Truncation.isBackedUp(observation())).isTrue();
+    assertThat(applied()).isEqualTo(78);
+  }
+
+  private long applied() {
+    return new Backpressure(new SnapshotAges(), Duration.ofMinutes(1))
+        .update(observation(), Set.of())
+        .forLive();
   }
 
   @Test
@@ -85,11 +90,11 @@ class TruncationTest {
           node, new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Marks.UNKNOWN, "1"));
     }
     assertThat(Truncation.coveredThrough(observation())).isZero();
-    assertThat(Truncation.isBackedUp(observation())).isTrue();
+    assertThat(applied()).isEqualTo(20);
     assertThat(observation().deletableGroups("n0")).isEmpty();
     assertThat(GroupMoves.plan(observation(), Set.of(), LagDetector.Verdict.NONE, new Capacity()))
         .isEmpty();
     answer("n0", BOOT, 110, true);
-    assertThat(Truncation.isBackedUp(observation())).isFalse();
+    assertThat(applied()).isEqualTo(110);
   }
 }

@@ -40,6 +40,7 @@ final class Api {
         .as("%s as %s is described: %s", answer, type, answer.body())
         .isTrue();
     assertThat(described.path("headers").propertyNames())
+        .filteredOn(name -> described.path("headers").path(name).path("required").asBoolean(false))
         .allMatch(name -> answer.headers().firstValue(name).isPresent());
     if (type.endsWith("json")) {
       validate(schema, answer.body());

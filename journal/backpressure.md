@@ -1,0 +1,44 @@
+# Backpressure: holding producers back by time
+
+## The problem
+
+In 0.6.0 all ingest waited while a group's middle replica was 32 MB behind. That is a second of work in memory and half a minute on disk, and every unpinned plan waits for all of it.
+A `reach load` took a plan of 0.03 s to 20 s. The live feed waited with the load, for up to 12 s.
+
+Nothing waited for an incoming copy, which is no quicker than its peers. So 75 s after a node had died during a load, its group was still moving and the log held 600 MB.
+
+## Options
+
+Only the last was built. The others were worked through on paper.
+
+1. **Close the same gate by the age of the oldest unapplied block.** If producers are *r* times as quick as the replicas, an age of 1 s is reached with *r* seconds of work queued. The slower the cluster, the worse it does.
+2. **The leader sets a rate.** It must guess how many gateways share it, hand that guess to its successor, and a rate keeps sending while the replicas stall.
+3. **A window at each gateway,** as in TCP: the rate at which its own batches were applied, times the lag that it may cause. The leader says only how far the replicas are. The rule is linear, so the windows add up
+   to the right one for the cluster, however many gateways send. A second window with a longer time gives the live feed its priority, with no queue to sort.
+
+## Replicas that are behind
+
+Counting a batch as applied only when the slowest replica has it would stop a load for as long as a new copy takes to catch up, and let a slow node set the pace without ever being seen to lag.
+So the leader reports a mark that starts at the middle replica and moves at half of the slow one's speed. A replica's speed comes from its lag: one whose lag grows by 0.9 s a second runs at a tenth of the log's rate.
+Under a third, it is left to [fail](lag.md).
+
+Holding only bulk work back was not enough: small batches can saturate the replicas too. Holding the live feed at once would slow it in every rolling restart. So it waits only after a trial in which the replica gained nothing.
+
+## What failed
+
+Replicas at first reported their position only after each reply from the log. In the simulation one reply held a whole backlog, so a copy that was catching up looked stalled, and its move was cancelled and begun again
+every 25 s. At production's density a real reply takes about 7 s. They now report each snapshot as it is applied.
+
+A backlog was at first measured against the peers'. But they work off their own at full speed once the producers slow down, so the copy gained nothing on them for 10 s and was given up. It is now measured against the log's end.
+
+The mark was at first kept from falling behind the slow replica. That replica then set the pace, and stayed a whole window, 4 s, behind for ever.
+And when the mark leapt to the middle replica at the end, the quickest sample took that for speed, and let 8 s of work in at once. Batches that are released together are now timed by the earliest.
+
+## Figures
+
+Four shard nodes share one core, a load outpaces them, and one is killed. `dead_seconds` is 5.
+
+| | 0.6.0, two runs | now, one run |
+|---|---|---|
+| the move ends | not within 75 s | within 31 s |
+| the log, at most | 600 MB, and growing | 114 MB |
