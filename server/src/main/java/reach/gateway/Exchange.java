@@ -133,6 +133,17 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
     return arrivalNanos;
   }
 
+  /// The token as it was sent, since a request gets its place before its token is checked.
+  @Override
+  public String token() {
+    return String.valueOf(context.header(Header.AUTHORIZATION));
+  }
+
+  /// The name of the token, once it has been checked.
+  String tokenName() {
+    return String.valueOf(upload.getAttribute(AccessLog.TOKEN));
+  }
+
   @Override
   public Duration checkWait(Duration waited) {
     Deadline deadline = statedDeadline();

@@ -27,7 +27,7 @@ record QueryRoutes(Queries queries, ClusterName cluster) {
         solve(
                 exchange,
                 request.when(),
-                deadline -> queries.plan(request, deadline),
+                deadline -> queries.plan(request, exchange.tokenName(), deadline),
                 PlanAnswer::snapshot)
             .withCluster(cluster.get()));
   }
@@ -40,7 +40,7 @@ record QueryRoutes(Queries queries, ClusterName cluster) {
         solve(
                 exchange,
                 request.when(),
-                deadline -> queries.reach(request, deadline),
+                deadline -> queries.reach(request, exchange.tokenName(), deadline),
                 ReachAnswer::snapshot)
             .withCluster(cluster.get()));
   }
@@ -70,7 +70,8 @@ record QueryRoutes(Queries queries, ClusterName cluster) {
         solve(
                 exchange,
                 When.NOW,
-                deadline -> queries.search(search.prefix(), search.limit(), deadline),
+                deadline ->
+                    queries.search(search.prefix(), search.limit(), exchange.tokenName(), deadline),
                 SegmentList::snapshot)
             .withCluster(cluster.get()));
   }

@@ -19,12 +19,17 @@ import reach.sketch.Household;
 ///
 /// A deadline that is given replaces the request's own timeout. To give a query up, the caller
 /// makes the deadline's clock jump past it, and interrupts the thread.
+///
+/// A `token` is the name of the caller's token. Tokens that wait take turns.
 public interface Queries {
-  PlanAnswer plan(PlanRequest request, Deadline deadline);
+  /// Stands for the token in queries that a gateway makes for its own work.
+  String NO_TOKEN = "-";
 
-  ReachAnswer reach(ReachRequest request, Deadline deadline);
+  PlanAnswer plan(PlanRequest request, String token, Deadline deadline);
 
-  SegmentList search(String prefix, int limit, Deadline deadline);
+  ReachAnswer reach(ReachRequest request, String token, Deadline deadline);
+
+  SegmentList search(String prefix, int limit, String token, Deadline deadline);
 
   /// The sizes of segments at the newest snapshot.
   SizeQuery.Total total(RoaringBitmap segments, Deadline deadline);
@@ -33,11 +38,11 @@ public interface Queries {
   Set<Household> known(List<Household> households, long snapshot, Deadline deadline);
 
   default PlanAnswer plan(PlanRequest request) {
-    return plan(request, deadlineOf(request.when()));
+    return plan(request, NO_TOKEN, deadlineOf(request.when()));
   }
 
   default SegmentList search(String prefix, int limit) {
-    return search(prefix, limit, deadlineOf(When.NOW));
+    return search(prefix, limit, NO_TOKEN, deadlineOf(When.NOW));
   }
 
   private static Deadline deadlineOf(When when) {

@@ -18,14 +18,25 @@ class AdmissionQueueTest {
   private final MemoryPool pool = new MemoryPool(() -> 550, 0);
   private final AdmissionQueue queue = new AdmissionQueue("things", 3, 2, 100, pool);
 
-  private record Patient(long arrivalNanos) implements AdmissionQueue.Request {
+  private interface OfOneToken extends AdmissionQueue.Request {
+    @Override
+    default String token() {
+      return "a";
+    }
+  }
+
+  private record Patient(String token, long arrivalNanos) implements AdmissionQueue.Request {
+    Patient(long arrivalNanos) {
+      this("a", arrivalNanos);
+    }
+
     @Override
     public Duration checkWait(Duration waited) {
       return Duration.ofSeconds(1);
     }
   }
 
-  private record Watched(long arrivalNanos) implements AdmissionQueue.Request {
+  private record Watched(long arrivalNanos) implements OfOneToken {
     @Override
     public Duration checkWait(Duration waited) {
       WAITS.release();
@@ -33,7 +44,7 @@ class AdmissionQueueTest {
     }
   }
 
-  private record Impatient(long arrivalNanos) implements AdmissionQueue.Request {
+  private record Impatient(long arrivalNanos) implements OfOneToken {
     @Override
     public Duration checkWait(Duration waited) {
       throw new UnsupportedOperationException("will not wait");
@@ -75,6 +86,32 @@ class AdmissionQueueTest {
     assertThat(queue.overloadedSince(start)).isTrue();
     first.close();
     assertThat(second.join().bytes() + third.join().bytes()).isEqualTo(2);
+  }
+
+  @Test
+  void waitingTokensTakeTurns() {
+    Reservation running = queue.reserve(new Patient(1), 100);
+    CompletableFuture<Reservation> second = queued("a", 2, 100);
+    CompletableFuture<Reservation> other = queued("b", 4, 100);
+    running.close();
+    CompletableFuture<Reservation> third = queued("a", 3, 100);
+    second.join().close();
+    await().until(other::isDone);
+    assertThat(third).isNotDone();
+    other.join().close();
+    third.join().close();
+  }
+
+  @Test
+  void aFullQueueRefusesTheTokenWithMostWaiting() {
+    Reservation running = queue.reserve(new Patient(1), 100);
+    CompletableFuture<Reservation> second = queued(2, 1);
+    CompletableFuture<Reservation> third = queued(3, 1);
+    var other = CompletableFuture.supplyAsync(() -> queue.reserve(new Patient("b", 4), 1));
+    await().until(third::isDone);
+    assertThatThrownBy(third::join).hasMessageContaining("no room");
+    running.close();
+    assertThat(second.join().bytes() + other.join().bytes()).isEqualTo(2);
   }
 
   @Test
@@ -146,10 +183,14 @@ class AdmissionQueueTest {
   }
 
   private CompletableFuture<Reservation> queued(long arrival, long bytes) {
+    return queued("a", arrival, bytes);
+  }
+
+  private CompletableFuture<Reservation> queued(String token, long arrival, long bytes) {
     int before = queue.waiting();
     var reservation =
         CompletableFuture.supplyAsync(
-            () -> queue.reserve(new Patient(arrival), bytes), Thread::startVirtualThread);
+            () -> queue.reserve(new Patient(token, arrival), bytes), Thread::startVirtualThread);
     await().until(() -> queue.waiting() > before);
     return reservation;
   }

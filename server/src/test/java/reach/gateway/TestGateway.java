@@ -275,7 +275,7 @@ final class TestGateway implements AutoCloseable, Queries {
   }
 
   @Override
-  public PlanAnswer plan(PlanRequest request, Deadline deadline) {
+  public PlanAnswer plan(PlanRequest request, String token, Deadline deadline) {
     record(request, deadline);
     return new PlanAnswer(
         7,
@@ -289,13 +289,13 @@ final class TestGateway implements AutoCloseable, Queries {
   }
 
   @Override
-  public ReachAnswer reach(ReachRequest request, Deadline deadline) {
+  public ReachAnswer reach(ReachRequest request, String token, Deadline deadline) {
     record(request, deadline);
     return new ReachAnswer(7, 100, 100, 100, true);
   }
 
   @Override
-  public SegmentList search(String prefix, int limit, Deadline deadline) {
+  public SegmentList search(String prefix, int limit, String token, Deadline deadline) {
     record(List.of(prefix, limit), deadline);
     return new SegmentList(7, 1, List.of(new SegmentList.Entry("a", 120)));
   }

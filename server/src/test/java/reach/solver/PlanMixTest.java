@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -122,7 +123,7 @@ class PlanMixTest {
         nanos.set(deadline.atNanos());
       }
       try {
-        var _ = scheduler.run(scheduler.plans, deadline, this::work);
+        var _ = scheduler.run(scheduler.plans, "planner", deadline, Optional::empty, this::work);
       } catch (Refusal refused) {
         refusal = refused.reason();
       }
