@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: Households take over 75% of a shard node's room for them. At 100%, no pairs can be added.
 
+      - alert: ReachExpiryLagging
+        expr: max by (job) (reach_expiry_lag_seconds) > 12 * 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Pairs that are due to expire have waited for 12 hours, or a gateway's clock is ahead.
+
       - alert: ReachNodeDown
         expr: up == 0 and on (job) last_over_time(reach_version[1d])
         for: 2m

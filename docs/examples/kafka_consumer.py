@@ -6,6 +6,7 @@ be the household, so that each pair's changes stay in order in one partition.
 
 import argparse
 import contextlib
+import datetime
 import json
 import re
 import signal
@@ -181,11 +182,15 @@ class Copier:
         self.next_offsets = {each.partition: each.offset for each in offsets}
 
     def save(self, messages):
+        for day, rows in batches_of(list(self.rows_of(messages))):
+            self.save_batch(day, rows, messages)
+
+    def save_batch(self, day, rows, messages):
         """Leaves out a row only for a fault of its own."""
-        rows = list(self.rows_of(messages))
         while rows:
             try:
-                self.reach.ingest(rows, self.marks(messages), self.options.verbatim_ids, self.options.allow_segment)
+                marks = self.marks(messages)
+                self.reach.ingest(rows, marks, self.options.verbatim_ids, self.options.allow_segment, day)
                 return
             except Refused as refusal:
                 if not refusal.bad_rows:
@@ -212,7 +217,7 @@ class Copier:
             if self.partition_count > 1:
                 self.require_one_key(message, place)
                 self.require_one_partition(row, message.partition(), place)
-            yield row
+            yield day_of(message), row
 
     def note_gap(self, message, place):
         if message.partition() not in self.next_offsets:
@@ -266,6 +271,26 @@ class Copier:
         if fence["cluster"] != self.group.cluster:
             stop(f"the cluster was {self.group.cluster} and is now {fence['cluster']}, which may lack some changes.")
         return fence["mark"]
+
+
+def day_of(message):
+    """Its date in UTC. With no time, or one in the future, it is None, which stands for Reach's today."""
+    kind, millis = message.timestamp()
+    if kind == kafka.TIMESTAMP_NOT_AVAILABLE or not 0 < millis <= time.time() * 1000:
+        return None
+    return datetime.datetime.fromtimestamp(millis / 1000, datetime.timezone.utc).date()
+
+
+def batches_of(dated_rows):
+    """Gives (day, rows), since a batch has one day. Each pair's changes stay in their order."""
+    batches, days = {}, {}
+    for day, row in dated_rows:
+        pair = row[0], row[1].lower()  # A digest's two cases are one household.
+        if days.setdefault(pair, day) != day:
+            yield from batches.items()
+            batches, days = {}, {pair: day}
+        batches.setdefault(day, []).append(row)
+    yield from batches.items()
 
 
 def row_of(change):

@@ -44,16 +44,18 @@ class Reach:
         """The cluster's count of changes, by which a fence says when a change was sent."""
         return self.fence()["mark"]
 
-    def ingest(self, rows, marks=None, verbatim_ids=False, allow_segments=()):
+    def ingest(self, rows, marks=None, verbatim_ids=False, allow_segments=(), day=None):
         """Saves (segment, household, op) rows, whole or not at all, and returns their snapshot.
 
         `marks` gives the mark for each attempt. By default each is read just before it.
         `allow_segments` are meant as written, though they look like mistakes, as "NA" does.
+        `day` is the date in UTC from which they expire. By default it is today.
         """
         body = io.StringIO()
         csv.writer(body).writerows([("segment", "household", "op"), *rows])
         query = [("verbatim_ids", "true")] if verbatim_ids else []
         query += [("allow_segment", segment) for segment in allow_segments]
+        query += [("day", day)] if day else []
         path = "/v1/batches" + ("?" + urllib.parse.urlencode(query) if query else "")
         return self.change(path, body.getvalue(), {"Content-Type": "text/csv"}, marks)["snapshot"]
 
@@ -69,6 +71,13 @@ class Reach:
             except Refused as refusal:
                 if refusal.status != 412:
                     raise
+
+    def expire(self, prefix, days):
+        """Makes pairs count for that many days under a prefix, or ends the rule with 0. For operators."""
+        return self.change("/v1/expiry", json.dumps({"prefix": prefix, "days": days}), {})["snapshot"]
+
+    def expiry_rules(self):
+        return self.call("/v1/expiry", None, {})["rules"]
 
     def digests(self):
         """The cluster's lengths of digest or UUID, and the case of each."""

@@ -18,6 +18,7 @@ import reach.base.Refusal;
 import reach.cli.CountCommand;
 import reach.cli.DeleteCommand;
 import reach.cli.EraseCommand;
+import reach.cli.ExpireCommand;
 import reach.cli.LoadCommand;
 import reach.cli.PlanCommand;
 import reach.generate.GenerateCommand;
@@ -54,6 +55,7 @@ import reach.ops.UpCommand;
       LoadCommand.class,
       DeleteCommand.class,
       EraseCommand.class,
+      ExpireCommand.class,
       PlanCommand.class,
       CountCommand.class,
       StatusCommand.class,

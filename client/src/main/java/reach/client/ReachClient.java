@@ -6,6 +6,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +21,7 @@ import reach.api.BatchOption;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
 import reach.api.Erasure;
+import reach.api.ExpiryRule;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
 import reach.api.PlanAnswer;
@@ -54,7 +56,14 @@ public final class ReachClient implements AutoCloseable {
   ///
   /// @param snapshot this one and every later one hold the batch
   /// @param pairs the rows received
-  public record Receipt(long snapshot, long pairs) {}
+  /// @param expired those of them that were dropped, since their day is past their segment's rule
+  public record Receipt(long snapshot, long pairs, long expired) {
+    public Receipt(long snapshot, long pairs) {
+      this(snapshot, pairs, 0);
+    }
+  }
+
+  record Rules(List<ExpiryRule> rules) {}
 
   record Latest(long snapshot) {}
 
@@ -123,7 +132,27 @@ public final class ReachClient implements AutoCloseable {
 
   /// @param key names this batch, so that a later call or another process can repeat it safely
   public Receipt ingest(byte[] csv, Duration timeout, Set<? extends Waiver> options, String key) {
-    return batch(new StringJoiner("&", "?", "").setEmptyValue(""), csv, timeout, options, key);
+    return ingest(csv, timeout, options, key, null);
+  }
+
+  /// Saves a batch whose pairs were seen on a day in UTC, from which they [expire][#setExpiry].
+  public Receipt ingest(byte[] csv, LocalDate day) {
+    return ingest(csv, USUAL_TIMEOUT, Set.of(), UUID.randomUUID().toString(), day);
+  }
+
+  /// @param day null for that of the commit
+  public Receipt ingest(
+      byte[] csv,
+      Duration timeout,
+      Set<? extends Waiver> options,
+      String key,
+      @Nullable LocalDate day) {
+    return batch(queryWith(day), csv, timeout, options, key);
+  }
+
+  private static StringJoiner queryWith(@Nullable LocalDate day) {
+    var query = new StringJoiner("&", "?", "").setEmptyValue("");
+    return day == null ? query : query.add("day=" + day);
   }
 
   private Receipt batch(
@@ -151,7 +180,17 @@ public final class ReachClient implements AutoCloseable {
 
   /// Adds CSV with the header `segment,household` to an open load. No answer shows it yet.
   public Receipt stage(String load, byte[] csv, Duration timeout, Set<? extends Waiver> options) {
-    var query = new StringJoiner("&", "?", "").add("load=" + encode(load));
+    return stage(load, csv, timeout, options, null);
+  }
+
+  /// @param day from which its pairs [expire][#setExpiry], or null for that of the load's commit
+  public Receipt stage(
+      String load,
+      byte[] csv,
+      Duration timeout,
+      Set<? extends Waiver> options,
+      @Nullable LocalDate day) {
+    var query = queryWith(day).add("load=" + encode(load));
     return batch(query, csv, timeout, options, UUID.randomUUID().toString());
   }
 
@@ -215,6 +254,18 @@ public final class ReachClient implements AutoCloseable {
   /// Whether no disk of the cluster holds the pairs of this erasure, or of an earlier one.
   public boolean isPurged(String erasure) {
     return get("/v1/erasures/" + encode(erasure), Purge.class).purged();
+  }
+
+  /// Makes pairs count for 1 to 180 days in the segments under a prefix, or ends that rule with 0.
+  /// Present pairs that have no day are dated today. A 1,001st rule is refused as `CONFLICT`.
+  ///
+  /// @return the first snapshot under the new rules
+  public long setExpiry(String prefix, int days) {
+    return change("POST", "/v1/expiry", new ExpiryRule(prefix, days), Latest.class).snapshot();
+  }
+
+  public List<ExpiryRule> expiryRules() {
+    return get("/v1/expiry", Rules.class).rules();
   }
 
   /// The cluster's lengths of digest or UUID, and the case of each.

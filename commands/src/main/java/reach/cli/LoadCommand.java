@@ -6,13 +6,16 @@ import static reach.base.Checks.require;
 import java.io.Console;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -62,6 +65,13 @@ public final class LoadCommand implements Callable<Integer> {
           "With --replace: go on even if the files have under two thirds of the present pairs.")
   private boolean allowShrink;
 
+  @Option(
+      names = "--day",
+      paramLabel = "DATE",
+      description =
+          "The day in UTC from which the pairs expire, such as 2027-01-05. Default: today.")
+  private @Nullable LocalDate day;
+
   @Mixin private ReadOptions options = new ReadOptions();
 
   @Option(
@@ -84,6 +94,8 @@ public final class LoadCommand implements Callable<Integer> {
       description = "Show a progress bar. Default: on a terminal.")
   private @Nullable Boolean progress;
 
+  private final LongAdder expired = new LongAdder();
+
   @Override
   public Integer call() {
     return Terminal.run(this::loadAndReport);
@@ -101,6 +113,10 @@ public final class LoadCommand implements Callable<Integer> {
     double seconds = (Clock.SYSTEM.nanos() - start) / 1e9;
     LoadReport report = outcome.report();
     report.notes().forEach(Terminal::note);
+    if (expired.sum() > 0) {
+      Terminal.note(
+          "dropped %s that had expired already.".formatted(AnswerText.count(expired.sum(), "row")));
+    }
     if (!report.succeeded()) {
       report.errors().forEach(Terminal::error);
       return Terminal.FAILED;
@@ -153,20 +169,23 @@ public final class LoadCommand implements Callable<Integer> {
         var throttle = new Throttle(parallel, client::heldBack);
         bar.show(throttle);
         if (replace) {
-          var cluster = Replacer.Cluster.of(client, throttle, timeout, meant);
+          var cluster = Replacer.Cluster.of(client, throttle, timeout, meant, day, expired::add);
           Replacer.Result result = new Replacer(loader(), cluster, parallel, bar).run(allowShrink);
           return new Outcome(
               result.read(), amount -> List.of(replaced(result, amount)), result.left());
         }
         LoadReport report =
             loader()
-                .load(
-                    csv -> throttle.save(() -> client.ingest(csv, timeout, meant).snapshot()),
-                    parallel,
-                    bar);
+                .load(csv -> throttle.save(() -> save(client, csv, timeout, meant)), parallel, bar);
         return new Outcome(report, amount -> List.of(loaded(report, amount)));
       }
     }
+  }
+
+  private long save(ReachClient client, byte[] csv, Duration timeout, Set<Waiver> meant) {
+    var receipt = client.ingest(csv, timeout, meant, UUID.randomUUID().toString(), day);
+    expired.add(receipt.expired());
+    return receipt.snapshot();
   }
 
   private Loader loader() {

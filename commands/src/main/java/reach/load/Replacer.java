@@ -3,6 +3,7 @@ package reach.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.api.ChangeLimits;
@@ -47,8 +49,16 @@ public final class Replacer {
     void abandon(String load);
 
     /// @param timeout for one batch
+    /// @param day that of every batch, if any
+    /// @param expired is told how many rows each load that is committed has dropped
     static Cluster of(
-        ReachClient client, Throttle throttle, Duration timeout, Set<Waiver> options) {
+        ReachClient client,
+        Throttle throttle,
+        Duration timeout,
+        Set<Waiver> options,
+        @Nullable LocalDate day,
+        LongConsumer expired) {
+      Map<String, Long> dropped = new ConcurrentHashMap<>();
       return new Cluster() {
         @Override
         public OpenLoad openLoad() {
@@ -57,7 +67,12 @@ public final class Replacer {
 
         @Override
         public long stage(String load, byte[] csv) {
-          return throttle.save(() -> client.stage(load, csv, timeout, options).snapshot());
+          return throttle.save(
+              () -> {
+                ReachClient.Receipt receipt = client.stage(load, csv, timeout, options, day);
+                dropped.merge(load, receipt.expired(), Long::sum);
+                return receipt.snapshot();
+              });
         }
 
         @Override
@@ -67,6 +82,7 @@ public final class Replacer {
 
         @Override
         public long commit(String load) {
+          expired.accept(dropped.getOrDefault(load, 0L));
           return client.commit(load, true);
         }
 

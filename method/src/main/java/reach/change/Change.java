@@ -2,6 +2,9 @@ package reach.change;
 
 import static reach.base.Checks.require;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import reach.sketch.Households;
 
@@ -29,6 +32,8 @@ public sealed interface Change {
     /// In place of a load's ID: the pairs take effect at once.
     public static final long LIVE = 0;
 
+    public static final Pairs NONE = new Pairs(LIVE, Households.NONE, new int[1], new int[0]);
+
     public Pairs {
       require(
           starts.length == households.size() + 1 && starts[households.size()] == entries.length,
@@ -38,6 +43,34 @@ public sealed interface Change {
     /// With no day.
     public Pairs(long load, Households households, int[] starts, int[] entries) {
       this(load, households, starts, entries, Days.NONE);
+    }
+
+    public boolean hasAny(RoaringBitmap segments) {
+      return IntStream.range(0, entries.length)
+          .anyMatch(entry -> segments.contains(segment(entry)));
+    }
+
+    /// With only some of the entries, and the households that have those.
+    public Pairs select(BitSet chosen) {
+      if (chosen.cardinality() == entries.length) {
+        return this;
+      }
+      var places = new IntArrayList();
+      var ownStarts = new IntArrayList();
+      int[] own = chosen.stream().toArray();
+      for (int at = 0, next = 0; at < own.length; at++) {
+        if (own[at] >= starts[next]) {
+          while (own[at] >= starts[next]) {
+            next++;
+          }
+          places.add(next - 1);
+          ownStarts.add(at);
+        }
+        own[at] = entries[own[at]];
+      }
+      ownStarts.add(own.length);
+      return new Pairs(
+          load, households.select(places.toIntArray()), ownStarts.toIntArray(), own, day);
     }
 
     public Pairs on(int newDay) {

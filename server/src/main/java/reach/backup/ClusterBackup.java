@@ -1,5 +1,7 @@
 package reach.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -29,7 +31,9 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.manifest.Command;
+import reach.manifest.Expiry;
 import reach.manifest.ManifestReader;
+import reach.manifest.Outcome;
 import reach.manifest.Restore;
 import reach.runtime.Timing;
 
@@ -114,7 +118,12 @@ final class ClusterBackup {
     String cluster = clusterName();
     var start = new Succession(archive, cluster);
     // Read after the lists, so that only a roll-back can put it behind one of them.
-    ManifestReader.Head head = job.insist(node.manifest()::head);
+    Outcome now =
+        job.insist(
+            deadline ->
+                node.manifest()
+                    .submit(new Command.ReadExpiry(Expiry.NONE.fingerprint()), deadline));
+    ManifestReader.Head head = now.head();
     long snapshot = head.snapshot();
     long abandoned =
         start.abandonedSeries(snapshot, earlier -> ask(new Command.FindBackup(earlier)) > 0);
@@ -148,7 +157,8 @@ final class ClusterBackup {
             saved,
             takeOver ? List.of() : start.unreplaced(),
             null,
-            job.insist(node.manifest()::digests));
+            job.insist(node.manifest()::digests),
+            requireNonNullElse(now.expiry(), Expiry.NONE).rules());
     var _ = ask(new Command.NoteBackup(snapshot));
     ListName list = archive.finish(backup, generation, abandoned, takeOver);
     folderNotes.ifPresent(

@@ -21,9 +21,11 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Words;
 import reach.manifest.Command;
+import reach.manifest.Expiry;
 import reach.manifest.ManifestClient;
 import reach.manifest.Outcome;
 import reach.manifest.Restore;
+import reach.runtime.Timing;
 
 /// Fills an empty cluster from a backup: the spec, then the names, then each saved group, and last
 /// the erasures of later backups. The manifest notes the groups that are done, so a repeat goes on
@@ -32,7 +34,8 @@ final class ClusterRestore {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterRestore.class);
 
   /// @param snapshot the first that this cluster answers from
-  /// @param pairs the backup's, less those of households that later backups list as erased
+  /// @param pairs the backup's, less those of households that later backups list as erased, and
+  ///   those that have expired
   record Result(long snapshot, long backupSnapshot, long pairs) {}
 
   private final Coordinator.Context node;
@@ -84,6 +87,7 @@ final class ClusterRestore {
         Set<String> taken = later.forEach(newer -> addErasures(newer, restore.origin()));
         submit(() -> new Command.AdvanceRestore(restore.origin(), note(taken)));
         submit(() -> new Command.RestoreDigests(restore.origin(), backup.digests()));
+        expire(restore.origin());
         submit(() -> new Command.FinishRestore(restore.origin()));
         LOG.info("Restored {} from {}", backupId, location.place());
       }
@@ -94,8 +98,22 @@ final class ClusterRestore {
         throw refusal;
       }
     }
-    long pairs = later.mayExist() ? countPairs() : backup.pairs();
+    long pairs =
+        later.mayExist() || !backup.expiryRules().isEmpty() ? countPairs() : backup.pairs();
     return new Result(state().wholeAt(), backup.snapshot(), pairs);
+  }
+
+  /// Sets the backup's rules, and waits until the gateways have swept what is due by now.
+  private void expire(long origin) {
+    if (backup.expiryRules().isEmpty()) {
+      return;
+    }
+    job.report("expiring the pairs that are due");
+    submit(() -> new Command.RestoreExpiry(origin, backup.expiryRules()));
+    while (!job.insist(deadline -> manifest.expiry(Expiry.NONE, deadline)).sweeps().isEmpty()) {
+      job.check();
+      node.host().scheduler().pause(Timing.RETRY_PERIOD);
+    }
   }
 
   private static int note(Set<String> erasures) {

@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import reach.backup.JobStatus;
 import reach.backup.Order;
 import reach.base.Deadline;
+import reach.expiry.Dating;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
@@ -22,6 +23,7 @@ public record Backend(
     Queries queries,
     Dictionary dictionary,
     Blocks blocks,
+    Dating dating,
     Backups backups,
     Founding founding,
     ManifestClient manifest,

@@ -2,14 +2,24 @@ package reach.gateway;
 
 import static reach.base.Checks.require;
 
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reach.api.AllowedSegment;
 import reach.api.BatchOption;
 import reach.base.IdRules;
+import reach.base.Reason;
+import reach.base.Refusal;
 
-/// Reads the query parameters by which a request says that a likely mistake is meant.
+/// Reads the query parameters by which a request dates a batch, or says that a likely mistake is
+/// meant.
 final class BatchOptions {
+  static final String DAY = "day";
+
+  private static final Pattern DAY_PARAMETER = Pattern.compile("(^|&)day(=|&|$)");
+
   private BatchOptions() {}
 
   static boolean isOn(BatchOption option, Exchange exchange) {
@@ -20,6 +30,22 @@ final class BatchOptions {
     String value = exchange.context().queryParam(parameter);
     require(value == null || value.matches("(?i)true|false"), parameter + " must be true or false");
     return Boolean.parseBoolean(value);
+  }
+
+  /// The day that a batch names, if any. It reads the raw query, because Javalin drops a parameter
+  /// that it cannot decode, and the batch would then be dated today.
+  static @Nullable LocalDate day(Exchange exchange) {
+    if (!DAY_PARAMETER.matcher(String.valueOf(exchange.context().queryString())).find()) {
+      return null;
+    }
+    String text = String.join(",", exchange.context().queryParams(DAY));
+    String problem = "day must be given once, as a date such as 2027-01-05";
+    require(text.length() == "2027-01-05".length(), problem);
+    try {
+      return LocalDate.parse(text);
+    } catch (DateTimeParseException _) {
+      throw new Refusal(Reason.MALFORMED, problem);
+    }
   }
 
   /// Null if the IDs are to be taken as written.

@@ -150,6 +150,10 @@ public final class Gateway implements AutoCloseable {
     var digests = new DigestRoutes(backend);
     router.add(GET, "/v1/digests", READ, queue, digests::show);
     router.add(POST, "/v1/digests", OPERATE, queue, digests::set);
+    var expiry = new ExpiryRoutes(backend, config.sharding());
+    router.add(GET, "/v1/expiry", OPERATE, queue, expiry::list);
+    router.add(POST, "/v1/expiry", OPERATE, queue, expiry::set);
+
     var backups = new BackupRoutes(backend.backups());
     router.add(POST, "/v1/backups", OPERATE, queue, backups::backUp);
     router.add(POST, "/v1/restores", OPERATE, queue, backups::restore);

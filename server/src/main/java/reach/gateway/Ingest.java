@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.admission.AdmissionQueue;
 import reach.api.AllowedSegment;
@@ -31,6 +33,7 @@ import reach.change.PairBatch;
 import reach.change.SliceFormat;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
+import reach.expiry.DatedParts;
 import reach.gateway.KeptBatches.Sliced;
 import reach.log.BlockParts;
 import reach.log.Saved;
@@ -52,7 +55,7 @@ final class Ingest {
 
   private static final String[] PARAMETERS =
       Stream.concat(
-              Stream.of("load", AllowedSegment.PARAMETER),
+              Stream.of("load", BatchOptions.DAY, AllowedSegment.PARAMETER),
               Stream.of(BatchOption.values()).map(BatchOption::parameter))
           .toArray(String[]::new);
 
@@ -87,7 +90,7 @@ final class Ingest {
   /// As last read. The catalog refuses a batch that was folded by outdated ones.
   private volatile DigestSettings digestSettings = DigestSettings.NEW;
 
-  record Receipt(long snapshot, int pairs) {}
+  record Receipt(long snapshot, int pairs, long expired) {}
 
   Ingest(NodeConfig config, Backend backend, ClusterName cluster, MeterRegistry meters) {
     this.backend = backend;
@@ -117,16 +120,18 @@ final class Ingest {
     int expectedRows = Math.clamp(length / TYPICAL_ROW_BYTES, 0, Limits.BATCH_ROWS);
     long expectedBytes = Batch.FIXED_BYTES + (long) expectedRows * Batch.BYTES_PER_ROW;
     var idempotency = new Idempotency(exchange, backend, PARAMETERS);
+    LocalDate day = BatchOptions.day(exchange);
     var rows = new AtomicInteger(UNREAD);
     Sliced sliced;
     try {
-      sliced = exchange.parse(expectedBytes, () -> read(exchange, expectedRows, idempotency, rows));
+      sliced =
+          exchange.parse(expectedBytes, () -> read(exchange, expectedRows, idempotency, rows, day));
     } catch (Refusal refusal) {
       // A fault of the body itself is found in every copy.
       if (rows.get() == UNREAD) {
         throw refusal;
       }
-      return receipt(idempotency.settle(refusal), rows.get());
+      return replay(idempotency.settle(refusal), rows.get(), day, idempotency);
     }
     exchange.reservation().shrinkTo(COPIES_IN_FLIGHT * sliced.parts().bytes());
     return saveInTurn(sliced, idempotency, exchange);
@@ -140,7 +145,9 @@ final class Ingest {
         kept.find(id, cluster.get())
             .orElseThrow(
                 () -> new Refusal(Reason.OVERTAKEN, "this batch is not kept here; send it whole"));
-    var again = new Sliced(first.parts(), idempotency.repeating(first.request()), first.rows());
+    var again =
+        new Sliced(
+            first.parts(), idempotency.repeating(first.request()), first.rows(), first.day());
     exchange.reservation().growTo(COPIES_IN_FLIGHT * again.parts().bytes());
     try {
       return saveInTurn(again, idempotency, exchange);
@@ -153,7 +160,7 @@ final class Ingest {
   private Reply saveInTurn(Sliced batch, Idempotency idempotency, Exchange exchange) {
     Deadline deadline = exchange.deadline();
     try (SendWindow.Permit permit = awaitReplicas(batch, exchange, deadline)) {
-      Reply reply = save(batch, permit, idempotency, exchange, deadline);
+      Reply reply = save(batch, permit, idempotency, deadline);
       long held = permit.held().toMillis();
       return held > 0 ? reply.with(Headers.HELD, Long.toString(held)) : reply;
     }
@@ -169,21 +176,10 @@ final class Ingest {
   }
 
   private Reply save(
-      Sliced batch,
-      SendWindow.Permit permit,
-      Idempotency idempotency,
-      Exchange exchange,
-      Deadline deadline) {
-    ChangeRequest request = batch.request();
+      Sliced batch, SendWindow.Permit permit, Idempotency idempotency, Deadline deadline) {
     try {
-      if (batch.rows() == 0 && request.key() == null && request.effect() == null) {
-        return receipt(new Saved(backend.manifest().markedSnapshot(deadline), false), 0);
-      }
-      Saved saved = idempotency.append(batch.parts(), request, deadline);
-      if (!saved.replayed()) {
-        permit.savedIn(saved.snapshot());
-      }
-      return receipt(saved, batch.rows());
+      Supplier<Reply> attempt = () -> saveDated(batch, permit, idempotency, deadline);
+      return backend.dating().expiry().onCurrentTerms(attempt, deadline);
     } catch (Refusal refusal) {
       if (refusal.reason() == Reason.STALE) {
         // These list no length, so the next batch of digests reads the cluster's.
@@ -191,18 +187,41 @@ final class Ingest {
       }
       return refusal.reason() == Reason.OVERTAKEN
           ? Problem.of(refusal).toReply().with(Headers.KEPT, kept.keep(batch, cluster.get()))
-          : receipt(idempotency.settle(refusal), batch.rows());
+          : replay(idempotency.settle(refusal), batch.rows(), batch.day(), idempotency);
     }
   }
 
-  private Reply receipt(Saved saved, int rows) {
-    acknowledged.increment(saved.replayed() ? 0 : rows);
-    return Idempotency.reply(saved, new Receipt(saved.snapshot(), rows));
+  private Reply saveDated(
+      Sliced batch, SendWindow.Permit permit, Idempotency idempotency, Deadline deadline) {
+    ChangeRequest request = batch.request();
+    boolean staged = request.effect() instanceof ChangeRequest.Stage;
+    DatedParts dated = backend.dating().batch(batch.parts(), staged, batch.day(), deadline);
+    if (batch.rows() == 0 && request.key() == null && !staged) {
+      return Reply.ok(new Receipt(backend.manifest().markedSnapshot(deadline), 0, 0));
+    }
+    Saved saved = idempotency.append(dated.parts(), request.on(dated.terms()), deadline);
+    if (saved.replayed()) {
+      return replay(saved, batch.rows(), batch.day(), idempotency);
+    }
+    permit.savedIn(saved.snapshot());
+    acknowledged.increment(batch.rows());
+    return Idempotency.reply(saved, new Receipt(saved.snapshot(), batch.rows(), dated.expired()));
+  }
+
+  /// The first answer to a batch that was saved before. Its commit noted any rows that it dropped.
+  private static Reply replay(
+      Saved saved, int rows, @Nullable LocalDate day, Idempotency idempotency) {
+    long expired = day == null ? 0 : idempotency.agreed(0);
+    return Idempotency.reply(saved, new Receipt(saved.snapshot(), rows, expired));
   }
 
   /// @param rows gets their number, once the whole body has been read
   private Sliced read(
-      Exchange exchange, int expectedRows, Idempotency idempotency, AtomicInteger rows)
+      Exchange exchange,
+      int expectedRows,
+      Idempotency idempotency,
+      AtomicInteger rows,
+      @Nullable LocalDate day)
       throws IOException {
     IdRules rules = BatchOptions.idRules(exchange);
     boolean manySegments = BatchOptions.isOn(BatchOption.MANY_SEGMENTS, exchange);
@@ -242,9 +261,10 @@ final class Ingest {
               ? new Sliced(
                   BlockParts.of(pairs.slices(sharding)),
                   idempotency.request(null, batch.kinds()),
-                  rows.get())
-              : staged(pairs, load, idempotency, rows.get());
-      return new Sliced(sliced.parts(), sliced.request().with(use), rows.get());
+                  rows.get(),
+                  day)
+              : staged(pairs, load, idempotency, day);
+      return new Sliced(sliced.parts(), sliced.request().with(use), rows.get(), day);
     }
   }
 
@@ -266,7 +286,8 @@ final class Ingest {
     return loads.snapshotOf(ids.getFirst(), exchange.deadline());
   }
 
-  private Sliced staged(PairBatch pairs, long load, Idempotency idempotency, int rows) {
+  private Sliced staged(
+      PairBatch pairs, long load, Idempotency idempotency, @Nullable LocalDate day) {
     RoaringBitmap segments = pairs.segments();
     new ChangeSize(segments.getLongCardinality(), pairs.size(), sharding).check("the load");
     byte[] shared = SliceFormat.write(new Change.Declare(load, segments.toArray()));
@@ -275,7 +296,8 @@ final class Ingest {
         idempotency.request(
             new ChangeRequest.Stage(
                 load, LoadContents.of(pairs.size(), segments, pairs.distinctPairs()))),
-        rows);
+        pairs.size(),
+        day);
   }
 
   /// One upload's use of the parsers' cores. It holds one only while it has something to parse, and

@@ -239,7 +239,7 @@ final class JsonBody {
   }
 
   /// The length of text in UTF-8, or -1 if it has no encoding.
-  private static int utf8Length(String text) {
+  static int utf8Length(String text) {
     int bytes = 0;
     for (int at = 0, point; at < text.length(); at += Character.charCount(point)) {
       point = text.codePointAt(at);

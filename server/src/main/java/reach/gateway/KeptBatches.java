@@ -1,9 +1,11 @@
 package reach.gateway;
 
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
 import reach.log.BlockParts;
 import reach.manifest.ChangeRequest;
@@ -17,7 +19,10 @@ final class KeptBatches {
   private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   /// A batch that has been read and checked.
-  record Sliced(BlockParts parts, ChangeRequest request, int rows) {}
+  ///
+  /// @param parts without days, since the rules or the date may change before it is saved
+  /// @param day the one that it names, if any
+  record Sliced(BlockParts parts, ChangeRequest request, int rows, @Nullable LocalDate day) {}
 
   /// @param cluster whose numbers for segments it has
   private record Kept(Sliced batch, String cluster, Deadline expiry) {

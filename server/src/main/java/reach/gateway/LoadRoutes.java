@@ -9,8 +9,11 @@ import org.roaringbitmap.RoaringBitmap;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
 import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.base.Shrinkage;
 import reach.change.Change;
+import reach.expiry.DatedParts;
 import reach.gateway.JsonBody.Fields;
 import reach.log.BlockParts;
 import reach.log.Saved;
@@ -59,7 +62,23 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
         idempotency.settled(() -> commit(load, allowShrink, idempotency, exchange.deadline())));
   }
 
+  /// It is made again if the rules of expiry, the date or the load change meanwhile.
   private Saved commit(long load, boolean allowShrink, Idempotency idempotency, Deadline deadline) {
+    while (true) {
+      try {
+        return commitOnce(load, allowShrink, idempotency, deadline);
+      } catch (Refusal refusal) {
+        if (refusal.reason() != Reason.STALE) {
+          throw refusal;
+        }
+        deadline.check("the load's last batch");
+        backend.dating().expiry().read(deadline);
+      }
+    }
+  }
+
+  private Saved commitOnce(
+      long load, boolean allowShrink, Idempotency idempotency, Deadline deadline) {
     ChangeRequest request =
         idempotency.request(new CloseLoad(load, Fate.COMMITTED), Kind.ADDS, Kind.REMOVES);
     Outcome judged =
@@ -68,8 +87,10 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
     if (first > 0) {
       return new Saved(first, true);
     }
-    check(sizeOf(requireNonNull(judged.load()), deadline), allowShrink);
-    return idempotency.append(parts(new Change.Commit(load)), request, deadline);
+    LoadContents contents = requireNonNull(judged.load());
+    check(sizeOf(contents, deadline), allowShrink);
+    DatedParts dated = backend.dating().commit(load, contents, deadline);
+    return idempotency.append(dated.parts(), request.on(dated.terms()), deadline);
   }
 
   private void check(LoadSize size, boolean allowShrink) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reach.api.ExpiryRule;
 import reach.api.Fence;
 import reach.base.DigestCases;
 
@@ -16,6 +17,7 @@ import reach.base.DigestCases;
 /// @param waitedAt a mark at which its gateway had it already, since it was waiting for a [Turn]
 /// @param digests what release 0.6.0 stored in place of `digestUse`
 /// @param digestUse absent if none of its households is a digest or UUID
+/// @param expiry absent if the rules of expiry have no bearing on it
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ChangeRequest(
     @Nullable IdempotencyKey key,
@@ -25,7 +27,8 @@ public record ChangeRequest(
     @Nullable Long noAddsSince,
     @Nullable Long waitedAt,
     @Nullable Digests digests,
-    @Nullable DigestUse digestUse) {
+    @Nullable DigestUse digestUse,
+    Expiry.@Nullable Terms expiry) {
   /// A request with no key that changes only pairs.
   public static final ChangeRequest PLAIN = new ChangeRequest(null, null);
 
@@ -40,7 +43,7 @@ public record ChangeRequest(
       @Nullable List<Kind> kinds,
       @Nullable Fence fence,
       @Nullable Long noAddsSince) {
-    this(key, effect, kinds, fence, noAddsSince, null, null, null);
+    this(key, effect, kinds, fence, noAddsSince, null, null, null, null);
   }
 
   /// The cases of a change's digests and UUIDs, for the [CaseTable].
@@ -55,7 +58,8 @@ public record ChangeRequest(
   public enum Kind {
     ADDS,
     REMOVES,
-    /// Changes the spec, a token, a drain, the case of digests or segments' details.
+    /// Changes the spec, a token, a drain, the case of digests, a rule of expiry or segments'
+    /// details.
     SETS;
 
     Kind undoes() {
@@ -68,22 +72,34 @@ public record ChangeRequest(
   }
 
   public ChangeRequest unlessAddedSince(long mark) {
-    return new ChangeRequest(key, effect, kinds, fence, mark, waitedAt, digests, digestUse);
+    return new ChangeRequest(key, effect, kinds, fence, mark, waitedAt, digests, digestUse, expiry);
   }
 
   public ChangeRequest behind(@Nullable Fence renewed) {
     return new ChangeRequest(
-        key, effect, kinds, renewed, noAddsSince, waitedAt, digests, digestUse);
+        key, effect, kinds, renewed, noAddsSince, waitedAt, digests, digestUse, expiry);
   }
 
   public ChangeRequest waitingSince(long mark) {
-    return new ChangeRequest(key, effect, kinds, fence, noAddsSince, mark, digests, digestUse);
+    return new ChangeRequest(
+        key, effect, kinds, fence, noAddsSince, mark, digests, digestUse, expiry);
+  }
+
+  /// With these terms. A load does not count the rows that they drop.
+  public ChangeRequest on(Expiry.Terms terms) {
+    Integer expired = terms.expired();
+    Effect net =
+        expired != null && effect instanceof Stage(long load, LoadContents batch)
+            ? new Stage(load, batch.without(expired))
+            : effect;
+    return new ChangeRequest(
+        key, net, kinds, fence, noAddsSince, waitedAt, digests, digestUse, terms);
   }
 
   public ChangeRequest with(DigestUse use) {
     return use.equals(DigestUse.NONE)
         ? this
-        : new ChangeRequest(key, effect, kinds, fence, noAddsSince, waitedAt, digests, use);
+        : new ChangeRequest(key, effect, kinds, fence, noAddsSince, waitedAt, digests, use, expiry);
   }
 
   /// What a request changes in the manifest.
@@ -111,6 +127,12 @@ public record ChangeRequest(
   /// Adds a part of a backup, for the [Restore] with this origin.
   public record Restored(long origin) implements Effect {}
 
+  /// Sets or ends a rule of expiry.
+  public record SetRule(ExpiryRule rule) implements Effect {}
+
+  /// Takes a sweep on to a later segment, or to its end.
+  public record Swept(Expiry.Sweep sweep, int next) implements Effect {}
+
   /// How a load ends.
   public enum Fate {
     COMMITTED,
@@ -135,9 +157,14 @@ public record ChangeRequest(
   }
 
   /// Whether no other request may share this one's block. An opening takes the block's number, and
-  /// an ending must come clearly before or after each batch of its load. Details get a snapshot in
-  /// which no pair changes, as a spec does, so that solvers notice them in the stream.
+  /// an ending must come clearly before or after each batch of its load, as a rule or a sweep must
+  /// of any batch. Details get a snapshot in which no pair changes, as a spec does, so that solvers
+  /// notice them in the stream.
   public boolean needsOwnBlock() {
-    return effect instanceof OpenLoad || effect instanceof CloseLoad || changesDetails();
+    return effect instanceof OpenLoad
+        || effect instanceof CloseLoad
+        || effect instanceof SetRule
+        || effect instanceof Swept
+        || changesDetails();
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
+import reach.api.ExpiryRule;
 import reach.base.Reason;
 import reach.cluster.Member;
 import reach.sketch.SketchSpec;
@@ -71,6 +72,16 @@ public sealed interface Command {
 
   /// Changes nothing. The outcome's number is the snapshot through which erasures are purged.
   record ReadPurged() implements Command {}
+
+  /// Changes nothing. The outcome has the [Expiry], unless it has this fingerprint.
+  record ReadExpiry(long known) implements Command {}
+
+  /// Sets the cluster's date, if it still is `from`. Most voters' clocks showed `to` after the
+  /// sender had seen `from`.
+  record SetDate(int from, int to) implements Command {}
+
+  /// Gives the restore under way its backup's rules of expiry, and has them all swept.
+  record RestoreExpiry(long origin, List<ExpiryRule> rules) implements Command {}
 
   /// Changes nothing. The outcome has the settings of digests.
   record ReadDigests() implements Command {}

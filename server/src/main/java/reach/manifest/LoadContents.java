@@ -28,6 +28,10 @@ public record LoadContents(long rows, byte[] segments, byte @Nullable [] distinc
     return new LoadContents(rows, bytes.array(), distinct == null ? null : distinct.toBytes());
   }
 
+  LoadContents without(int droppedRows) {
+    return new LoadContents(rows - droppedRows, segments, distinct);
+  }
+
   /// Its rows, less those that are known to repeat others.
   public long distinctPairs() {
     DistinctPairs counted = readDistinct();

@@ -152,6 +152,11 @@ final class LoadTable {
     }
   }
 
+  /// Of a load that is open.
+  long rowsOf(long number) {
+    return requireNonNull(open.get(number)).rows;
+  }
+
   Optional<LoadContents> contents(long number) {
     return Optional.ofNullable(open.get(number)).map(Open::contents);
   }

@@ -43,7 +43,8 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable TreeMap<String, Long> householdLimits,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<String> backupFolders,
       DigestTable.@Nullable Stored digests,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long describedAt) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long describedAt,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Expiry expiry) {}
 
   /// Returns what encodes the log and the tables as they are now, whatever changes meanwhile.
   Supplier<byte[]> capture() {

@@ -93,7 +93,7 @@ public final class ManifestClient implements ManifestReader {
     contactExpiry = scheduler.after(Timing.BRIEF_TIMEOUT);
     leaderHeardNanos = scheduler.clock().nanos();
     answerMarks = new AnswerMarks(scheduler, this::writeMark, marker::writeOwn);
-    head = Coalescer.sharing(scheduler, "the catalog", this::readHead);
+    head = Coalescer.sharing(scheduler, "the catalog", () -> read().head());
     fenceMark = Coalescer.sharing(scheduler, "the catalog", () -> read().number());
     waiters = new Coalescer<>(scheduler, "the catalog", QUEUE_SPACING, this::queue);
   }
@@ -106,6 +106,12 @@ public final class ManifestClient implements ManifestReader {
   /// A linearizable read of the mark by which fences tell time.
   public long fenceMark(Deadline deadline) {
     return retrying(deadline, Reason.UNAVAILABLE, () -> fenceMark.get(deadline));
+  }
+
+  /// A linearizable read, which is small if the result is the one that the caller has.
+  public Expiry expiry(Expiry known, Deadline deadline) {
+    Outcome outcome = submit(new Command.ReadExpiry(known.fingerprint()), deadline);
+    return Objects.requireNonNullElse(outcome.expiry(), known);
   }
 
   /// A linearizable read of the settings of digests.
@@ -129,16 +135,6 @@ public final class ManifestClient implements ManifestReader {
   private List<Queued> queue(List<Command.Waiter> all) {
     Outcome outcome = submit(new Command.Queue(all), scheduler.after(Timing.ATTEMPT_TIMEOUT));
     return outcome.verdicts().stream().map(each -> new Queued(each, outcome.number())).toList();
-  }
-
-  private Head readHead() {
-    Outcome outcome = read();
-    return new Head(
-        outcome.progress().snapshot(),
-        outcome.progress().horizon(),
-        outcome.specs(),
-        outcome.unusedThrough(),
-        outcome.describedAt());
   }
 
   private Outcome read() {

@@ -4,6 +4,7 @@ import static reach.base.Checks.broken;
 import static reach.base.Checks.invariant;
 import static reach.base.Checks.require;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,11 +54,12 @@ public final class ManifestMachine implements StateMachine {
       long number,
       List<Verdict> verdicts,
       @Nullable LoadContents load,
-      @Nullable DigestSettings digests) {
+      @Nullable DigestSettings digests,
+      @Nullable Expiry expiry) {
     static final Result NONE = of(0);
 
     Result(long number, List<Verdict> verdicts, @Nullable LoadContents load) {
-      this(number, verdicts, load, null);
+      this(number, verdicts, load, null, null);
     }
 
     static Result of(long number) {
@@ -81,6 +83,7 @@ public final class ManifestMachine implements StateMachine {
   private long epoch;
   private long unusedThrough;
   private long describedAt;
+  private Expiry expiry = Expiry.NONE;
   private TreeSet<Long> backedUp = new TreeSet<>();
 
   /// The one that was noted last comes last.
@@ -111,6 +114,7 @@ public final class ManifestMachine implements StateMachine {
     Envelope envelope = decode(command);
     return (envelope.command() instanceof Command.Read
             || envelope.command() instanceof Command.ReadDigests
+            || envelope.command() instanceof Command.ReadExpiry
             || envelope.command() instanceof Command.FindSlot)
         && envelope.request() == null;
   }
@@ -217,6 +221,7 @@ public final class ManifestMachine implements StateMachine {
             result.verdicts(),
             result.load(),
             result.digests(),
+            result.expiry(),
             progress(),
             timeline.specs(),
             unusedThrough,
@@ -282,8 +287,20 @@ public final class ManifestMachine implements StateMachine {
         require(through <= log.snapshot(), "cannot purge past the newest snapshot");
         requests.erasures().markPurged(through);
       }
+      case Command.ReadExpiry(long known) -> {
+        return new Result(0, List.of(), null, null, expiry.fingerprint() == known ? null : expiry);
+      }
+      case Command.SetDate(int from, int to) -> {
+        if (from == expiry.today() && to != from) {
+          expiry = expiry.on(to, timeline.timeMillis());
+        }
+      }
+      case Command.RestoreExpiry(long origin, var rules) -> {
+        var _ = restoreAt(origin);
+        expiry = expiry.under(rules).on(expiry.today(), timeline.timeMillis());
+      }
       case Command.ReadDigests() -> {
-        return new Result(0, List.of(), null, requests.digests().settings());
+        return new Result(0, List.of(), null, requests.digests().settings(), null);
       }
       case Command.SetDigestCase(var setting, var replacing) ->
           requests.digests().set(setting.length(), setting.letterCase(), replacing);
@@ -406,7 +423,12 @@ public final class ManifestMachine implements StateMachine {
       return Result.of(earlier.getAsLong());
     }
     Restore.admit(layout.view().restore(), asked);
-    List<Verdict> verdicts = requests.judge(asked, now, strict);
+    List<Verdict> verdicts = new ArrayList<>(requests.judge(asked, now, strict));
+    for (int i = 0; i < verdicts.size(); i++) {
+      if (verdicts.get(i).equals(Verdict.NEW)) {
+        verdicts.set(i, expiry.judge(asked.get(i), requests.loads()));
+      }
+    }
     if (earlier.isPresent() || misplaced || !verdicts.stream().allMatch(Verdict.NEW::equals)) {
       log.reject(block);
       return new Result(BlockLog.REJECTED, verdicts, null);
@@ -414,6 +436,7 @@ public final class ManifestMachine implements StateMachine {
     skipIfFirst(strict);
     long snapshot = log.commit(block, strict ? era : 0);
     asked.forEach(request -> requests.add(request, snapshot, now));
+    asked.forEach(request -> expiry = expiry.after(request, now));
     describedAt = asked.stream().anyMatch(ChangeRequest::changesDetails) ? snapshot : describedAt;
     return Result.of(snapshot);
   }
@@ -472,6 +495,7 @@ public final class ManifestMachine implements StateMachine {
     Restore restore = Restore.begun(begin.backup(), Math.max(floor, log.snapshot()));
     long origin = restore.origin();
     log.restartAt(origin);
+    expiry = expiry.under(List.of());
     // The backup's cluster may have used them.
     unusedThrough = 0;
     timeline = timeline.from(origin, new ActiveSpec(begin.specNumber(), origin, begin.spec()));
@@ -613,7 +637,8 @@ public final class ManifestMachine implements StateMachine {
             new TreeMap<>(householdLimits),
             List.copyOf(backupFolders),
             requests.digests().stored(),
-            describedAt == 0 ? null : describedAt);
+            describedAt == 0 ? null : describedAt,
+            expiry.equals(Expiry.NONE) ? null : expiry);
     return new ManifestCheckpoint(fields, log, requests).capture();
   }
 
@@ -634,6 +659,7 @@ public final class ManifestMachine implements StateMachine {
     householdLimits = Objects.requireNonNullElseGet(saved.fields().householdLimits(), TreeMap::new);
     history = saved.fields().history();
     unusedThrough = Objects.requireNonNullElse(saved.fields().unusedThrough(), 0L);
+    expiry = Objects.requireNonNullElse(saved.fields().expiry(), Expiry.NONE);
     describedAt = Objects.requireNonNullElse(saved.fields().describedAt(), 0L);
     backedUp = new TreeSet<>(Objects.requireNonNullElse(saved.fields().backedUp(), List.of()));
     backupFolders =

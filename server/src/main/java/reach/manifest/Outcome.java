@@ -14,6 +14,7 @@ import reach.manifest.ManifestReader.ActiveSpec;
 /// @param verdicts for each request of a block that was rejected, or of a [Command.Judge]
 /// @param load what a [Command.Judge] found in its load
 /// @param digests what a [Command.ReadDigests] found
+/// @param expiry what a [Command.ReadExpiry] found
 /// @param unusedThrough see [ManifestReader.Head]
 /// @param describedAt likewise
 /// @param view present when the sender's is older
@@ -24,8 +25,14 @@ public record Outcome(
     List<Verdict> verdicts,
     @Nullable LoadContents load,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestSettings digests,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Expiry expiry,
     Progress progress,
     List<ActiveSpec> specs,
     long unusedThrough,
     long describedAt,
-    @Nullable View view) {}
+    @Nullable View view) {
+  public ManifestReader.Head head() {
+    return new ManifestReader.Head(
+        progress.snapshot(), progress.horizon(), specs, unusedThrough, describedAt);
+  }
+}

@@ -115,6 +115,7 @@ record RequestTables(
     return switch (request.effect()) {
       case null -> Verdict.NEW;
       case ChangeRequest.Erase _, ChangeRequest.Restored _, ChangeRequest.Describe _ -> Verdict.NEW;
+      case ChangeRequest.SetRule _, ChangeRequest.Swept _ -> Verdict.NEW;
       case ChangeRequest.OpenLoad() -> loads.judgeOpening();
       case Stage stage -> loads.judge(stage);
       case ChangeRequest.CloseLoad closing -> loads.judge(closing, nowMillis);
@@ -128,10 +129,13 @@ record RequestTables(
     digests.add(request);
     if (request.key() != null) {
       keys.add(request.key(), moment(snapshot, nowMillis));
+      if (request.expiry() != null && request.expiry().expired() != null) {
+        long _ = keys.note(request.key(), request.expiry().expired());
+      }
     }
     switch (request.effect()) {
       case null -> {}
-      case ChangeRequest.Restored _ -> {}
+      case ChangeRequest.Restored _, ChangeRequest.SetRule _, ChangeRequest.Swept _ -> {}
       case ChangeRequest.Describe(int knownSegments) -> {
         if (request.key() != null) {
           long _ = keys.note(request.key(), knownSegments);

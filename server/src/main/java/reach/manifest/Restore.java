@@ -90,12 +90,13 @@ public record Restore(String backup, long origin, List<Integer> loadedGroups, lo
   }
 
   /// Refuses a block unless all its requests are of the restore under way, or none is under way and
-  /// none is of a restore. A late block of a finished one could undo a user's removal.
+  /// none is of a restore. A late block of a finished one could undo a user's removal. A sweep is
+  /// always admitted, as a restore has one only once all its pairs are in.
   static void admit(@Nullable Restore restore, List<ChangeRequest> requests) {
     for (ChangeRequest request : requests.isEmpty() ? List.of(ChangeRequest.PLAIN) : requests) {
       if (request.effect() instanceof ChangeRequest.Restored(long origin)) {
         var _ = requireUnderWay(restore, origin);
-      } else {
+      } else if (!(request.effect() instanceof ChangeRequest.Swept)) {
         requireWhole(restore);
       }
     }

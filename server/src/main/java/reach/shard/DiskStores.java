@@ -7,7 +7,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import reach.change.Change;
 import reach.manifest.Slot;
-import reach.sketch.Households;
 import reach.store.Donors;
 import reach.store.Store;
 import reach.store.details.DetailMender;
@@ -25,8 +24,7 @@ public final class DiskStores implements StoreOpener {
   @Override
   public void create(Path folder, String identity, long snapshot) throws IOException {
     try (LsmStore store = LsmStore.open(folder, identity)) {
-      var none = new Change.Pairs(Change.Pairs.LIVE, Households.NONE, new int[1], new int[0]);
-      store.importPairs(snapshot, none);
+      store.importPairs(snapshot, Change.Pairs.NONE);
       store.flush();
     }
   }

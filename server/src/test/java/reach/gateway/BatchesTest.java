@@ -29,7 +29,7 @@ class BatchesTest extends WithGateway {
   void savesEveryRowAndCountsRepeats() {
     HttpResponse<String> answer = server.upload(HEADER + "a,1\na,1\n\"b,\"\"\",1 1\r\né,007");
 
-    assertThat(answer.body()).isEqualTo("{\"snapshot\":1,\"pairs\":4}");
+    assertThat(answer.body()).isEqualTo("{\"snapshot\":1,\"pairs\":4,\"expired\":0}");
     assertThat(server.saved())
         .containsOnly(Pair.of("a", "1"), Pair.of("b,\"", "1 1"), Pair.of("é", "007"));
   }
@@ -104,7 +104,8 @@ class BatchesTest extends WithGateway {
 
   @Test
   void aHeaderAloneMakesNoSnapshot() {
-    assertThat(server.upload(HEADER).body()).isEqualTo("{\"snapshot\":0,\"pairs\":0}");
+    assertThat(server.upload(HEADER).body())
+        .isEqualTo("{\"snapshot\":0,\"pairs\":0,\"expired\":0}");
     server.assertNothingSaved();
   }
 

@@ -41,6 +41,7 @@ class OpenApiTest extends WithGateway {
     assertDescribes(schema("ReachRequest"), Questions.REACH);
     assertDescribes(schema("SpecChange"), ControlRoutes.SPEC);
     assertDescribes(schema("DigestChange"), DigestRoutes.SETTING);
+    assertDescribes(schema("ExpiryRule"), ExpiryRoutes.RULE);
     assertDescribes(schema("TokenRequest"), ControlRoutes.TOKEN);
     assertDescribes(schema("LoadRequest"), LoadRoutes.OPENING);
     assertDescribes(schema("Deletion"), DeletionRoute.DELETION);

@@ -18,6 +18,8 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,11 +46,16 @@ import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.change.Change;
+import reach.change.Days;
 import reach.change.SliceFormat;
 import reach.cluster.Authority;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
+import reach.expiry.DateVote;
+import reach.expiry.Dating;
+import reach.expiry.ExpiryClient;
+import reach.expiry.Sweeper;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.Block;
@@ -66,6 +73,7 @@ import reach.plan.SizeQuery;
 import reach.rpc.LocalNetwork;
 import reach.rpc.Transport;
 import reach.runtime.Hedgers;
+import reach.runtime.Host;
 import reach.runtime.Versioned;
 import reach.sketch.Household;
 import reach.sketch.Households;
@@ -97,6 +105,15 @@ final class TestGateway implements AutoCloseable, Queries {
   final List<Deadline> deadlines = new CopyOnWriteArrayList<>();
   volatile Duration leftToAppend = Duration.ZERO;
   volatile long segmentSize = 1;
+
+  /// The date that most voters' clocks show.
+  volatile LocalDate today = LocalDate.of(2027, 1, 10);
+
+  volatile int ownClockAheadDays;
+
+  /// It makes a step only when a test runs it.
+  final Sweeper sweeper;
+
   volatile LongFunction<Set<Household>> knownAt = _ -> Set.of();
   volatile Function<Order, JobStatus> backups = _ -> new JobStatus("starting", null, null);
   volatile Runnable beforeCommand = () -> {};
@@ -159,11 +176,27 @@ final class TestGateway implements AutoCloseable, Queries {
     var manifest =
         new ManifestClient(
             config, catalog, Hedgers.over(transport), (_, _, _) -> marks.incrementAndGet());
+    Host host = Host.of(config, transport, meters);
+    var expiry =
+        new ExpiryClient(
+            manifest,
+            host.scheduler(),
+            () -> today.plusDays(ownClockAheadDays).atTime(12, 0).toInstant(ZoneOffset.UTC),
+            _ -> new DateVote.Reading(Days.of(today), Long.MAX_VALUE));
+    sweeper =
+        new Sweeper(
+            host,
+            manifest,
+            expiry,
+            dictionary,
+            this,
+            (parts, request, deadline) -> append(parts, request, () -> false, deadline));
     backend =
         new Backend(
             this,
             dictionary,
             this::append,
+            new Dating(expiry, dictionary, config.sharding().groups()),
             (order, _) -> backups.apply(order),
             (_, _) -> {
               throw new Refusal(Reason.CONFLICT, "already founded");

@@ -12,6 +12,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
+import reach.api.ExpiryRule;
 import reach.base.DigestCases;
 import reach.base.Json;
 import reach.sketch.SketchSpec;
@@ -25,6 +26,7 @@ import reach.sketch.SketchSpec;
 /// @param unreplaced the paths of lists that a prune must keep beside this one. 0.6.0 let a cluster
 ///   follow a larger one unasked, and named that one's last backup here.
 /// @param digestCases what version 2 has in place of `digests`
+/// @param expiryRules those of its snapshot; absent before version 3
 @JsonIgnoreProperties("former_clusters") // Version 2 has it.
 public record Backup(
     int format,
@@ -36,7 +38,8 @@ public record Backup(
     List<Group> groups,
     List<String> unreplaced,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCases digestCases,
-    DigestSettings digests) {
+    DigestSettings digests,
+    List<ExpiryRule> expiryRules) {
   /// The version of this record and of all that it names, apart from the stores' own files. Version
   /// 1 has no generations, no pages of erasures, nothing of other clusters and no cases of digests.
   public static final int FORMAT = 3;
@@ -45,6 +48,7 @@ public record Backup(
 
   public Backup {
     unreplaced = requireNonNullElse(unreplaced, List.of());
+    expiryRules = requireNonNullElse(expiryRules, List.of());
     digests =
         requireNonNullElse(
             digests,

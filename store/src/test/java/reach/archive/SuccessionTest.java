@@ -53,7 +53,8 @@ class SuccessionTest {
             List.of(new Backup.Group("n0", store, snapshot, 0, List.of())),
             unreplaced,
             null,
-            DigestSettings.NEW),
+            DigestSettings.NEW,
+            List.of()),
         generation,
         abandoned,
         takeOver);

@@ -71,7 +71,8 @@ final class TestBackups {
         groups,
         List.of(),
         null,
-        DigestSettings.NEW);
+        DigestSettings.NEW,
+        List.of());
   }
 
   static void backUp(Archive archive, long snapshot, String... contents) {

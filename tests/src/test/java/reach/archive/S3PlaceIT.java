@@ -48,7 +48,8 @@ class S3PlaceIT {
         List.of(),
         List.of(),
         null,
-        DigestSettings.NEW);
+        DigestSettings.NEW,
+        List.of());
   }
 
   @Test

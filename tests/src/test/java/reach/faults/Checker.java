@@ -48,6 +48,10 @@ final class Checker {
     Waits.check(everyCall, only(Event.Fault.class, events), verdict);
 
     checkBackups(events, order, verdict);
+    for (Event.Aged aged : only(Event.Aged.class, events)) {
+      verdict.note("days of expiry: " + aged.days());
+      aged.faults().forEach(fault -> verdict.broke(Promise.EXPIRY, fault));
+    }
     only(Event.Stuck.class, events).forEach(s -> verdict.broke(Promise.PROGRESS, s.detail()));
     List<Call> unjudged = answers.stream().filter(c -> !arrivals.settled(c.snapshot())).toList();
     verdict.note("answers left unjudged: " + unjudged.size());

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.RestoredOlder.class),
   @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.Upgrade.class),
+  @JsonSubTypes.Type(Event.Aged.class),
   @JsonSubTypes.Type(Event.Stuck.class),
   @JsonSubTypes.Type(Event.End.class)
 })
@@ -98,6 +99,11 @@ sealed interface Event {
 
   /// By this time the older build had stopped on every node, and the newer one had not started.
   record Upgrade(long time) implements Event {}
+
+  /// An [ExpiryWorkload] lived through this many days.
+  ///
+  /// @param faults where the cluster differed from the model
+  record Aged(int days, List<String> faults) implements Event {}
 
   /// A node stopped by itself, or the cluster made no progress although every fault was healed.
   record Stuck(String detail) implements Event {}

@@ -71,6 +71,9 @@ public final class Harness {
     /// Set when an older build runs first, since it would refuse the changes.
     boolean changesWait;
 
+    /// Set when the cluster has an [ExpiryWorkload]'s pairs too.
+    boolean expiry;
+
     private @Nullable ChangeWorkload changing;
 
     void startChanges() {
@@ -99,7 +102,7 @@ public final class Harness {
       long first = http.get(urls.getFirst() + "/v1/snapshot").required("snapshot").asLong();
       Dataset data = new Dataset("run" + first + "/", seed, households, longTail);
       try (History history = new History(file, data)) {
-        Questions questions = new Questions(data, first == 0 && changes.isEmpty());
+        Questions questions = new Questions(data, first == 0 && changes.isEmpty() && !expiry);
         asked.add(questions);
         Workload workload =
             new Workload(http, urls, history, questions, planners, Duration.ofMillis(thinkMillis));
@@ -143,7 +146,11 @@ public final class Harness {
       @Option(names = "--faults", split = ",", description = "Of: ${COMPLETION-CANDIDATES}.")
           @Nullable List<Mishap> chosen,
       @Option(names = "--upgrade-from", description = "An older `reach` to run the first third on.")
-          @Nullable String older)
+          @Nullable String older,
+      @Option(
+              names = "--expiry",
+              description = "Adds pairs that expire, and moves the nodes' dates.")
+          boolean expiry)
       throws Exception {
     Files.createDirectory(dir);
     Path file = dir.resolve("history.jsonl");
@@ -151,14 +158,15 @@ public final class Harness {
     int firstPort = port == null ? TestPorts.reserve() : port;
     String launcher = older == null ? LocalCluster.LAUNCHER : older;
     int groupCount = groups == null ? LocalCluster.usualGroups(nodes, shards) : groups;
-    try (var cluster = new LocalCluster(dir, nodes, shards, groupCount, firstPort, launcher)) {
+    var clocks = new Clocks(dir.resolve("clocks"));
+    String[] options = expiry ? new String[] {clocks.option()} : new String[0];
+    load.expiry = expiry;
+    try (var cluster =
+        new LocalCluster(dir, nodes, shards, groupCount, firstPort, launcher, options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
       cluster.relayTraffic();
       load.changesWait = older != null;
-      load.record(
-          cluster.http(),
-          cluster.urls(),
-          file,
+      Workload.Script script =
           load.withBackups(
               cluster,
               dir,
@@ -171,7 +179,12 @@ public final class Harness {
                   load.startChanges();
                 }
                 nemesis.playFor(load.duration().minus(before), mishaps);
-              }));
+              });
+      load.record(
+          cluster.http(),
+          cluster.urls(),
+          file,
+          expiry ? new ExpiryWorkload(cluster, clocks, load.seed).around(script) : script);
     }
     return check(file, null);
   }

@@ -50,18 +50,21 @@ final class LocalCluster implements AutoCloseable {
   }
 
   /// @param home a folder for the cluster, backups and the log of commands
-  LocalCluster(Path home, int nodes, int shards, int groups, int port, String launcher)
+  LocalCluster(
+      Path home, int nodes, int shards, int groups, int port, String launcher, String... options)
       throws IOException, InterruptedException, GeneralSecurityException {
     this.launcher = launcher;
     this.home = Files.createDirectories(home).toAbsolutePath().normalize();
     dir = this.home.resolve("cluster");
     try {
-      up(
-          "--nodes=" + nodes,
-          "--shards=" + shards,
-          "--groups=" + groups,
-          "--port=" + port,
-          "--dead-seconds=" + DEAD_AFTER.toSeconds());
+      Stream<String> usual =
+          Stream.of(
+              "--nodes=" + nodes,
+              "--shards=" + shards,
+              "--groups=" + groups,
+              "--port=" + port,
+              "--dead-seconds=" + DEAD_AFTER.toSeconds());
+      up(Stream.concat(usual, Stream.of(options)).toArray(String[]::new));
       http = new Http(dir.resolve("token"), null);
     } catch (IOException | InterruptedException | RuntimeException e) {
       killAll();

@@ -9,6 +9,8 @@ enum Promise {
   DETERMINISM,
   /// A key takes effect once: a repeat gets the first answer, marked, and another body gets 422.
   IDEMPOTENCY,
+  /// A pair counts for its days, and is gone once they have passed and no lag shows.
+  EXPIRY,
   /// Replies have the documented statuses and headers, and plans obey their constraints.
   INTERFACE,
   /// A healed cluster repairs itself and answers.

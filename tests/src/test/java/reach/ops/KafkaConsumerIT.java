@@ -13,11 +13,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +67,26 @@ class KafkaConsumerIT extends WithCluster {
       await().atMost(WAIT).until(() -> !slow.isAlive());
       assertThat(count("s")).isEqualTo(2);
     }
+  }
+
+  @Test
+  void messagesAreDatedByTheirTimesAndAPairsChangesKeepTheirOrder() throws Exception {
+    run("expire", "--prefix", "web/", "--days", 30).succeeded();
+    IntFunction<String> daysAgo =
+        days -> "\t" + Instant.now().minus(Duration.ofDays(days)).toEpochMilli();
+    publish(
+        0,
+        message("web/a", "again", "add") + daysAgo.apply(1),
+        message("web/a", "expired", "add") + daysAgo.apply(40),
+        message("web/a", "again", "remove") + daysAgo.apply(2),
+        message("web/a", "again", "add") + daysAgo.apply(1),
+        message("web/a", "future", "add") + daysAgo.apply(-9),
+        message("web/b", "again", "add"));
+
+    copyThrough("6");
+
+    assertThat(count("web/a")).isEqualTo(2);
+    assertThat(count("web/a", "web/b")).isEqualTo(2);
   }
 
   @Test

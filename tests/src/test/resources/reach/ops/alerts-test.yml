@@ -89,6 +89,17 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 8m
         exp_samples: [{labels: '{alertname="ReachHouseholdsFilling"}', value: 1}]
+  - name: expiry falls behind
+    interval: 30s
+    input_series:
+      - {series: 'reach_expiry_lag_seconds{job="r", instance="a"}', values: '43000+30x40'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples: [{labels: '{alertname="ReachExpiryLagging"}', value: 1}]
   - name: a node stops
     interval: 30s
     input_series:

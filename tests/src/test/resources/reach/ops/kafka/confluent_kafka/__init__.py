@@ -1,6 +1,6 @@
 """Stands in for Kafka's library. The broker is a folder with one topic:
 
-partition-N    a line for each offset: a key, a tab and a value, or nothing if the message is gone
+partition-N    a line for each offset: a key, a value and any time in ms, with tabs between; empty if it is gone
 oldest         the first offset that has not expired, in every partition
 policy         the topic's cleanup.policy
 offsets/GROUP  a line for each partition: its offset, and after a space any metadata
@@ -13,6 +13,7 @@ import pathlib
 import time
 import types
 
+TIMESTAMP_NOT_AVAILABLE = 0
 TopicPartition = collections.namedtuple("TopicPartition", "topic partition offset metadata error", defaults=[None] * 3)
 
 
@@ -30,6 +31,8 @@ class KafkaError(str):
 class Message:
     def __init__(self, partition, offset, line, error=None):
         key, _, value = line.partition(b"\t")
+        value, _, millis = value.partition(b"\t")
+        self.timestamp = lambda: (1, int(millis)) if millis else (TIMESTAMP_NOT_AVAILABLE, -1)
         self.key, self.value, self.error = lambda: key, lambda: value, lambda: error
         self.partition, self.offset = lambda: partition, lambda: offset
 

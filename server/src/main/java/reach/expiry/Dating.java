@@ -1,0 +1,120 @@
+package reach.expiry;
+
+import static reach.base.Checks.require;
+
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import reach.api.ExpiryRule;
+import reach.base.Deadline;
+import reach.change.Change;
+import reach.change.Days;
+import reach.change.SliceFormat;
+import reach.log.BlockParts;
+import reach.manifest.Expiry;
+import reach.manifest.LoadContents;
+import reach.names.Dictionary;
+
+/// Applies the rules to changes on their way into the log. One that touches no segment under a rule
+/// stays as it is, and needs no date.
+public record Dating(ExpiryClient expiry, Dictionary dictionary, int groups) {
+  /// Dates a batch's rows in the segments that expire, and drops the adds that are due already.
+  ///
+  /// @param parts with at most one record in each slice, which is of pairs
+  /// @param named the batch's day, or null for that of its commit
+  public DatedParts batch(
+      BlockParts parts, boolean staged, @Nullable LocalDate named, Deadline deadline) {
+    Expiry state = expiry.known();
+    if (named != null && Days.of(named) > state.today() + 1) {
+      state = expiry.dated(deadline);
+      require(
+          Days.of(named) <= state.today() + 1,
+          "day is %s, but it must not be after tomorrow, %s"
+              .formatted(named, Days.dateOf(state.today() + 1)));
+    }
+    if (staged ? named == null : state.rules().isEmpty()) {
+      return new DatedParts(parts, state.terms());
+    }
+    List<Change.Pairs> slices = Stream.of(parts.slices()).map(Dating::pairsIn).toList();
+    RoaringBitmap covered = coverageOf(state).all();
+    boolean expires = slices.stream().anyMatch(pairs -> pairs.hasAny(covered));
+    if (!expires && !staged) {
+      return new DatedParts(parts, state.terms());
+    }
+    state = expires ? expiry.dated(deadline) : state;
+    // Older days are all due under any rule, and a store keeps a tree for each day of a load.
+    int oldest = Math.max(Days.NONE + 1, state.today() - ExpiryRule.MAX_DAYS);
+    int day = named == null ? state.today() : Math.max(Days.of(named), oldest);
+    var dated = new DatedSlices(coverageOf(state), day, state.today());
+    byte[][] written = slices.stream().map(dated::write).toArray(byte[][]::new);
+    Expiry.Terms terms = expires ? state.datedTerms() : state.terms();
+    return new DatedParts(new BlockParts(parts.shared(), written), terms.dropping(dated.expired()));
+  }
+
+  private static Change.Pairs pairsIn(byte[] slice) {
+    return slice.length == 0
+        ? Change.Pairs.NONE
+        : (Change.Pairs) SliceFormat.read(slice).getFirst();
+  }
+
+  /// Commits a load by the rules as they are now. Its batches may have become due since they came.
+  public DatedParts commit(long load, LoadContents contents, Deadline deadline) {
+    Expiry state = expiry.known();
+    BlockParts plain = BlockParts.sharing(groups, new Change.Commit(load));
+    if (state.rules().isEmpty()) {
+      return new DatedParts(plain, state.terms());
+    }
+    dictionary.sync(deadline);
+    RoaringBitmap segments = contents.readSegments();
+    if (!RoaringBitmap.intersects(segments, coverageOf(state).all())) {
+      return new DatedParts(plain, state.terms().forLoadOf(contents.rows()));
+    }
+    state = expiry.dated(deadline);
+    Coverage coverage = coverageOf(state);
+    segments.and(coverage.all());
+    SortedMap<Integer, RoaringBitmap> byDays = new TreeMap<>();
+    for (int segment : segments) {
+      byDays.computeIfAbsent(coverage.daysOf(segment), _ -> new RoaringBitmap()).add(segment);
+    }
+    int today = state.today();
+    List<Change> changes = new ArrayList<>(List.of(new Change.Commit(load, today, segments)));
+    byDays.forEach((days, some) -> changes.add(new Change.Expire(today, days, some)));
+    return new DatedParts(
+        BlockParts.sharing(groups, changes.toArray(Change[]::new)),
+        state.datedTerms().forLoadOf(contents.rows()));
+  }
+
+  /// What setting or ending a rule does to its segments. Their pairs are dated today if they begin
+  /// to expire, and keep their days if they only pass to another rule.
+  ///
+  /// @param fitOneChange whether some segments are few enough for what a shorter rule makes due to
+  ///   go in the same snapshot. Otherwise that is left to the rule's sweep.
+  public DatedParts rule(
+      ExpiryRule rule, Predicate<RoaringBitmap> fitOneChange, Deadline deadline) {
+    Expiry state = expiry.dated(deadline);
+    dictionary.sync(deadline);
+    Coverage coverage = coverageOf(state);
+    int before = coverage.daysOf(rule.prefix());
+    int after = new Coverage(state.rulesWith(rule), dictionary.names()).daysOf(rule.prefix());
+    RoaringBitmap segments = coverage.under(rule.prefix());
+    segments.runOptimize();
+    BlockParts parts = BlockParts.sharing(groups);
+    if ((before == 0) != (after == 0)) {
+      int day = after == 0 ? Days.NONE : state.today();
+      parts = BlockParts.sharing(groups, new Change.Redate(day, segments));
+    } else if (after < before && fitOneChange.test(segments)) {
+      parts = BlockParts.sharing(groups, new Change.Expire(state.today(), after, segments));
+    }
+    return new DatedParts(parts, state.datedTerms());
+  }
+
+  private Coverage coverageOf(Expiry state) {
+    return new Coverage(state.rules(), dictionary.names());
+  }
+}

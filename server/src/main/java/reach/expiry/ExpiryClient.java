@@ -1,0 +1,137 @@
+package reach.expiry;
+
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.change.Days;
+import reach.manifest.Command;
+import reach.manifest.Expiry;
+import reach.manifest.ManifestClient;
+import reach.runtime.Coalescer;
+import reach.runtime.Retry;
+import reach.runtime.Scheduler;
+import reach.runtime.Timing;
+
+/// The catalog's [Expiry] as one gateway knows it. An old copy does no harm, since the catalog
+/// checks the terms of each request.
+public final class ExpiryClient {
+  /// How long the voters' word on the date stands at most, if this node's clock shows the same day.
+  private static final Duration DATE_TRUSTED = Duration.ofSeconds(1);
+
+  private final ManifestClient manifest;
+  private final Scheduler scheduler;
+  private final InstantSource clock;
+  private final Function<Deadline, DateVote.Reading> agreedDay;
+  private final Coalescer.Read<Expiry> reads;
+  private final Coalescer.Read<Expiry> votes;
+  private volatile Expiry known = Expiry.NONE;
+  private volatile Deadline dateTrusted;
+  private volatile long readNanos;
+
+  /// @param agreedDay as [DateVote#ask]
+  public ExpiryClient(
+      ManifestClient manifest,
+      Scheduler scheduler,
+      InstantSource clock,
+      Function<Deadline, DateVote.Reading> agreedDay) {
+    this.manifest = manifest;
+    this.scheduler = scheduler;
+    this.clock = clock;
+    this.agreedDay = agreedDay;
+    reads = Coalescer.sharing(scheduler, "the rules of expiry", this::readNow);
+    votes = Coalescer.sharing(scheduler, "the date", this::setDate);
+    dateTrusted = scheduler.after(Duration.ZERO);
+    readNanos = scheduler.clock().nanos();
+  }
+
+  /// As last read.
+  public Expiry known() {
+    return known;
+  }
+
+  /// A linearizable read.
+  public Expiry read(Deadline deadline) {
+    return retrying(reads, deadline);
+  }
+
+  /// One whose date is right. The catalog's own is old after an outage, or if nothing has needed
+  /// it, and a pair that was given that day would expire early.
+  public Expiry dated(Deadline deadline) {
+    boolean trusted = !dateTrusted.passed();
+    Expiry last = known;
+    return trusted && last.today() == Days.at(clock.instant()) ? last : retrying(votes, deadline);
+  }
+
+  /// Makes a change, and again whenever its terms turn out to be old.
+  public <T> T onCurrentTerms(Supplier<T> change, Deadline deadline) {
+    while (true) {
+      Expiry.Terms before = known.datedTerms();
+      try {
+        return change.get();
+      } catch (Refusal refusal) {
+        if (refusal.reason() != Reason.STALE || read(deadline).datedTerms().equals(before)) {
+          throw refusal;
+        }
+      }
+    }
+  }
+
+  /// For how long something has been due and not been swept. A day that this node's clock has
+  /// reached and the catalog has not counts too. It is never zero without the catalog's word.
+  Duration lag(Deadline deadline) {
+    try {
+      return lagOf(read(deadline));
+    } catch (Refusal _) {
+      Duration unheard = Duration.ofNanos(scheduler.clock().nanos() - readNanos);
+      return Collections.max(List.of(unheard, lagOf(known)));
+    }
+  }
+
+  private Duration lagOf(Expiry last) {
+    if (last.rules().isEmpty()) {
+      return Duration.ZERO;
+    }
+    long midnightMillis = Duration.ofDays(last.today() + 1L).toMillis();
+    long nowMillis = manifest.progress().timeMillis();
+    return Duration.ofMillis(
+        last.sweeps().stream()
+            .mapToLong(sweep -> Math.max(1, nowMillis - sweep.dueMillis()))
+            .reduce(
+                last.today() == Days.NONE ? 0 : Math.max(0, clock.millis() - midnightMillis),
+                Math::max));
+  }
+
+  private Expiry retrying(Coalescer.Read<Expiry> read, Deadline deadline) {
+    return Retry.until(
+        scheduler, deadline, Retry.SOON, Reason.UNAVAILABLE::equals, () -> read.get(deadline));
+  }
+
+  /// Only this changes what is known, one call at a time, so that never goes back.
+  private Expiry readNow() {
+    Expiry fresh = manifest.expiry(known, scheduler.after(Timing.ATTEMPT_TIMEOUT));
+    known = fresh;
+    readNanos = scheduler.clock().nanos();
+    return fresh;
+  }
+
+  private Expiry setDate() {
+    long startNanos = scheduler.clock().nanos();
+    Deadline deadline = scheduler.after(Timing.ATTEMPT_TIMEOUT);
+    // Each vote follows a read, so that a slow one cannot take back a later one's date.
+    for (Expiry seen = known; ; seen = reads.get(deadline)) {
+      DateVote.Reading agreed = agreedDay.apply(deadline);
+      if (agreed.day() == seen.today()) {
+        Duration left = Duration.ofMillis(Math.min(agreed.millisLeft(), DATE_TRUSTED.toMillis()));
+        dateTrusted = scheduler.after(left.minusNanos(scheduler.clock().nanos() - startNanos));
+        return seen;
+      }
+      manifest.submit(new Command.SetDate(seen.today(), agreed.day()), deadline);
+    }
+  }
+}

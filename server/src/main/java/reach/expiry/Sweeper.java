@@ -1,0 +1,147 @@
+package reach.expiry;
+
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+import reach.api.ChangeLimits;
+import reach.base.Deadline;
+import reach.change.Change;
+import reach.cluster.Role;
+import reach.log.BlockParts;
+import reach.log.Saved;
+import reach.manifest.ChangeRequest;
+import reach.manifest.Expiry;
+import reach.manifest.ManifestClient;
+import reach.manifest.Restore;
+import reach.names.Dictionary;
+import reach.plan.SizeQuery;
+import reach.runtime.Host;
+import reach.runtime.Loop;
+import reach.runtime.Timing;
+import reach.solver.Queries;
+
+/// Does the catalog's [sweeps][Expiry.Sweep], a small block at a time and each rule in turn.
+///
+/// Every gateway has one. The first in the ring works, and each other joins in once nothing has
+/// moved for a while. Of two that make the same step the catalog takes one, and the other stands
+/// back.
+public final class Sweeper implements Loop.Step {
+  private static final Duration IDLE_PERIOD = Duration.ofSeconds(1);
+
+  /// How much longer each gateway waits than the one before it.
+  private static final Duration STANDBY_STEP = Duration.ofSeconds(2);
+
+  /// The pairs that one block has each replica read, for which plans wait. See journal/expiry.md.
+  private static final int PAIRS_A_REPLICA = 250_000;
+
+  /// A scrape of the metrics waits no longer for the catalog.
+  private static final Duration SCRAPE_TIMEOUT = Duration.ofMillis(250);
+
+  /// As [reach.log.BlockWriter#append].
+  public interface Log {
+    Saved append(BlockParts parts, ChangeRequest request, Deadline deadline);
+  }
+
+  private final Host host;
+  private final ManifestClient manifest;
+  private final ExpiryClient expiry;
+  private final Dictionary dictionary;
+  private final Queries queries;
+  private final Log log;
+
+  /// By prefix, how many segments the next block of a sweep is likely to take.
+  private final Map<String, Integer> strides = new HashMap<>();
+
+  private Expiry seen = Expiry.NONE;
+  private Deadline standbyEnd;
+  private boolean madeLastStep;
+
+  public Sweeper(
+      Host host,
+      ManifestClient manifest,
+      ExpiryClient expiry,
+      Dictionary dictionary,
+      Queries queries,
+      Log log) {
+    this.host = host;
+    this.manifest = manifest;
+    this.expiry = expiry;
+    this.dictionary = dictionary;
+    this.queries = queries;
+    this.log = log;
+    standbyEnd = host.scheduler().after(Duration.ZERO);
+    Gauge.builder("reach.expiry.lag.seconds", this::lagSeconds)
+        .description("How long pairs that are due to expire have waited")
+        .register(host.meters());
+  }
+
+  private double lagSeconds() {
+    return expiry.lag(host.scheduler().after(SCRAPE_TIMEOUT)).toMillis() / 1e3;
+  }
+
+  @Override
+  public Duration run() {
+    long startNanos = host.scheduler().clock().nanos();
+    Deadline deadline = host.scheduler().after(Timing.LONG_TIMEOUT);
+    Expiry state = expiry.read(deadline);
+    if (!state.rules().isEmpty()) {
+      state = expiry.dated(deadline);
+    }
+    if (!state.equals(seen)) {
+      seen = state;
+      standbyEnd = host.scheduler().after(STANDBY_STEP.multipliedBy(placeInRing()));
+    }
+    if (state.sweeps().isEmpty() || !(madeLastStep || standbyEnd.passed())) {
+      strides.clear();
+      return IDLE_PERIOD;
+    }
+    madeLastStep = false;
+    step(state, deadline);
+    madeLastStep = true;
+    // Resting as long as a block took leaves a busy cluster more time. A restore has no plans.
+    Restore restore = manifest.layout().view().restore();
+    long tookNanos = host.scheduler().clock().nanos() - startNanos;
+    return restore != null && !restore.whole()
+        ? Duration.ZERO
+        : Duration.ofNanos(Math.min(tookNanos, IDLE_PERIOD.toNanos()));
+  }
+
+  private long placeInRing() {
+    return manifest.gateways().stream().takeWhile(each -> !each.name().equals(host.name())).count();
+  }
+
+  /// The catalog puts a sweep last after each of its steps.
+  private void step(Expiry state, Deadline deadline) {
+    Expiry.Sweep sweep = state.sweeps().getFirst();
+    dictionary.sync(deadline);
+    var coverage = new Coverage(state.rules(), dictionary.names());
+    RoaringBitmap left = coverage.under(sweep.prefix());
+    left.remove(0L, sweep.next());
+    long mostPairs = mostPairs();
+    RoaringBitmap taken;
+    SizeQuery.Total total;
+    do {
+      taken = left.limit(strides.getOrDefault(sweep.prefix(), ChangeLimits.SEGMENTS));
+      // This also waits until the shards have applied the last block.
+      total = queries.total(taken, deadline);
+      long fitting = taken.getLongCardinality() * mostPairs * 3 / 4 / Math.max(1, total.pairs());
+      strides.put(sweep.prefix(), Math.clamp(fitting, 1, ChangeLimits.SEGMENTS));
+    } while (total.pairs() > mostPairs && taken.getCardinality() > 1);
+    int next =
+        taken.getCardinality() == left.getCardinality() ? Expiry.Sweep.END : taken.last() + 1;
+    var expire = new Change.Expire(state.today(), coverage.daysOf(sweep.prefix()), total.present());
+    log.append(
+        BlockParts.sharing(host.config().sharding().groups(), expire),
+        new ChangeRequest(null, new ChangeRequest.Swept(sweep, next)).on(state.datedTerms()),
+        deadline);
+  }
+
+  /// A node with many replicas reads no more in all than one with a single replica.
+  private long mostPairs() {
+    int nodesForEachCopy = manifest.shardNodes().size() / manifest.layout().copies(Role.SHARD);
+    return (long) PAIRS_A_REPLICA
+        * Math.clamp(nodesForEachCopy, 1, host.config().sharding().groups());
+  }
+}

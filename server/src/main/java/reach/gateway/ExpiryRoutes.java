@@ -1,0 +1,61 @@
+package reach.gateway;
+
+import static reach.base.Checks.require;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.roaringbitmap.RoaringBitmap;
+import reach.api.ExpiryRule;
+import reach.api.When;
+import reach.base.Deadline;
+import reach.expiry.DatedParts;
+import reach.gateway.JsonBody.Fields;
+import reach.gateway.JsonBody.Text;
+import reach.gateway.JsonBody.Whole;
+import reach.log.Saved;
+import reach.manifest.ChangeRequest;
+import reach.plan.SizeQuery;
+import reach.sketch.Sharding;
+
+/// Serves `/v1/expiry`: the rules by which pairs expire.
+record ExpiryRoutes(Backend backend, Sharding sharding) {
+  static final Fields RULE =
+      new Fields(Map.of("prefix", new Text(), "days", new Whole(0, ExpiryRule.MAX_DAYS)));
+
+  record Listing(List<ExpiryRule> rules) {}
+
+  Reply list(Exchange exchange) {
+    return Reply.ok(new Listing(exchange.solve(When.NOW, backend.dating().expiry()::read).rules()));
+  }
+
+  /// A prefix may not be empty, as an unset variable would then expire everything.
+  Reply set(Exchange exchange) throws IOException {
+    var idempotency = new Idempotency(exchange, backend);
+    JsonBody body = idempotency.readJson(RULE);
+    body.require("prefix");
+    body.require("days");
+    var rule = new ExpiryRule(body.text("prefix"), (int) body.whole("days", 0));
+    int bytes = JsonBody.utf8Length(rule.prefix());
+    require(
+        bytes >= 1 && bytes <= Limits.ID_BYTES,
+        "prefix must be 1 to " + Limits.ID_BYTES + " bytes of UTF-8");
+    Deadline deadline = exchange.deadline();
+    Supplier<Saved> attempt = () -> set(rule, idempotency, deadline);
+    return Idempotency.reply(
+        idempotency.settled(() -> backend.dating().expiry().onCurrentTerms(attempt, deadline)));
+  }
+
+  private Saved set(ExpiryRule rule, Idempotency idempotency, Deadline deadline) {
+    DatedParts dated = backend.dating().rule(rule, segments -> fit(segments, deadline), deadline);
+    ChangeRequest request =
+        idempotency.request(new ChangeRequest.SetRule(rule), ChangeRequest.Kind.SETS);
+    return idempotency.append(dated.parts(), request.on(dated.terms()), deadline);
+  }
+
+  private boolean fit(RoaringBitmap segments, Deadline deadline) {
+    SizeQuery.Total total = backend.queries().total(segments, deadline);
+    return new ChangeSize(total.present().getLongCardinality(), total.pairs(), sharding).fits();
+  }
+}
