@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reach.question.Audience;
@@ -38,7 +37,7 @@ final class Probes {
   /// A segment is known to be near the probes once it has shown this often.
   private static final int SHOWN = 8;
 
-  /// One with under this share of a pick's mean hits lies outside the probes' regions.
+  /// A segment with under this share of a pick's mean hits lies outside the probes' regions.
   private static final double OUTSIDE = 0.25;
 
   /// A segment is a suspect if it shows so many deviations too seldom. That lets in a few of every
@@ -298,23 +297,31 @@ final class Probes {
     return shown.length == 0 ? 0 : shown[shown.length / 2];
   }
 
-  /// The candidates in the probes' regions, the most shown first. It is empty unless these picks
-  /// keep to regions, so that those outside seldom show at all.
-  Optional<int[]> regionsOf(List<Pick> typical) {
-    List<Pick> others = typical.stream().filter(pick -> !isProbed(pick.segment)).toList();
+  /// Whether these picks keep to regions, so that those outside the probes' seldom show at all.
+  boolean keepToRegions(List<Pick> typical) {
+    List<Pick> others = unprobed(typical);
     int[] hits = hitsOf(segmentsOf(others));
-    double total = Arrays.stream(hits).sum();
-    double least = Math.max(SHOWN, OUTSIDE * total / Math.max(1, hits.length));
+    double least = leastInside(hits);
     int[] outside = IntStream.range(0, hits.length).filter(i -> hits[i] < least).toArray();
     double shown = Arrays.stream(outside).map(i -> hits[i]).sum();
     double size = households(Arrays.stream(outside).mapToObj(others::get).toList());
-    return shown * households(others) < OUTSIDE * total * size
-        ? Optional.of(rows.shownAtLeast(least).best(rows.places()))
-        : Optional.empty();
+    return shown * households(others) < OUTSIDE * Arrays.stream(hits).sum() * size;
   }
 
-  private boolean isProbed(int segment) {
-    return picks.stream().anyMatch(pick -> pick.segment == segment);
+  /// The candidates in the probes' regions, the most shown first.
+  int[] inRegions(List<Pick> typical) {
+    return rows.shownAtLeast(leastInside(hitsOf(segmentsOf(unprobed(typical)))))
+        .best(rows.places());
+  }
+
+  private static double leastInside(int[] hits) {
+    return Math.max(SHOWN, OUTSIDE * Arrays.stream(hits).average().orElse(0));
+  }
+
+  private List<Pick> unprobed(List<Pick> some) {
+    return some.stream()
+        .filter(pick -> picks.stream().noneMatch(probed -> probed.segment == pick.segment))
+        .toList();
   }
 
   /// The candidates that show about as often as is usual for a pick, or more. They are ranked by

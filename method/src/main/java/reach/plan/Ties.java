@@ -2,6 +2,7 @@ package reach.plan;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 import reach.sketch.Greedy;
 
@@ -21,7 +22,22 @@ final class Ties {
   /// An overlap of this many sampled households is measured well enough to size a probe by it.
   private static final int MEASURED = 12;
 
+  /// A rival with more than this share of a pick is a near copy, and shows nothing of its region.
+  private static final double COPY = 2 / 3.0;
+
+  /// Rivals in one region share this many times more than chance gives in the whole target.
+  private static final double LOCAL = 4;
+
+  /// The first peeling has the likes of picks that are so few and still matter.
+  private static final int FEW_REGIONS = 12;
+
   private final Plan draft;
+
+  /// For each sampled household, the step that covered it, or the number of steps if none did.
+  private final int[] stepOf;
+
+  /// For each step, the gain that ties with it.
+  private final double[] bars;
 
   /// For each step, the households that it took from later picks that had tied with it or with an
   /// earlier one, and those that it lost in that way itself.
@@ -42,8 +58,9 @@ final class Ties {
     lost = new long[steps];
     takenMeasured = new long[steps];
     measured = new int[steps];
-    int[] stepOf = new int[draft.sample().index.size()];
-    double[] bars = new double[steps];
+    stepOf = new int[draft.sample().index.size()];
+    Arrays.fill(stepOf, steps);
+    bars = new double[steps];
     int[] shared = new int[steps];
     double deviations = 1 + (sized ? 0 : LUCK * Math.sqrt(1 - draft.sample().rate()));
     for (int step = 0; step < steps; step++) {
@@ -56,13 +73,13 @@ final class Ties {
       for (int household : column.households()) {
         shared[stepOf[household]]++;
       }
-      follow(step, column, shared, bars);
+      follow(step, column, shared);
       Arrays.fill(shared, 0, step + 1, 0);
     }
   }
 
   /// @param shared the pick's households by the step that covered them
-  private void follow(int own, Sample.Column column, int[] shared, double[] bars) {
+  private void follow(int own, Sample.Column column, int[] shared) {
     int step = 0;
     for (int open = column.households().length;
         step < own && open * column.weight() < bars[step]; ) {
@@ -78,6 +95,61 @@ final class Ties {
     }
   }
 
+  /// Adds a second kind of loss, if it is over `least` in many regions, and says whether it was.
+  ///
+  /// A region's other segments may lose so much to its pick that the next slot goes elsewhere. No
+  /// picks then overlap, but a family could still win what that pick adds over the last one.
+  boolean addDisplaced(double least) {
+    int steps = lost.length;
+    long[] displaced = new long[steps];
+    int[] shared = new int[steps + 1];
+    double covered = (double) draft.covered();
+    BitSet picked = new BitSet();
+    draft.steps().forEach(pick -> picked.set(pick.column()));
+    for (int place = 0; place < draft.list().size(); place++) {
+      Sample.Column column = draft.list().column(place);
+      if (!picked.get(place) && column.size() > draft.lastGain()) {
+        int step = mostShared(column, shared);
+        if (displaces(step, column, shared, covered)) {
+          displaced[step] = (long) (draft.steps().get(step).gain() - draft.lastGain());
+        }
+        for (int household : column.households()) {
+          shared[stepOf[household]] = 0;
+        }
+      }
+    }
+    if ((double) Arrays.stream(displaced).sum() < least * draft.value()
+        || bearers(displaced) <= FEW_REGIONS) {
+      return false;
+    }
+    Arrays.setAll(lost, step -> lost[step] + displaced[step]);
+    return true;
+  }
+
+  /// Counts a column's households by the step that covered them, and returns the step with most.
+  private int mostShared(Sample.Column column, int[] shared) {
+    int most = 0;
+    for (int household : column.households()) {
+      int step = stepOf[household];
+      shared[step]++;
+      if (step < lost.length
+          && (shared[step] > shared[most] || (shared[step] == shared[most] && step < most))) {
+        most = step;
+      }
+    }
+    return most;
+  }
+
+  private boolean displaces(int step, Sample.Column rival, int[] shared, double covered) {
+    int length = rival.households().length;
+    double chance = (double) length * draft.steps().get(step).households().length / covered;
+    if (shared[step] < Math.max(MEASURED, LOCAL * chance)) {
+      return false;
+    }
+    long open = Arrays.stream(rival.households()).filter(one -> stepOf[one] >= step).count();
+    return (double) open * rival.weight() >= bars[step] && shared[step] <= COPY * (double) open;
+  }
+
   /// The loss of all picks, as a share of the draft's reach.
   double stake() {
     return stakeOf(IntStream.range(0, lost.length));
@@ -90,10 +162,13 @@ final class Ties {
 
   /// About how many picks bear most of that loss.
   double losers() {
-    double sum = (double) Arrays.stream(lost).sum();
-    return sum
-        * sum
-        / Math.max(1, Arrays.stream(lost).mapToDouble(one -> (double) one * one).sum());
+    return bearers(lost);
+  }
+
+  private static double bearers(long[] losses) {
+    double sum = (double) Arrays.stream(losses).sum();
+    double squares = Arrays.stream(losses).mapToDouble(one -> (double) one * one).sum();
+    return sum * sum / Math.max(1, squares);
   }
 
   /// The steps that took or lost a fair part of the stake, in order.

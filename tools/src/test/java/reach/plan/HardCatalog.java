@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /// Data on which exact greedy wins a tie that no sample shows, and goes on to a family of segments
@@ -68,6 +69,15 @@ enum HardCatalog {
     @Override
     List<Ask> build(SetSystem data) {
       return addOwnersAndRenters(data, 150, 120, 1_000);
+    }
+  },
+  /// With a slot for each region, no two of a plan's picks overlap. Greedy takes both halves of the
+  /// larger regions.
+  FEWER_SLOTS_THAN_HALVES {
+    @Override
+    List<Ask> build(SetSystem data) {
+      addTiedHalves(data, 150, 50, region -> 800 + 11 * region, 1);
+      return List.of(from(150).noneOf("bought"));
     }
   },
   CROWDED_HALVES {
@@ -237,12 +247,32 @@ enum HardCatalog {
       int owners = random.ints(homes.length, 0, 2).sum();
       data.add("m/owners/" + region, Arrays.copyOf(homes, owners));
       data.add("m/renters/" + region, Arrays.copyOfRange(homes, owners, homes.length));
-      for (int model = 0; model < models; model++) {
-        int[] top = Arrays.copyOf(IntArrays.shuffle(homes, random), half);
-        data.add("m/model/" + region + "/" + model, top);
-      }
+      addModels(data, region, homes, models, random);
     }
     return List.of(from(2 * regions).noneOf("bought"));
+  }
+
+  /// Regions whose models each hold half of the households. One region in `every` also has two
+  /// halves, which tie with the models and win by their names.
+  static void addTiedHalves(
+      SetSystem data, int regions, int models, IntUnaryOperator halfOf, int every) {
+    Random random = new Random(16);
+    data.add("bought", data.fresh(50));
+    for (int region = 0; region < regions; region++) {
+      int[] homes = data.fresh(2 * halfOf.applyAsInt(region));
+      if (region % every == 0) {
+        addBands(data, "m/half/" + region + "/", homes, 2);
+      }
+      addModels(data, region, homes, models, random);
+    }
+  }
+
+  private static void addModels(
+      SetSystem data, int region, int[] homes, int models, Random random) {
+    for (int model = 0; model < models; model++) {
+      int[] top = Arrays.copyOf(IntArrays.shuffle(homes, random), homes.length / 2);
+      data.add("m/model/" + region + "/" + model, top);
+    }
   }
 
   private static List<Ask> addStaleBands(SetSystem data, double stale, int models, int sellers) {

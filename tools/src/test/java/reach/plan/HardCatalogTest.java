@@ -51,6 +51,15 @@ class HardCatalogTest {
     }
   }
 
+  /// The crowd is few enough for each pick to need no probe, but too large to read.
+  @Test
+  void planWhereOneRegionInThreeHasAFamilyReaches95PercentOfGreedy() throws IOException {
+    HardCatalog.addTiedHalves(data, 700, 20, region -> 900 + region / 2, 3);
+    try (Lab lab = new Lab(data.source(), dir)) {
+      expectThePromise(lab, HardCatalog.from(1_400).noneOf("bought").request(), 0);
+    }
+  }
+
   /// The manual's limit: no pick need be in the family, and its crowd is too large to read.
   @Test
   void familyThatNoSampleShowsIsLeftUnprovedUnlessAProofIsAskedFor() throws IOException {
