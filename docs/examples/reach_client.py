@@ -87,6 +87,23 @@ class Reach:
         """Allows a length of digest, and sets its case to lower, upper or as_written. For operators."""
         return self.change("/v1/digests", json.dumps({"length": length, "case": case, "force": force}), {})
 
+    def describe(self, rows, columns=("name", "cpm")):
+        """Sets details from up to 100,000 rows of a segment and these columns. None clears a value.
+
+        The answer has the snapshot, and the unknown_segments that were passed over.
+        """
+        body = io.StringIO()
+        csv.writer(body).writerows([("segment", *columns), *rows])
+        return self.change("/v1/details", body.getvalue(), {"Content-Type": "text/csv"})
+
+    def segments(self, words="", prefix=""):
+        """Yields every segment of one snapshot with each word in its ID or name, in the order of IDs."""
+        query = {"words": words, "prefix": prefix, "limit": 1000, "after": ""}
+        while query["after"] is not None:
+            page = self.call("/v1/segments?" + urllib.parse.urlencode(query), None, {})
+            yield from page["segments"]
+            query.update(after=page.get("next"), snapshot=page["snapshot"], cluster=page["cluster"])
+
     def plan(self, **question):
         """Takes the fields of a plan. With prove=True, give it a long timeout_ms."""
         timeout = question.get("timeout_ms", 30_000) / 1000 + 35
@@ -120,6 +137,9 @@ if __name__ == "__main__":
     reach = Reach.in_folder(sys.argv[1])
     for name, start, end in [("news", 0, 600), ("sport", 100, 600), ("travel", 500, 900)]:
         reach.ingest((f"example/{name}", f"example-{number}", "add") for number in range(start, end))
+    reach.describe([("example/news", "Morning news readers", "1.25"), ("example/travel", "Frequent flyers", "2.5")])
+    for segment in reach.segments(words="flyers", prefix="example/"):
+        print(segment["id"], "is", segment["name"], "at", segment["cpm"])
     plan = reach.plan(k=2, candidates={"prefixes": ["example/"]})
     for pick in plan["segments"]:
         print(pick["id"], "adds", pick["gain"])

@@ -17,10 +17,12 @@ import picocli.CommandLine.UnmatchedArgumentException;
 import reach.base.Refusal;
 import reach.cli.CountCommand;
 import reach.cli.DeleteCommand;
+import reach.cli.DescribeCommand;
 import reach.cli.EraseCommand;
 import reach.cli.ExpireCommand;
 import reach.cli.LoadCommand;
 import reach.cli.PlanCommand;
+import reach.cli.SegmentsCommand;
 import reach.generate.GenerateCommand;
 import reach.ops.BackupCommand;
 import reach.ops.CheckCommand;
@@ -56,6 +58,8 @@ import reach.ops.UpCommand;
       DeleteCommand.class,
       EraseCommand.class,
       ExpireCommand.class,
+      DescribeCommand.class,
+      SegmentsCommand.class,
       PlanCommand.class,
       CountCommand.class,
       StatusCommand.class,

@@ -21,14 +21,14 @@ export const token = {
   forget: () => localStorage.removeItem(TOKEN_KEY),
 };
 
-async function call(path, body, signal) {
-  if (!/^[!-~]+$/.test(token.get() ?? "")) throw new Problem(401, "That is not a token.");
+async function call(path, body, signal, secret = token.get()) {
+  if (!/^[!-~]+$/.test(secret ?? "")) throw new Problem(401, "That is not a token.");
   let response;
   let text;
   try {
     response = await fetch(path, {
       method: body ? "POST" : "GET",
-      headers: { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json" },
+      headers: { Authorization: `Bearer ${secret}`, "Content-Type": "application/json" },
       body: body && JSON.stringify(body),
       signal: AbortSignal.any([AbortSignal.timeout((body?.timeout_ms ?? USUAL_TIMEOUT_MS) + GRACE_MS), ...(signal ? [signal] : [])]),
     });
@@ -63,5 +63,16 @@ export async function unknownAmong(ids) {
   }
 }
 
-export const search = (prefix, limit) =>
-  call(`v1/segments?prefix=${encodeURIComponent(prefix)}&limit=${limit}`);
+/** Those of some prefixes that start a segment. A plan with nothing to pick checks any number in one call. */
+export async function matchedAmong(texts) {
+  const prefixes = [...new Set(texts)].filter(fits);
+  if (prefixes.length === 0) return new Set();
+  const unmatched = new Set((await plan({ k: 1, candidates: { prefixes }, exclude: { prefixes } })).unmatched);
+  return new Set(prefixes.filter((prefix) => !unmatched.has(prefix)));
+}
+
+export const search = (prefix, limit, words = "") => call(`v1/segments?${new URLSearchParams({ prefix, limit, words })}`);
+
+/** Whether the gateway turns a token away from planning. */
+export const refuses = (secret) =>
+  call("v1/segments?limit=1", undefined, undefined, secret.trim()).then(() => false, ({ status }) => status === 401 || status === 403);

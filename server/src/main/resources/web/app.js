@@ -4,11 +4,11 @@ import * as api from "./api.js";
 import { Picker } from "./picker.js";
 import { downloadPlan, showPlan, showUnmatched } from "./plan.js";
 import { fromLink, toLink, toRequest, withLabels } from "./question.js";
-import { announce, byId, count, fill, printable, quoted } from "./text.js";
+import { announce, byId, columnsHint, count, fill, fillList, printable, quoted } from "./text.js";
 
 /** Browsers take longer addresses, but mail and chat programs cut them. */
 const LONGEST_LINK = 100_000;
-const UNKNOWN_SHOWN = 5;
+const OVERLONG_CHARACTERS_SHOWN = 60;
 const WELCOME = [byId("blank-title").textContent, byId("blank-detail").textContent];
 
 const pickers = [...document.querySelectorAll("[data-field]")].map((root) => new Picker(root, noteEdit));
@@ -39,11 +39,23 @@ function noteEdit() {
   byId("stale").hidden = !answered || formAsks(answered);
 }
 
-/** A reload asks the address's question, so it would lose any other. */
-function warnOfLoss(event) {
-  const kept = fromLink(new URLSearchParams(location.hash.slice(1)));
+/** Whether the form holds a question that going back to this address would not bring back. */
+function isUnsaved(address) {
+  const kept = fromLink(new URLSearchParams(new URL(address).hash.slice(1)));
   const isBlank = pickers.every((picker) => picker.entries.length === 0 && !picker.isTyping);
-  if (api.token.get() && !(kept ? formAsks(kept) : isBlank)) event.preventDefault();
+  return !(kept ? formAsks(kept) : isBlank);
+}
+
+function warnOfLoss(event) {
+  if (api.token.get() && isUnsaved(location.href)) event.preventDefault();
+}
+
+const mayDropForm = (address, action) => !isUnsaved(address) || confirm(`${action} The question in the form will be lost.`);
+
+/** On a phone the answer is below the form. A message is brought in whole, and a plan by its title. */
+function reveal() {
+  const panel = byId("answer").querySelector(":scope > div:not([hidden])");
+  (panel.id === "plan" ? byId("plan-title") : panel).scrollIntoView({ block: "nearest" });
 }
 
 function showOnly(panel) {
@@ -59,11 +71,13 @@ function showBlank(title, detail) {
 }
 
 /** With `keepsPlan`, the problem goes above the plan instead of in its place. */
-function showProblem({ title, detail, actionLabel = "", action = null }, keepsPlan = false) {
+function showProblem({ title, detail, listed = [], actionLabel = "", action = null }, keepsPlan = false) {
   fill({ "problem-title": title, "problem-detail": printable(detail), "problem-action": actionLabel });
+  fillList("problem-list", listed);
   Object.assign(byId("problem-action"), { hidden: !action, onclick: action });
   if (keepsPlan) byId("problem").hidden = false;
   else showOnly("problem");
+  reveal();
 }
 
 function askForToken(problem, next) {
@@ -106,17 +120,24 @@ function describe(problem, retry) {
   if (problem.status === 400 || problem.status === 413) {
     const labels = Object.fromEntries(pickers.map(({ field, label }) => [field, label]));
     const detail = withLabels(problem.message, { ...labels, k: byId("k").labels[0].textContent }, readForm().lists);
-    return { title: "This question cannot be answered as it is", detail };
+    const overlong = pickers.flatMap((picker) => picker.entries).filter(({ text }) => !api.fits(text));
+    const listed = overlong.map(({ text }) => `${[...text].slice(0, OVERLONG_CHARACTERS_SHOWN).join("")}…`);
+    const remove = () => {
+      pickers.forEach((picker) => picker.markUnknown(overlong.map(({ text }) => text)));
+      removeUnknown();
+    };
+    const remedy = overlong.length > 0 ? { listed, actionLabel: "Remove what is too long", action: remove } : {};
+    return { title: "This question cannot be answered as it is", detail, ...remedy };
   }
   return { title: "No answer this time", detail: problem.message, actionLabel: "Try again", action: retry };
 }
 
 function explainUnknown(ids) {
   pickers.forEach((picker) => picker.markUnknown(ids));
-  const names = ids.slice(0, UNKNOWN_SHOWN).join(", ") + (ids.length > UNKNOWN_SHOWN ? ", …" : "");
   showProblem({
     title: count(ids.length, "unknown segment"),
-    detail: `No household is in ${names}. An ID must match exactly, capitals and spaces included.`,
+    detail: `No household is in ${ids.length === 1 ? ids[0] : "these"}. An ID must match exactly, capitals and spaces included.${columnsHint(ids)}`,
+    listed: ids.length === 1 ? [] : ids,
     actionLabel: "Remove from the question",
     action: removeUnknown,
   });
@@ -127,7 +148,8 @@ function removeUnknown() {
   if (pool.isEmptied) return explainEmptiedPool();
   const notes = emptied.map((picker) => `${quoted(picker.label)} is now empty. `).join("");
   showBlank("Removed", `${notes}Check that the question still asks what you mean, and run it again.`);
-  byId("run").focus();
+  byId("run").focus({ preventScroll: true });
+  reveal();
 }
 
 /** An empty pool means every segment, which someone who listed a few must ask for. */
@@ -199,7 +221,7 @@ async function run(ask, options) {
   isPlanning = false;
   setBusy(false);
   if (!document.activeElement.checkVisibility()) byId("run").focus({ preventScroll: true });
-  byId("answer").querySelector(":scope > :not([hidden]) h2").scrollIntoView({ block: "nearest" });
+  reveal();
 }
 
 function runForm() {
@@ -247,13 +269,22 @@ async function checkCluster() {
   }
 }
 
-function followAddress() {
+/** A link's token replaces the browser's only if the gateway does not refuse it. */
+async function takeToken(offered) {
+  const isRefused = Boolean(api.token.get()) && offered !== api.token.get() && (await api.refuses(offered));
+  byId("token-kept").hidden = !isRefused;
+  if (!isRefused) api.token.set(offered);
+}
+
+/** `change` is the event, if the address was changed while the page was open. */
+async function followAddress(change) {
   const fields = new URLSearchParams(location.hash.slice(1));
   if (fields.has("token")) {
     // In a query, + stands for a space. In a token it is itself.
-    api.token.set(fields.get("token").replaceAll(" ", "+"));
+    const offered = fields.get("token").replaceAll(" ", "+");
     fields.delete("token");
     history.replaceState(null, "", location.pathname + (fields.size > 0 ? `#${fields}` : ""));
+    await takeToken(offered);
   }
   if (!api.token.get()) return askForToken("", followAddress);
   showWorkspace(true);
@@ -262,6 +293,9 @@ function followAddress() {
   if (!question) {
     cancel();
     return showProblem({ title: "This link is damaged", detail: "It may have been cut short. Ask for it again." });
+  }
+  if (change && !formAsks(question) && !mayDropForm(change.oldURL, "Open this link?")) {
+    return history.replaceState(null, "", change.oldURL);
   }
   byId("k").value = question.k;
   pickers.forEach((picker) => picker.reset(question.lists[picker.field]));
@@ -296,6 +330,7 @@ byId("download").addEventListener("click", () => downloadPlan(shown.answer));
 byId("exact").addEventListener("click", countExactly);
 byId("prove").addEventListener("click", prove);
 byId("sign-out").addEventListener("click", () => {
+  if (!mayDropForm(location.href, "Forget your token?")) return;
   api.token.forget();
   location.assign(location.pathname);
 });

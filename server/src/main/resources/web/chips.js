@@ -1,12 +1,16 @@
 // Shows the entries of a box, each with a button that removes it. A long list starts folded.
 
-import { element, number, printable } from "./text.js";
+import { element, number, printable, quoted } from "./text.js";
 
 const SHOWN_AT_FIRST = 12;
 /** A list may hold 100,000, which are too many to draw at once. */
 const SHOWN_PER_CLICK = 500;
 
-export const labelOf = ({ text, isPrefix }) => printable(text) + (isPrefix ? "…" : "");
+/** Words narrow the prefixes among a box's `entries`, so their label depends on those. */
+export function labelOf({ text, isPrefix, isWords }, entries) {
+  if (!isWords) return printable(text) + (isPrefix ? "…" : "");
+  return `${entries.some((entry) => entry.isPrefix) ? "Of the prefixes, only those" : "All"} with ${quoted(text)}`;
+}
 
 export class Chips {
   #shown = SHOWN_AT_FIRST;
@@ -45,10 +49,10 @@ export class Chips {
 
   #chip(entry) {
     const remove = Object.assign(element("button", "×"), { type: "button" });
-    remove.setAttribute("aria-label", `Remove ${labelOf(entry)}`);
+    remove.setAttribute("aria-label", `Remove ${labelOf(entry, this.#entries)}`);
     remove.addEventListener("click", () => this.onRemove(this.#entries.filter((other) => other !== entry)));
     const chip = element("li", "", this.#isUnknown(entry) ? "unknown" : "");
-    chip.append(element("bdi", labelOf(entry)), remove);
+    chip.append(element("bdi", labelOf(entry, this.#entries)), remove);
     return chip;
   }
 }

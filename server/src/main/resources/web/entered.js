@@ -1,7 +1,7 @@
 // Decides what text means that was typed or pasted, and not chosen from the suggestions.
 // An entry that only the gateway can decide has a `doubt`: {text, mayBePrefix, otherwise}.
 
-import { fits, search, unknownAmong } from "./api.js";
+import { matchedAmong, unknownAmong } from "./api.js";
 
 /** A line of a pasted list that ends like this may be a prefix. Any other is an ID. */
 const ENDS_AS_A_PREFIX = /[/:_.|-]$/;
@@ -29,17 +29,14 @@ export function pastedEntries(text, takesPrefixes) {
 /** Maps each doubtful entry to its meaning: an ID if a segment has it, or else a prefix if any starts with it. */
 export async function interpret(entries) {
   const unknown = await unknownAmong(entries.map(({ text }) => text));
-  const meanings = new Map();
-  for (const doubtful of entries) {
-    meanings.set(doubtful, unknown.has(doubtful.text) ? await unknownMeaning(doubtful.doubt) : id(doubtful.text));
-  }
-  return meanings;
+  const prefixes = await matchedAmong(entries.filter(({ text }) => unknown.has(text)).flatMap(({ doubt }) => spellingsOf(doubt)));
+  const meaningOf = ({ text, doubt }) => {
+    if (!unknown.has(text)) return id(text);
+    const spelling = spellingsOf(doubt).find((each) => prefixes.has(each));
+    return spelling === undefined ? doubt.otherwise : prefix(spelling);
+  };
+  return new Map(entries.map((doubtful) => [doubtful, meaningOf(doubtful)]));
 }
 
 /** Blanks around a prefix are dropped, unless it matches with them. */
-async function unknownMeaning({ text, mayBePrefix, otherwise }) {
-  for (const spelling of new Set(mayBePrefix ? [text, text.trim()] : [])) {
-    if (fits(spelling) && (await search(spelling, 1)).matches > 0) return prefix(spelling);
-  }
-  return otherwise;
-}
+const spellingsOf = ({ text, mayBePrefix }) => (mayBePrefix ? [text, text.trim()] : []);

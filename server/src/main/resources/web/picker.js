@@ -1,14 +1,16 @@
-// A box that collects segment IDs, and perhaps prefixes, with a search as you type.
+// A box that collects segment IDs, and perhaps prefixes and words, with a search as you type.
 // It follows the ARIA combobox pattern: arrows move, Enter or Tab chooses, and Escape closes.
 
+import { fits } from "./api.js";
 import { Chips, labelOf } from "./chips.js";
 import { interpret, pastedEntries, typedEntry } from "./entered.js";
 import { suggest } from "./suggestions.js";
-import { announce, byId, count, element } from "./text.js";
+import { announce, byId, count, element, printable } from "./text.js";
 
 const TYPING_PAUSE_MS = 120;
 
-const keyOf = ({ text, isPrefix, doubt }) => JSON.stringify([text, isPrefix, doubt]);
+/** New words take the place of the old. */
+const keyOf = ({ text, isPrefix, isWords, doubt }) => (isWords ? "words" : JSON.stringify([text, isPrefix, doubt]));
 
 export class Picker {
   /** An entry with a `doubt` may not mean what it says; see `settle`. */
@@ -101,12 +103,13 @@ export class Picker {
   }
 
   #isUnknown(entry) {
-    return !entry.isPrefix && this.#unknown.has(entry.text);
+    // A prefix may have the text of an unknown ID, and is at fault only if it is too long.
+    return !entry.isWords && this.#unknown.has(entry.text) && !(entry.isPrefix && fits(entry.text));
   }
 
   #add(entries) {
     this.reset([...this.#entries, ...entries]);
-    announce(`Added ${entries.length === 1 ? labelOf(entries[0]) : count(entries.length, "segment")}`);
+    announce(`Added ${entries.length === 1 ? labelOf(entries[0], this.#entries) : count(entries.length, "segment")}`);
     // Running a plan settles them again, and reports the failure then.
     this.settle().catch(() => {});
   }
@@ -131,7 +134,7 @@ export class Picker {
     this.#choices = choices;
     const options = choices.map((choice, index) => {
       const option = Object.assign(element("li"), { id: `${this.options.id}-${index}` });
-      option.append(element("bdi", labelOf(choice)), element("span", choice.note, "hint"));
+      option.append(this.#caption(choice), element("span", this.#noteOn(choice), "hint"));
       option.addEventListener("click", () => this.#choose(choice));
       return option;
     });
@@ -144,6 +147,20 @@ export class Picker {
     this.options.hidden = false;
     this.options.scrollTop = 0;
     this.input.setAttribute("aria-expanded", "true");
+  }
+
+  #caption(choice) {
+    const label = labelOf(choice, this.#entries);
+    if (choice.name === undefined) return element("bdi", label);
+    const caption = element("span");
+    caption.append(element("bdi", printable(choice.name), "name"), element("bdi", label, "hint"));
+    return caption;
+  }
+
+  /** The count for some words is of all segments, so it does not hold beside prefixes. */
+  #noteOn({ isWords, note }) {
+    if (isWords && this.#entries.some((entry) => entry.isWords)) return "replaces\nthe words";
+    return isWords && this.#entries.some((entry) => entry.isPrefix) ? "" : note;
   }
 
   /** Returns the number of this edit. */
@@ -159,8 +176,8 @@ export class Picker {
     this.input.setAttribute("aria-expanded", "false");
   }
 
-  #choose({ text, isPrefix, isFolder }) {
-    if (!isFolder) return this.#add([{ text, isPrefix }]);
+  #choose({ text, isPrefix, isWords, isFolder }) {
+    if (!isFolder) return this.#add([{ text, isPrefix, isWords }]);
     this.input.value = text;
     this.#suggest();
     this.onChange();

@@ -1,9 +1,8 @@
 // Shows a plan, and saves it as CSV.
 
 import { Chart } from "./chart.js";
-import { byId, count, element, fill, number, printable, quoted } from "./text.js";
+import { byId, columnsHint, count, element, fill, fillList, number, price, printable } from "./text.js";
 
-const UNMATCHED_SHOWN = 200;
 /** How far an estimate of the largest segments' reach may be off. The answer gives no bounds for it. */
 const COMPARISON_ERROR = 0.02;
 
@@ -25,13 +24,21 @@ function lift(reach, largestReach) {
   return `${percent > 0 ? "+" : "−"}${number(Number(Math.abs(percent).toFixed(1)))}%`;
 }
 
-function tableRow(row, largestGain, mark) {
+function segmentCell({ id, name }) {
+  if (name === undefined) return element("td", printable(id), "id");
+  const td = element("td", "", "id");
+  td.append(element("bdi", printable(name), "name"), element("bdi", printable(id), "hint"));
+  return td;
+}
+
+function tableRow(row, largestGain, mark, isPriced) {
   const gain = element("td", mark + number(row.gain), "gain");
   gain.style.setProperty("--bar", `${(100 * row.gain) / largestGain}%`);
   const tr = element("tr");
   tr.append(
     element("td", row.rank),
-    element("td", printable(row.id), "id"),
+    segmentCell(row),
+    ...(isPriced ? [element("td", row.cpm === undefined ? "" : price(row.cpm), "cpm")] : []),
     element("td", number(row.size), "size"),
     gain,
     element("td", mark + number(row.reach)),
@@ -40,10 +47,9 @@ function tableRow(row, largestGain, mark) {
 }
 
 export function showUnmatched(texts) {
-  const more = texts.length - UNMATCHED_SHOWN;
-  const items = texts.slice(0, UNMATCHED_SHOWN).map(quoted).concat(more > 0 ? [`and ${number(more)} more`] : []);
   fill({ "unmatched-title": texts.length === 1 ? "1 entry matches no segment" : `${number(texts.length)} entries match no segment` });
-  byId("unmatched-list").replaceChildren(...items.map((text) => element("li", text)));
+  fill({ "unmatched-hint": columnsHint(texts) });
+  fillList("unmatched-list", texts);
   byId("unmatched").hidden = texts.length === 0;
 }
 
@@ -73,7 +79,9 @@ export function showPlan(answer, k, isPinned) {
   byId("prove").hidden = answer.proved;
   byId("estimated").hidden = answer.exact;
   const largestGain = Math.max(1, ...rows.map((row) => row.gain));
-  byId("picks").replaceChildren(...rows.map((row) => tableRow(row, largestGain, answer.exact ? "" : "≈")));
+  const isPriced = rows.some((row) => row.cpm !== undefined);
+  byId("cpm-heading").hidden = !isPriced;
+  byId("picks").replaceChildren(...rows.map((row) => tableRow(row, largestGain, answer.exact ? "" : "≈", isPriced)));
   chart ??= new Chart(byId("chart"));
   chart.show(answer, rows);
 }
@@ -85,9 +93,11 @@ function cell(id) {
 }
 
 export function downloadPlan(answer) {
-  const lines = rowsOf(answer).map((row) => [row.rank, cell(row.id), row.size, row.gain, row.reach, answer.snapshot, !answer.exact]);
+  const isDescribed = answer.segments.some(({ name, cpm }) => name !== undefined || cpm !== undefined);
+  const details = ({ name, cpm }) => (isDescribed ? [name && cell(name), cpm] : []);
+  const lines = rowsOf(answer).map((row) => [row.rank, cell(row.id), row.size, row.gain, row.reach, answer.snapshot, !answer.exact, ...details(row)]);
   // Without the byte-order mark, Excel does not read the file as UTF-8.
-  const csv = ["\ufeffrank,segment,size,gain,reach,snapshot,estimated", ...lines, ""].join("\r\n");
+  const csv = [`\ufeffrank,segment,size,gain,reach,snapshot,estimated${isDescribed ? ",name,cpm" : ""}`, ...lines, ""].join("\r\n");
   const href = URL.createObjectURL(new Blob([csv], { type: "text/csv" }));
   Object.assign(element("a"), { href, download: `plan-snapshot-${answer.snapshot}.csv` }).click();
   URL.revokeObjectURL(href);

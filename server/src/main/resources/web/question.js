@@ -1,15 +1,17 @@
 // A question is {k, lists, snapshot?, cluster?, exact?, prove?}. `lists` maps each field to its entries, and
-// an entry is {text, isPrefix}. This file turns one into a request, and into a link and back.
+// an entry is {text, isPrefix, isWords?}. A field has at most one of words. This file turns one into a request, and into a link and back.
 
 const FIELDS = ["pool", "exclude", "include", "all_of", "any_of", "also_any_of", "none_of"];
 const PREFIX = "_prefix";
+const WORDS = "_words";
 /** A proof can take far longer than a plan, and Cancel ends it sooner. */
 const PROOF_TIMEOUT_MS = 300_000;
 
 export function toRequest({ k, lists, snapshot, cluster, exact, prove }) {
   const texts = (field, isPrefix = false) =>
-    lists[field].filter((entry) => entry.isPrefix === isPrefix).map((entry) => entry.text);
-  const selection = (field) => ({ prefixes: texts(field, true), segments: texts(field) });
+    lists[field].filter((entry) => entry.isPrefix === isPrefix && !entry.isWords).map((entry) => entry.text);
+  const words = (field) => lists[field].find((entry) => entry.isWords)?.text;
+  const selection = (field) => ({ prefixes: texts(field, true), segments: texts(field), words: words(field) });
   const alternatives = lists.also_any_of.length > 0 ? [texts("also_any_of")] : [];
   return {
     k,
@@ -28,7 +30,7 @@ export function toRequest({ k, lists, snapshot, cluster, exact, prove }) {
 
 /** A user's text in quotes, which is left alone, or else a field of the request with its index. */
 const REQUEST_FIELD =
-  /"[^"]*"|\b(?:(candidates|exclude)\.(?:prefixes|segments)|target\.(\w+_of)|^(include)|(k)(?= is | must ))\b(?:\[(\d+)](?:\[\d+])?)?/g;
+  /"[^"]*"|\b(?:(candidates|exclude)\.(?:prefixes|segments|words)|target\.(\w+_of)|^(include)|(k)(?= is | must ))\b(?:\[(\d+)](?:\[\d+])?)?/g;
 
 /** Rewrites a refusal to use the form's labels, by field, in place of the request's field names. */
 export function withLabels(detail, labels, lists) {
@@ -56,7 +58,7 @@ export function toLink({ k, lists, snapshot, cluster, exact, prove }) {
   if (exact) fields.set("exact", "true");
   if (prove) fields.set("prove", "true");
   for (const field of FIELDS) {
-    for (const { text, isPrefix } of lists[field]) fields.append(isPrefix ? field + PREFIX : field, text);
+    for (const { text, isPrefix, isWords } of lists[field]) fields.append(field + (isWords ? WORDS : isPrefix ? PREFIX : ""), text);
   }
   // Last, so that a link that was cut short is noticed rather than read as another question.
   fields.set("v", "1");
@@ -68,6 +70,7 @@ export function fromLink(fields) {
   const isWhole = (name) => /^\d+$/.test(fields.get(name) ?? "") && Number.isSafeInteger(Number(fields.get(name)));
   if (fields.get("v") !== "1" || !isWhole("k") || (fields.has("snapshot") && !isWhole("snapshot"))) return null;
   const entries = (name, isPrefix) => fields.getAll(name).map((text) => ({ text, isPrefix }));
+  const words = (field) => (["pool", "exclude"].includes(field) ? entries(field + WORDS, false).slice(0, 1) : []);
   return {
     k: Number(fields.get("k")),
     snapshot: fields.has("snapshot") ? Number(fields.get("snapshot")) : undefined,
@@ -75,7 +78,7 @@ export function fromLink(fields) {
     exact: fields.has("exact"),
     prove: fields.has("prove"),
     lists: Object.fromEntries(
-      FIELDS.map((field) => [field, [...entries(field + PREFIX, true), ...entries(field, false)]]),
+      FIELDS.map((field) => [field, [...entries(field + PREFIX, true), ...words(field).map((entry) => ({ ...entry, isWords: true })), ...entries(field, false)]]),
     ),
   };
 }

@@ -1,20 +1,35 @@
 // Decides what to offer for some typed text.
-// A choice is an entry {text, isPrefix} with a `note`. One with `isFolder` is browsed, not added.
+// A choice is an entry {text, isPrefix, isWords?} with a `note`, and perhaps a `name`. One with `isFolder` is browsed, not added.
 
 import { search } from "./api.js";
-import { count, number } from "./text.js";
+import { count, number, price } from "./text.js";
 
 /** The most that a search returns. Folders are found among these. */
 const SEARCHED = 1000;
 const SEGMENTS_OFFERED = 8;
+const MOST_WORDS = 8;
 
 /** {choices, message}. The message says what the choices leave out, and may be empty. */
 export async function suggest(typed, takesPrefixes) {
   const found = await search(typed, SEARCHED);
-  if (found.matches > 0 || !typed) return offer(typed, found, takesPrefixes);
-  const message = "No segment starts with this.";
-  const similar = await similarTo(typed.trim(), takesPrefixes);
-  return { choices: similar, message: similar.length > 0 ? `${message} These are similar.` : message };
+  const started = offer(typed, found, takesPrefixes);
+  if (!typed.trim() || (found.matches > 0 && typed.endsWith("/"))) return started;
+  const words = typed.trim().split(/\s+/);
+  if (words.length > MOST_WORDS) return found.matches > 0 ? started : { choices: [], message: `Search for up to ${MOST_WORDS} words.` };
+  const worded = await search("", SEARCHED, words.join(" "));
+  const { choices, message } = found.matches > 0 ? started : await inStoredCapitals(typed.trim(), worded, takesPrefixes);
+  const all = { text: words.join(" "), isPrefix: false, isWords: true, note: count(worded.matches, "segment") };
+  const others = worded.segments.filter(({ id }) => !choices.some((choice) => choice.text === id && !choice.isPrefix));
+  if (worded.matches > found.matches) choices.push(...(takesPrefixes ? [all] : []), ...others.slice(0, SEGMENTS_OFFERED).map(segmentChoice));
+  return { choices, message: choices.length > 0 ? message : "No segment starts with this, or has these words." };
+}
+
+/** Prefixes match byte for byte, but a search by words shows how the IDs spell one. */
+async function inStoredCapitals(text, worded, takesPrefixes) {
+  const stored = worded.segments.map(({ id }) => id.slice(0, text.length)).find((start) => start.toLowerCase() === text.toLowerCase());
+  if (stored) return offer(stored, await search(stored, SEARCHED), takesPrefixes);
+  const message = `The largest of ${number(worded.matches)}. Add a word to find the rest.`;
+  return { choices: [], message: worded.matches > SEGMENTS_OFFERED ? message : "" };
 }
 
 function offer(prefix, { matches, segments }, takesPrefixes) {
@@ -29,12 +44,14 @@ function offer(prefix, { matches, segments }, takesPrefixes) {
     ...folders,
     ...others.slice(0, SEGMENTS_OFFERED).map(segmentChoice),
   ];
-  if (matches === 0) return { choices, message: "This cluster has no segments yet." };
+  if (matches === 0) return { choices, message: prefix ? "No segment starts with this." : "This cluster has no segments yet." };
   const message = `Among the ${number(SEARCHED)} largest of ${number(matches)}. Type more to find the rest.`;
   return { choices, message: isPartial ? message : "" };
 }
 
-const segmentChoice = ({ id, size }) => ({ text: id, isPrefix: false, note: number(size) });
+function segmentChoice({ id, size, name, cpm }) {
+  return { text: id, isPrefix: false, name, note: number(size) + (cpm === undefined ? "" : `\nCPM ${price(cpm)}`) };
+}
 
 /** The IDs' beginnings up to the next slash: providers at first, and then their categories. */
 function foldersOf(prefix, segments, isPartial) {
@@ -48,17 +65,4 @@ function foldersOf(prefix, segments, isPartial) {
     isFolder: true,
     note: `${isPartial ? "browse" : count(counts.get(text), "segment")} ›`,
   }));
-}
-
-/** The gateway matches byte for byte, so this tries other capitals, and then looks inside the largest IDs. */
-async function similarTo(text, takesPrefixes) {
-  const lower = text.toLowerCase();
-  const containing = (await search("", SEARCHED)).segments.filter(({ id }) => id.toLowerCase().includes(lower));
-  const asStored = containing.find(({ id }) => id.toLowerCase().startsWith(lower))?.id.slice(0, text.length);
-  const capitalized = lower.replace(/^./u, (first) => first.toUpperCase());
-  for (const spelling of new Set([text, asStored ?? lower, lower, capitalized, text.toUpperCase()])) {
-    const found = await search(spelling, SEARCHED);
-    if (found.matches > 0) return offer(spelling, found, takesPrefixes).choices;
-  }
-  return containing.slice(0, SEGMENTS_OFFERED).map(segmentChoice);
 }

@@ -1,12 +1,15 @@
-// Puts numbers and users' IDs into the page. An ID is only ever set as text, never as markup.
+// Puts numbers and users' IDs and names into the page. Those are only ever set as text, never as markup.
 
 const UNPRINTABLE = /[\p{Cc}\u2028-\u202e\u2066-\u2069]/gu;
+const MOST_LISTED = 1000;
 
 export const byId = (id) => document.getElementById(id);
 
 export const number = (value) => value.toLocaleString("en-US");
 
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
+
+export const price = (cpm) => cpm.toLocaleString("en-US", { minimumFractionDigits: 2, maximumFractionDigits: 3 });
 
 /** Spells out the characters that would be invisible, or would reorder the text around them. */
 export function printable(id) {
@@ -22,6 +25,18 @@ export function element(tag, text = "", className = "") {
   if (className) node.className = className;
   return node;
 }
+
+/** Lists users' texts in an element, which is hidden if there are none. */
+export function fillList(id, texts) {
+  const more = texts.length - MOST_LISTED;
+  const items = texts.slice(0, MOST_LISTED).map(quoted).concat(more > 0 ? [`and ${number(more)} more`] : []);
+  byId(id).replaceChildren(...items.map((text) => element("li", text)));
+  byId(id).hidden = texts.length === 0;
+}
+
+/** A sentence about lines that matched nothing, if they look like the rows of a table. */
+export const columnsHint = (texts) =>
+  texts.some((text) => /[\t,;]/.test(text)) ? " Some lines seem to hold several columns. Paste only the column of IDs." : "";
 
 /** Sets the text of elements by their IDs. */
 export function fill(texts) {

@@ -3,6 +3,7 @@ package reach.api;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,15 @@ public record PlanAnswer(
   }
 
   public PlanAnswer withCluster(String cluster) {
+    return with(segments, sketch, cluster);
+  }
+
+  /// With the picks told in more detail, and what that took in all.
+  public PlanAnswer withSegments(List<Pick> segments, Effort sketch) {
+    return with(segments, sketch, cluster);
+  }
+
+  private PlanAnswer with(List<Pick> segments, Effort sketch, @Nullable String cluster) {
     return new PlanAnswer(
         snapshot,
         reach,
@@ -79,7 +89,18 @@ public record PlanAnswer(
 
   /// @param gain the target households that it adds to the picks before it
   /// @param size all its households, in the target or not
-  public record Pick(String id, long gain, long size) {}
+  /// @param cpm the price of a thousand impressions
+  public record Pick(
+      String id,
+      long gain,
+      long size,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String name,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigDecimal cpm) {
+    /// With no details.
+    public Pick(String id, long gain, long size) {
+      this(id, gain, size, null, null);
+    }
+  }
 
   /// What the picks were chosen from, and what that took.
   ///

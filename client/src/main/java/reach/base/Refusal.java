@@ -42,6 +42,20 @@ public final class Refusal extends RuntimeException {
     this.segments = List.copyOf(segments);
   }
 
+  /// Refuses CSV as `MALFORMED`, and names the first of its bad rows.
+  ///
+  /// @param cutShort whether the search for them was given up
+  public static Refusal ofBadRows(List<BadRow> badRows, boolean cutShort) {
+    BadRow first = badRows.get(0);
+    String others =
+        badRows.size() == 1
+            ? ""
+            : "; bad_rows lists %s%s rows"
+                .formatted(cutShort ? "the first " : "", Words.grouped(badRows.size()));
+    String detail = "line " + first.line() + ": " + first.detail() + others;
+    return new Refusal(Reason.MALFORMED, detail, List.of(), badRows);
+  }
+
   /// This refusal of one attempt at a change, where another attempt got no answer.
   public Refusal afterUnansweredAttempt() {
     String detail = detail() + "; an earlier attempt got no answer, and may have taken effect";

@@ -18,6 +18,7 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import reach.api.AllowedSegment;
 import reach.api.BatchOption;
+import reach.api.DetailReceipt;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
 import reach.api.Erasure;
@@ -28,6 +29,7 @@ import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
+import reach.api.SearchRequest;
 import reach.api.SegmentList;
 import reach.api.Selection;
 import reach.api.Waiver;
@@ -302,7 +304,41 @@ public final class ReachClient implements AutoCloseable {
 
   /// The `limit` largest segments whose ID starts with `prefix`.
   public SegmentList segments(String prefix, int limit) {
-    return get("/v1/segments?prefix=" + encode(prefix) + "&limit=" + limit, SegmentList.class);
+    return segments(new SearchRequest(prefix, "", limit));
+  }
+
+  public SegmentList segments(SearchRequest request) {
+    return WireForm.read(segmentsJson(request), SegmentList.class);
+  }
+
+  /// The answer to a search, exactly as the gateway sent it.
+  public byte[] segmentsJson(SearchRequest request) {
+    return get(
+        "/v1/segments?prefix="
+            + encode(request.prefix())
+            + parameter("limit", request.limit())
+            + parameter("words", request.words().isEmpty() ? null : request.words())
+            + parameter("after", request.after())
+            + parameter("snapshot", request.snapshot())
+            + parameter("cluster", request.cluster()),
+        byte[].class);
+  }
+
+  private static String parameter(String name, @Nullable Object value) {
+    return value == null ? "" : "&" + name + "=" + encode(value.toString());
+  }
+
+  /// Sets names and prices, all or none, from CSV of up to 100,000 rows with the column `segment`
+  /// and one or both of `name` and `cpm`. An empty cell clears a value. A refusal lists the [bad
+  /// rows][reach.base.Refusal#badRows].
+  public DetailReceipt describe(byte[] csv) {
+    return describe(csv, UUID.randomUUID().toString());
+  }
+
+  /// @param key names this change, so that a later call or another process can repeat it safely
+  public DetailReceipt describe(byte[] csv, String key) {
+    var call = new Call("POST", "/v1/details", Call.CSV, csv, CHANGE_TIMEOUT);
+    return WireForm.read(failover.change(call.withKey(key), true), DetailReceipt.class);
   }
 
   /// Reads any JSON endpoint. `type` may be a record, `JsonNode`, or `byte[]` for the raw answer.

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import reach.api.PlanAnswer;
 import reach.api.ReachAnswer;
+import reach.api.SegmentList;
 
 /// Answers as lines of text, for people and for spreadsheets.
 public final class AnswerText {
@@ -39,7 +40,14 @@ public final class AnswerText {
               .orElseThrow();
       int rankWidth = String.valueOf(plan.segments().size()).length();
       String row = "%" + rankWidth + "s" + ("  %" + width + "s").repeat(3) + "  %s";
-      lines.add(row.formatted("#", "size", "gain", "reach", "segment"));
+      List<String> described =
+          DetailText.lines(
+              plan.segments().stream()
+                  .map(
+                      pick ->
+                          new SegmentList.Entry(pick.id(), pick.size(), pick.name(), pick.cpm()))
+                  .toList());
+      lines.add(row.formatted("#", "size", "gain", "reach", described.getFirst()));
       long reach = 0;
       for (PlanAnswer.Pick pick : plan.segments()) {
         reach += pick.gain();
@@ -49,7 +57,7 @@ public final class AnswerText {
                 grouped(pick.size()),
                 mark + grouped(pick.gain()),
                 mark + grouped(reach),
-                Terminal.printable(pick.id())));
+                described.get(lines.size() - linesBefore)));
       }
       lines.add("");
       if (!plan.exact()) {
@@ -75,13 +83,18 @@ public final class AnswerText {
   }
 
   static List<String> csv(PlanAnswer plan) {
+    boolean described =
+        plan.segments().stream().anyMatch(pick -> pick.name() != null || pick.cpm() != null);
     List<String> lines =
-        new ArrayList<>(List.of("rank,segment,size,gain,reach,snapshot,estimated"));
+        new ArrayList<>(
+            List.of(
+                "rank,segment,size,gain,reach,snapshot,estimated"
+                    + (described ? ",name,cpm" : "")));
     long reach = 0;
     for (PlanAnswer.Pick pick : plan.segments()) {
       reach += pick.gain();
       lines.add(
-          "%s,%s,%s,%s,%s,%s,%s"
+          "%s,%s,%s,%s,%s,%s,%s%s"
               .formatted(
                   lines.size(),
                   cell(pick.id()),
@@ -89,7 +102,8 @@ public final class AnswerText {
                   pick.gain(),
                   reach,
                   plan.snapshot(),
-                  !plan.exact()));
+                  !plan.exact(),
+                  described ? DetailText.cells(pick.name(), pick.cpm()) : ""));
     }
     return lines;
   }
@@ -174,7 +188,7 @@ public final class AnswerText {
   }
 
   /// A spreadsheet runs `=1+1` and turns `007` into 7. After an apostrophe, both stay text.
-  private static String cell(String id) {
+  static String cell(String id) {
     String text = Character.isLetter(id.codePointAt(0)) ? id : "'" + id;
     return '"' + Terminal.printable(text).replace("\"", "\"\"") + '"';
   }

@@ -8,11 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
+import reach.api.SearchWords;
 import reach.api.Selection;
 import reach.client.ReachClient;
 
@@ -39,6 +41,14 @@ public final class PlanCommand implements Callable<Integer> {
   private List<String> prefixes = new ArrayList<>();
 
   @Option(
+      names = "--words",
+      paramLabel = "WORDS",
+      description =
+          "Narrow the prefixes, or all segments, to those with each word in the ID or the name.",
+      showDefaultValue = NEVER)
+  private @Nullable String words;
+
+  @Option(
       names = "--candidate",
       paramLabel = "ID",
       description = "Pick from these segments.",
@@ -58,6 +68,14 @@ public final class PlanCommand implements Callable<Integer> {
       description = "Never pick a segment whose ID starts with this.",
       showDefaultValue = NEVER)
   private List<String> excludedPrefixes = new ArrayList<>();
+
+  @Option(
+      names = "--exclude-words",
+      paramLabel = "WORDS",
+      description =
+          "Never pick a segment with all these words. It narrows --exclude-prefix, if that is given.",
+      showDefaultValue = NEVER)
+  private @Nullable String excludedWords;
 
   @Option(
       names = "--exclude",
@@ -131,17 +149,32 @@ public final class PlanCommand implements Callable<Integer> {
 
   private PlanRequest request() {
     var candidates =
-        new Selection(IdLists.decoded(prefixes), IdLists.of(candidate, candidateFiles));
+        new Selection(
+            IdLists.decoded(prefixes),
+            IdLists.of(candidate, candidateFiles),
+            given("--words", words));
     return new PlanRequest(
         k,
         candidates.equals(Selection.NONE) ? null : candidates,
-        new Selection(IdLists.decoded(excludedPrefixes), IdLists.of(exclude, excludeFiles)),
+        new Selection(
+            IdLists.decoded(excludedPrefixes),
+            IdLists.of(exclude, excludeFiles),
+            given("--exclude-words", excludedWords)),
         IdLists.of(include, includeFiles),
         question.target(),
         question.exact(),
         compare,
         prove,
         question.when());
+  }
+
+  /// Refuses an option with no word: taken as no constraint, it would answer another question.
+  private static String given(String option, @Nullable String words) {
+    if (words == null) {
+      return "";
+    }
+    require(!IdLists.decoded(SearchWords.split(option, words)).isEmpty(), option + " has no word");
+    return words;
   }
 
   /// Makes each excluded ID [bare][IdLists#bare], unless a segment has it exactly as it is. Only
@@ -158,7 +191,7 @@ public final class PlanCommand implements Callable<Integer> {
     return new PlanRequest(
         request.k(),
         request.candidates(),
-        new Selection(request.exclude().prefixes(), meant),
+        new Selection(request.exclude().prefixes(), meant, request.exclude().words()),
         request.include(),
         request.target(),
         request.exact(),

@@ -20,12 +20,6 @@ import reach.api.When;
 import reach.cli.AnswerText;
 import reach.client.ReachClient;
 import reach.cluster.Member;
-import reach.generate.Chunks;
-import reach.generate.CsvBuffer;
-import reach.generate.Generator;
-import reach.generate.Market;
-import reach.generate.Order;
-import reach.generate.Shape;
 import reach.io.SafeFiles;
 
 /// `reach demo`.
@@ -34,9 +28,8 @@ import reach.io.SafeFiles;
     description = "Starts a small cluster, loads synthetic data, prints a plan and cleans up.")
 public final class DemoCommand implements Callable<Integer> {
   private static final int NODES = 3;
-  private static final long PAIRS = 2_000_000;
-  private static final int BATCH_ROWS = 200_000;
-  private static final int PICKS = 20;
+  private static final int BATCH_HOUSEHOLDS = DemoMarket.HOUSEHOLDS / 10;
+  private static final int PICKS = 10;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   @Spec private CommandSpec spec;
@@ -71,12 +64,12 @@ public final class DemoCommand implements Callable<Integer> {
         .await(/* found= */ true, PATIENCE, spec.commandLine().getErr());
 
     try (ReachClient client = new ReachClient(blueprint.urls(), folder.token())) {
-      Generator data = Generator.of(Shape.CLASSIC_WIDE, 1, PAIRS);
-      out.printf("Loading synthetic data for %,d households ...%n", data.households());
-      out.printf("Loaded %,d pairs.%n%n", load(data, client));
+      out.printf("Loading synthetic data for %,d households ...%n", DemoMarket.HOUSEHOLDS);
+      out.printf("Loaded %,d pairs, with names and prices.%n%n", load(client));
+      out.printf("The brief: launch an electric car to homeowners who are not yet customers.%n");
       out.printf(
-          "Which %d segments, other than the giants in %s, reach the most households?%n%n",
-          PICKS, Market.MASS);
+          "Five providers sell much the same audiences. Which %d segments reach the most?%n%n",
+          PICKS);
       AnswerText.table(plan(client), PICKS).forEach(out::println);
     }
     if (stay) {
@@ -88,15 +81,12 @@ public final class DemoCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static long load(Generator data, ReachClient client) {
-    Chunks chunks = data.chunks(Order.HOUSEHOLD, BATCH_ROWS);
-    CsvBuffer batch = new CsvBuffer(data);
+  private static long load(ReachClient client) {
     long pairs = 0;
-    for (int chunk = 0; chunk < chunks.count(); chunk++) {
-      batch.reset(true);
-      chunks.write(chunk, batch);
-      pairs += client.ingest(batch.toBytes(), PATIENCE).pairs();
+    for (int first = 0; first < DemoMarket.HOUSEHOLDS; first += BATCH_HOUSEHOLDS) {
+      pairs += client.ingest(DemoMarket.pairs(first, first + BATCH_HOUSEHOLDS), PATIENCE).pairs();
     }
+    client.describe(DemoMarket.rateCard());
     return pairs;
   }
 
@@ -105,9 +95,9 @@ public final class DemoCommand implements Callable<Integer> {
         new PlanRequest(
             PICKS,
             null,
-            new Selection(List.of(Market.MASS), List.of()),
+            Selection.NONE,
             List.of(),
-            Target.EVERYONE,
+            new Target(List.of(DemoMarket.HOMEOWNERS), List.of(), List.of(DemoMarket.CUSTOMERS)),
             /* exact= */ false,
             /* compare= */ true,
             When.NOW));

@@ -1,5 +1,7 @@
 package reach.plan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
@@ -13,6 +15,20 @@ public interface Names {
   int find(String name);
 
   String name(int segment);
+
+  /// A name in UTF-8.
+  default byte[] bytes(int segment) {
+    return name(segment).getBytes(UTF_8);
+  }
+
+  /// Offers segments to a taker who wants the first few whose names follow `after`. It returns
+  /// false for a name that is too late, and any that are later still may then be left out. So may
+  /// those that do not follow `after`.
+  default void offerInOrder(RoaringBitmap segments, byte[] after, IntPredicate taker) {
+    for (int segment : segments) {
+      boolean _ = taker.test(segment);
+    }
+  }
 
   /// Orders two segments by their names' UTF-8 bytes, unsigned.
   int compare(int left, int right);

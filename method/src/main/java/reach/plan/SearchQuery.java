@@ -1,43 +1,92 @@
 package reach.plan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
+import reach.api.SearchRequest;
 import reach.api.SegmentList;
 
-/// The largest segments with a prefix.
+/// The segments that match a prefix and some words: the largest, or a page in the order of IDs.
 public final class SearchQuery implements Query<SegmentList> {
-  private final Prefixes prefix;
-  private final int limit;
+  private final SearchRequest request;
+  private final SegmentFilter filter;
   private final Names names;
   private final NameOrder byName;
 
-  public SearchQuery(String prefix, int limit, Names names, WorkLimit work) {
+  public SearchQuery(SearchRequest request, Names names, WordMatches.Finder words, WorkLimit work) {
     work.holdBytes(SizeTable.surveyBytes(names.size()));
-    this.prefix = new Prefixes(List.of(prefix), names.checkedBy(work::checkpoint));
+    this.request = request;
+    this.names = names.checkedBy(work::checkpoint);
+    filter = new SegmentFilter(List.of(request.prefix()), request.words(), this.names, words);
     byName = new NameOrder(names, work);
-    this.limit = limit;
-    this.names = names;
   }
 
   @Override
   public RoaringBitmap segments() {
-    return prefix.matches(names.size());
+    return filter.matches(names.size());
   }
 
   @Override
   public Job<SegmentList> survey(SizeTable sizes) {
-    RoaringBitmap pool = sizes.present(prefix.matches(sizes.limit()));
+    RoaringBitmap pool = sizes.present(filter.matches(sizes.limit()));
     long matches = pool.getLongCardinality();
-    int[] largest = sizes.largest(pool, sizes.leaders(pool, limit), limit, byName);
-    int[] largestSizes = Arrays.stream(largest).map(sizes::sizeOf).toArray();
+    long pairs =
+        request.prefix().isEmpty() && request.words().isEmpty()
+            ? sizes.pairs()
+            : pairsIn(pool, sizes);
+    int limit = request.limit();
+    // One more than the page shows whether another follows.
+    int[] found =
+        request.after() == null
+            ? sizes.largest(pool, sizes.leaders(pool, limit), limit, byName)
+            : firstAfter(request.after().getBytes(UTF_8), limit + 1, pool);
+    int[] foundSizes = Arrays.stream(found).map(sizes::sizeOf).toArray();
     return setting ->
         new SegmentList(
             setting.snapshot(),
             matches,
-            IntStream.range(0, largest.length)
-                .mapToObj(i -> new SegmentList.Entry(names.name(largest[i]), largestSizes[i]))
-                .toList());
+            pairs,
+            IntStream.range(0, Math.min(limit, found.length))
+                .mapToObj(i -> new SegmentList.Entry(names.name(found[i]), foundSizes[i]))
+                .toList(),
+            found.length > limit ? names.name(found[limit - 1]) : null,
+            /* cluster= */ null);
+  }
+
+  private static long pairsIn(RoaringBitmap pool, SizeTable sizes) {
+    long pairs = 0;
+    int[] batch = new int[256];
+    for (var each = pool.getBatchIterator(); each.hasNext(); ) {
+      for (int i = 0, count = each.nextBatch(batch); i < count; i++) {
+        pairs += sizes.sizeOf(batch[i]);
+      }
+    }
+    return pairs;
+  }
+
+  private int[] firstAfter(byte[] after, int count, RoaringBitmap pool) {
+    var first = new TreeMap<byte[], Integer>(Arrays::compareUnsigned);
+    names.offerInOrder(
+        pool,
+        after,
+        segment -> {
+          byte[] id = names.bytes(segment);
+          if (Arrays.compareUnsigned(id, after) <= 0) {
+            return true;
+          }
+          if (first.size() == count) {
+            if (Arrays.compareUnsigned(id, first.lastKey()) > 0) {
+              return false;
+            }
+            first.pollLastEntry();
+          }
+          first.put(id, segment);
+          return true;
+        });
+    return first.values().stream().mapToInt(Integer::intValue).toArray();
   }
 }

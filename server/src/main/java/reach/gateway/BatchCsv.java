@@ -100,7 +100,7 @@ final class BatchCsv {
     var csv = new BatchCsv(in, rules);
     int rows = csv.readAll(sink);
     if (!csv.badRows.isEmpty()) {
-      throw csv.refusal();
+      throw Refusal.ofBadRows(csv.badRows, csv.badRows.size() == MOST_BAD_ROWS);
     }
     return rows;
   }
@@ -132,19 +132,6 @@ final class BatchCsv {
       }
     }
     return hasMore();
-  }
-
-  private Refusal refusal() {
-    BadRow first = badRows.getFirst();
-    String others =
-        badRows.size() == 1
-            ? ""
-            : "; bad_rows lists %s%s rows"
-                .formatted(
-                    badRows.size() == MOST_BAD_ROWS ? "the first " : "",
-                    Words.grouped(badRows.size()));
-    String detail = "line " + first.line() + ": " + first.detail() + others;
-    return new Refusal(Reason.MALFORMED, detail, List.of(), badRows);
   }
 
   private void readHeader(Sink sink) throws IOException {

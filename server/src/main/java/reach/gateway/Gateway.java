@@ -125,6 +125,8 @@ public final class Gateway implements AutoCloseable {
     router.add(DELETE, "/v1/loads/{id}", PRODUCE, queues.control(), loads::abandon);
     var deletions = new DeletionRoute(backend, config.sharding());
     router.add(POST, "/v1/deletions", OPERATE, queues.batches(), deletions::delete);
+    var details = new DetailRoute(backend, config.sharding());
+    router.add(POST, "/v1/details", PRODUCE, queues.batches(), details::describe);
     var erasures = new ErasureRoutes(backend, config.sharding(), ChangeIds.ofErasures(cluster));
     router.add(POST, "/v1/erasures", OPERATE, queues.batches(), erasures::erase);
     router.add(GET, "/v1/erasures/{id}", OPERATE, queues.control(), erasures::status);

@@ -111,11 +111,7 @@ final class Ingest {
     if (keptId != null) {
       return repeat(exchange, keptId);
     }
-    String type = exchange.context().header("Content-Type");
-    if (type != null && !type.equals(UNLABELLED) && !CSV.matcher(type).matches()) {
-      throw Problem.unsupported(
-          "Content-Type must be text/csv in UTF-8, got " + Limits.quoted(type));
-    }
+    requireCsv(exchange);
     long length = exchange.context().req().getContentLengthLong();
     int expectedRows = Math.clamp(length / TYPICAL_ROW_BYTES, 0, Limits.BATCH_ROWS);
     long expectedBytes = Batch.FIXED_BYTES + (long) expectedRows * Batch.BYTES_PER_ROW;
@@ -135,6 +131,14 @@ final class Ingest {
     }
     exchange.reservation().shrinkTo(COPIES_IN_FLIGHT * sliced.parts().bytes());
     return saveInTurn(sliced, idempotency, exchange);
+  }
+
+  static void requireCsv(Exchange exchange) {
+    String type = exchange.context().header("Content-Type");
+    if (type != null && !type.equals(UNLABELLED) && !CSV.matcher(type).matches()) {
+      throw Problem.unsupported(
+          "Content-Type must be text/csv in UTF-8, got " + Limits.quoted(type));
+    }
   }
 
   /// Saves a batch that was overtaken here, behind this request's fence.

@@ -9,6 +9,7 @@ import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
+import reach.api.SearchRequest;
 import reach.api.SegmentList;
 import reach.api.When;
 import reach.base.Deadline;
@@ -65,13 +66,13 @@ record QueryRoutes(Queries queries, ClusterName cluster) {
   }
 
   Reply search(Exchange exchange) {
-    Search search = Search.parse(Objects.requireNonNullElse(exchange.context().queryString(), ""));
+    SearchRequest search =
+        Search.parse(Objects.requireNonNullElse(exchange.context().queryString(), ""));
     return Reply.ok(
         solve(
                 exchange,
-                When.NOW,
-                deadline ->
-                    queries.search(search.prefix(), search.limit(), exchange.tokenName(), deadline),
+                search.when(),
+                deadline -> queries.search(search, exchange.tokenName(), deadline),
                 SegmentList::snapshot)
             .withCluster(cluster.get()));
   }

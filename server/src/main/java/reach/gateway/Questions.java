@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import reach.api.PlanRequest;
 import reach.api.ReachRequest;
+import reach.api.SearchWords;
 import reach.api.Selection;
 import reach.api.Target;
 import reach.api.When;
@@ -29,7 +30,7 @@ final class Questions {
   private static final Shape IDS = new Ids(1, 0);
   private static final Shape ALL_OF = new Ids(1, Limits.ALTERNATIVE_LISTS);
   private static final Shape SELECTION =
-      new Fields(Map.of("prefixes", new Ids(0, 0), "segments", IDS));
+      new Fields(Map.of("prefixes", new Ids(0, 0), "segments", IDS, "words", new Text()));
   private static final Shape SNAPSHOT = new Whole(0, Long.MAX_VALUE);
 
   static final Fields PLAN =
@@ -57,7 +58,7 @@ final class Questions {
     Selection candidates = body.has("candidates") ? selection(body, "candidates") : null;
     require(
         !Selection.NONE.equals(candidates),
-        "candidates is empty; list prefixes or segments, or leave it out to allow all");
+        "candidates is empty; give prefixes, segments or words, or leave it out to allow all");
     var request =
         new PlanRequest(
             (int) body.whole("k", 0),
@@ -118,7 +119,9 @@ final class Questions {
   }
 
   private static Selection selection(JsonBody body, String field) {
-    return new Selection(body.ids(field + ".prefixes"), body.ids(field + ".segments"));
+    List<String> words = SearchWords.split(field + ".words", body.text(field + ".words"));
+    return new Selection(
+        body.ids(field + ".prefixes"), body.ids(field + ".segments"), String.join(" ", words));
   }
 
   private static Target target(JsonBody body) {

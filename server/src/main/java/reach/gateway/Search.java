@@ -8,33 +8,58 @@ import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import reach.api.SearchRequest;
+import reach.api.SearchWords;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Words;
 
-/// The parameters of `GET /v1/segments`.
+/// Reads the parameters of `GET /v1/segments`.
 ///
 /// They are read from the raw query, always as UTF-8. Javalin would use the charset of the
 /// request's `Content-Type`, and drop or alter what it cannot decode, and so search for another
 /// prefix.
-record Search(String prefix, int limit) {
-  private static final Set<String> PARAMETERS = Set.of("prefix", "limit");
+final class Search {
+  private static final Set<String> PARAMETERS =
+      Set.of("prefix", "words", "limit", "after", "snapshot", "cluster");
   private static final String DEFAULT_LIMIT = "20";
-  private static final String ENCODING_RULE = "prefix and limit must be percent-encoded UTF-8";
+  private static final String ENCODING_RULE =
+      "prefix, words and the other parameters must be percent-encoded UTF-8";
 
-  static Search parse(String query) {
+  private Search() {}
+
+  static SearchRequest parse(String query) {
     Map<String, String> values = parameters(query);
-    String prefix = values.getOrDefault("prefix", "");
-    require(
-        prefix.getBytes(UTF_8).length <= Limits.ID_BYTES,
-        "prefix must be at most " + Limits.ID_BYTES + " bytes");
+    for (String name : List.of("prefix", "after")) {
+      require(
+          values.getOrDefault(name, "").getBytes(UTF_8).length <= Limits.ID_BYTES,
+          name + " must be at most " + Limits.ID_BYTES + " bytes");
+    }
     String limit = values.getOrDefault("limit", DEFAULT_LIMIT);
     require(
         limit.matches("[1-9][0-9]{0,8}") && Integer.parseInt(limit) <= Limits.SEARCH_RESULTS,
         "limit must be a whole number from 1 to " + Words.grouped(Limits.SEARCH_RESULTS));
-    return new Search(prefix, Integer.parseInt(limit));
+    return new SearchRequest(
+        values.getOrDefault("prefix", ""),
+        String.join(" ", SearchWords.split("words", values.getOrDefault("words", ""))),
+        Integer.parseInt(limit),
+        values.get("after"),
+        snapshot(values.get("snapshot")),
+        values.get("cluster"));
+  }
+
+  private static @Nullable Long snapshot(@Nullable String text) {
+    if (text == null) {
+      return null;
+    }
+    require(
+        text.matches("[0-9]{1,19}") && Long.parseUnsignedLong(text) >= 0,
+        "snapshot must be a whole number from 0 to " + Words.grouped(Long.MAX_VALUE));
+    return Long.valueOf(text);
   }
 
   private static Map<String, String> parameters(String query) {

@@ -4,6 +4,7 @@ import static reach.names.NameText.CHUNK;
 import static reach.names.NameText.CHUNK_BITS;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /// The numbers of one full chunk, sorted by name. Immutable.
 final class ChunkOrder {
@@ -41,6 +42,22 @@ final class ChunkOrder {
         rank++;
       }
       rank = end;
+    }
+  }
+
+  /// Visits the names that follow one, in order, for as long as the visitor returns true.
+  void visitAfter(byte[] after, IntPredicate visitor) {
+    int rank = 0;
+    for (int high = CHUNK; rank < high; ) {
+      int middle = (rank + high) >>> 1;
+      if (Arrays.compareUnsigned(name(middle), after) <= 0) {
+        rank = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    while (rank < CHUNK && visitor.test(first + order[rank])) {
+      rank++;
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntPredicate;
 import org.roaringbitmap.BitmapContainer;
+import org.roaringbitmap.Container;
 import org.roaringbitmap.RoaringBitmap;
 
 /// Finds names by prefix. Sorted chunks are searched, unless the prefixes are many, and the rest
@@ -23,6 +24,9 @@ final class PrefixIndex {
 
   /// Searching a chunk for more prefixes than this can take twice as long as a scan.
   private static final int MAX_SEARCHED_PREFIXES = 8_192;
+
+  /// Reading this many of a chunk's names costs no more than finding them in its order.
+  private static final int FEW_MEMBERS = 256;
 
   private final NameText text;
   private final List<ChunkOrder> sorted = new CopyOnWriteArrayList<>();
@@ -100,6 +104,25 @@ final class PrefixIndex {
       }
     }
     return prefixes.stream().filter(unmatched::contains).toList();
+  }
+
+  /// As [reach.plan.Names#offerInOrder].
+  void offerInOrder(RoaringBitmap segments, byte[] after, IntPredicate taker, Runnable checkpoint) {
+    for (var each = segments.getContainerPointer(); each.getContainer() != null; each.advance()) {
+      checkpoint.run();
+      Container members = each.getContainer();
+      if (each.key() < sorted.size() && members.getCardinality() > FEW_MEMBERS) {
+        sorted
+            .get(each.key())
+            .visitAfter(after, number -> !members.contains((char) number) || taker.test(number));
+      } else {
+        members.forEach(
+            each.key(),
+            number -> {
+              boolean _ = taker.test(number);
+            });
+      }
+    }
   }
 
   /// For each prefix, a present segment that has it, or -1.

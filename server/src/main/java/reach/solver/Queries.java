@@ -8,6 +8,7 @@ import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
+import reach.api.SearchRequest;
 import reach.api.SegmentList;
 import reach.api.When;
 import reach.base.Deadline;
@@ -29,7 +30,7 @@ public interface Queries {
 
   ReachAnswer reach(ReachRequest request, String token, Deadline deadline);
 
-  SegmentList search(String prefix, int limit, String token, Deadline deadline);
+  SegmentList search(SearchRequest request, String token, Deadline deadline);
 
   /// The sizes of segments at the newest snapshot.
   SizeQuery.Total total(RoaringBitmap segments, Deadline deadline);
@@ -42,7 +43,7 @@ public interface Queries {
   }
 
   default SegmentList search(String prefix, int limit) {
-    return search(prefix, limit, NO_TOKEN, deadlineOf(When.NOW));
+    return search(new SearchRequest(prefix, "", limit), NO_TOKEN, deadlineOf(When.NOW));
   }
 
   private static Deadline deadlineOf(When when) {

@@ -61,10 +61,11 @@ class AccessTest extends WithGateway {
   void rolesMayDoOnlyTheirOwnJobs() {
     assertThat(forbiddenTo("operator")).isEmpty();
     assertThat(forbiddenTo("planner"))
-        .hasSize(OPERATORS_ONLY.size() + 5)
+        .hasSize(OPERATORS_ONLY.size() + 6)
         .containsAll(OPERATORS_ONLY)
         .contains(
             "POST /v1/batches",
+            "POST /v1/details",
             "POST /v1/loads",
             "POST /v1/loads/{id}/commit",
             "GET /v1/loads/{id}",

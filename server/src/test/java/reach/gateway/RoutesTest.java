@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.api.ReachRequest;
+import reach.api.SearchRequest;
 import reach.api.Target;
 import reach.api.When;
 import reach.base.Reason;
@@ -43,12 +44,14 @@ class RoutesTest extends WithGateway {
     json(server.post("/v1/reach", "{\"segments\": [\"a\"], \"snapshot\": 3}"), 200);
     json(server.get("/v1/segments?prefix=%C3%A9%2F%2B&limit=5"), 200);
     json(server.get("/v1/segments"), 200);
+    json(server.get("/v1/segments?words=+%C3%89%20+car&after=&snapshot=3"), 200);
 
     assertThat(server.asked)
         .endsWith(
             new ReachRequest(List.of("a"), Target.EVERYONE, false, new When(3L, null, 30_000)),
-            List.of("é/+", 5),
-            List.of("", 20));
+            new SearchRequest("é/+", "", 5),
+            new SearchRequest("", "", 20),
+            new SearchRequest("", "É car", 20, "", 3L, null));
   }
 
   @ParameterizedTest
@@ -57,7 +60,7 @@ class RoutesTest extends WithGateway {
     var search = server.request("/v1/segments?prefix=%C3%A9+x&limit=5");
     json(server.send(search.header("Content-Type", "application/json; charset=" + charset)), 200);
 
-    assertThat(server.asked).containsExactly(List.of("é x", 5));
+    assertThat(server.asked).containsExactly(new SearchRequest("é x", "", 5));
   }
 
   @Test
@@ -91,6 +94,12 @@ class RoutesTest extends WithGateway {
             "limit=x",
             "limit=1&limit=2",
             "k=1",
+            "words=1+2+3+4+5+6+7+8+9",
+            "words=" + "x".repeat(257),
+            "after=" + "x".repeat(257),
+            "snapshot=-1",
+            "snapshot=",
+            "snapshot=9223372036854775808",
             "prefix=%FF",
             "prefix=%C3",
             "prefix=" + "x".repeat(257))) {

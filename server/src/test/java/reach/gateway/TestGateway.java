@@ -38,6 +38,7 @@ import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
+import reach.api.SearchRequest;
 import reach.api.SegmentList;
 import reach.backup.JobStatus;
 import reach.backup.Order;
@@ -328,8 +329,8 @@ final class TestGateway implements AutoCloseable, Queries {
   }
 
   @Override
-  public SegmentList search(String prefix, int limit, String token, Deadline deadline) {
-    record(List.of(prefix, limit), deadline);
+  public SegmentList search(SearchRequest request, String token, Deadline deadline) {
+    record(request, deadline);
     return new SegmentList(7, 1, List.of(new SegmentList.Entry("a", 120)));
   }
 

@@ -465,7 +465,7 @@ class SolverTest {
   void searchListsTheLargestMatchesThatHavePairs() {
     IntStream.range(0, 3).forEach(_ -> commit());
     var largest = List.of(new SegmentList.Entry("all", 900), new SegmentList.Entry("s/1", 300));
-    assertThat(solver.search("", 2)).isEqualTo(new SegmentList(3, 4, largest));
+    assertThat(solver.search("", 2)).isEqualTo(new SegmentList(3, 4, 1_800, largest, null, null));
   }
 
   @Test

@@ -28,6 +28,7 @@ class ChangesIT {
     load.changes = List.of(Change.Operation.values());
     load.comparers = 1;
     load.restores = 1;
+    load.details = true;
     Path file = dir.resolve("history.jsonl");
     try (var cluster = new LocalCluster(dir, 6, 600, TestPorts.reserve())) {
       load.record(
@@ -49,6 +50,7 @@ class ChangesIT {
     System.out.println(verdict);
     assertThat(verdict.broken()).as("%s", verdict).isSubsetOf(Promise.SHORT_WAIT);
     assertThat(Checker.only(Event.Restored.class, history)).hasSize(1);
+    assertThat(Checker.only(Event.DetailsRead.class, history)).isNotEmpty();
     assertThat(Checker.only(Event.RestoredOlder.class, history)).hasSize(1);
     assertThat(Checker.only(Event.ChangeCall.class, history)).anyMatch(Event.ChangeCall::replayed);
   }

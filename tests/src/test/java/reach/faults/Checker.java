@@ -47,6 +47,7 @@ final class Checker {
     changes.check(start.dataset().changing(), order, verdict);
     Waits.check(everyCall, only(Event.Fault.class, events), verdict);
 
+    DetailWorkload.check(events, verdict);
     checkBackups(events, order, verdict);
     for (Event.Aged aged : only(Event.Aged.class, events)) {
       verdict.note("days of expiry: " + aged.days());

@@ -3,6 +3,7 @@ package reach.faults;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// One line of a history. Times are microseconds since its start, all on one monotonic clock.
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.Intent.class),
   @JsonSubTypes.Type(Event.ChangeCall.class),
   @JsonSubTypes.Type(Event.ChangeRead.class),
+  @JsonSubTypes.Type(Event.Described.class),
+  @JsonSubTypes.Type(Event.DetailsRead.class),
   @JsonSubTypes.Type(Event.Backup.class),
   @JsonSubTypes.Type(Event.Restored.class),
   @JsonSubTypes.Type(Event.RestoredOlder.class),
@@ -65,6 +68,16 @@ sealed interface Event {
 
   /// A question about the data that changes.
   record ChangeRead(Call call) implements Event {}
+
+  /// An edition of a [DetailWorkload] was acknowledged.
+  record Described(int edition, long snapshot, long end) implements Event {}
+
+  /// The answer to a search for a word among its segments.
+  ///
+  /// @param found how many had each name and price
+  record DetailsRead(
+      long start, @Nullable Long pinned, String word, long snapshot, Map<String, Long> found)
+      implements Event {}
 
   /// One run of `reach backup`. Its reply has the snapshot, or 503 if it failed, or silence if it
   /// was killed.

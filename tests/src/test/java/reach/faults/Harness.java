@@ -66,6 +66,11 @@ public final class Harness {
         description = "For `run`: makes backups throughout, and restores this many at the end.")
     int restores = 0;
 
+    @Option(
+        names = "--details",
+        description = "Adds segments whose names and prices keep changing, and searches them.")
+    boolean details;
+
     private final List<Questions> asked = new ArrayList<>();
 
     /// Set when an older build runs first, since it would refuse the changes.
@@ -98,11 +103,12 @@ public final class Harness {
       return Duration.ofSeconds(Math.round(60 * minutes));
     }
 
-    void record(Http http, List<String> urls, Path file, Workload.Script script) throws Exception {
+    void record(Http http, List<String> urls, Path file, Workload.Script faults) throws Exception {
       long first = http.get(urls.getFirst() + "/v1/snapshot").required("snapshot").asLong();
       Dataset data = new Dataset("run" + first + "/", seed, households, longTail);
+      Workload.Script script = details ? DetailWorkload.around(faults, http, urls, data) : faults;
       try (History history = new History(file, data)) {
-        Questions questions = new Questions(data, first == 0 && changes.isEmpty() && !expiry);
+        Questions questions = new Questions(data, first == 0 && changes.isEmpty() && !expiry && !details);
         asked.add(questions);
         Workload workload =
             new Workload(http, urls, history, questions, planners, Duration.ofMillis(thinkMillis));

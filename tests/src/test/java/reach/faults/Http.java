@@ -89,6 +89,10 @@ final class Http implements AutoCloseable {
     return call(request(url + query).build(), PATIENCE);
   }
 
+  Raw read(String url) throws InterruptedException {
+    return exchange(request(url).build(), PATIENCE);
+  }
+
   Raw issue(String url, String name) throws InterruptedException {
     String body = JSON.writeValueAsString(Map.of("name", name, "role", "planner"));
     return exchange(posting(url + "/v1/tokens", "application/json", body), PATIENCE);

@@ -23,7 +23,13 @@ class LauncherIT {
 
     String printed = Outcome.ofProcess(temp, "./reach", "demo").succeeded();
 
-    assertThat(printed).containsPattern("(?m)^20 .* \\S+/\\d+$").contains("Reach: ");
+    assertThat(printed).containsPattern("(?m)^10 .* \\d\\.\\d\\d +\\S+/\\d+ +\\w+ > .+$");
+    Matcher reaches =
+        Pattern.compile("(?s)Reach: (\\d+) .* would reach (\\d+)")
+            .matcher(printed.replace(",", ""));
+    assertThat(reaches.find()).isTrue();
+    assertThat(Double.parseDouble(reaches.group(1)))
+        .isGreaterThan(1.3 * Double.parseDouble(reaches.group(2)));
     Matcher folder = Pattern.compile("nodes in (.+) \\.\\.\\.").matcher(printed);
     assertThat(folder.find()).isTrue();
     assertThat(Path.of(folder.group(1))).doesNotExist();

@@ -91,6 +91,14 @@ final class Browser implements AutoCloseable {
             "return dispatchEvent(new Event('beforeunload', {cancelable: true}))"));
   }
 
+  /// Until the page is loaded again, gives this answer to `confirm`, and keeps the question in the
+  /// body's `data-confirmed`.
+  void answerConfirmations(boolean answer) {
+    script(
+        "const answer = arguments[0]; window.confirm = (text) => { document.body.dataset.confirmed = text; return answer; }",
+        answer);
+  }
+
   void reload() {
     driver.navigate().refresh();
   }

@@ -636,6 +636,136 @@ class PageIT {
     browser.awaitText("#picks .id", "cars/new");
   }
 
+  @Test
+  @Order(Order.DEFAULT + 3) // names would change the other tests' rows
+  void segmentsAreFoundByWordsAndShownWithNamesThatStayText() {
+    long snapshot =
+        describe(
+            "cars/new,Electric cars,1.5\ncars/used,%s Électric,0\ncars/copy,,0.125\n"
+                .formatted(HOSTILE));
+    browser.find("#include").sendKeys("éLECTRIC cars");
+    browser.awaitText("#include-options", HOSTILE + " Électric\ncars/used\n60\nCPM 0.00");
+    browser.press(Keys.ARROW_DOWN, Keys.ENTER);
+    browser.find("#pool").sendKeys("lectric");
+    browser.awaitText("#pool-options", "All with “lectric”\n2 segments");
+    browser.press(Keys.ARROW_DOWN, Keys.ENTER, HOSTILE);
+    run(5);
+    browser.awaitText("#reach", "180");
+    assertThat(browser.texts("#picks .id, #picks .cpm"))
+        .containsExactly(
+            HOSTILE + " Électric\ncars/used",
+            "0.00",
+            "Electric cars\ncars/new",
+            "1.50",
+            HOSTILE,
+            "");
+    assertThat(browser.texts("#question img, #picks img")).isEmpty();
+
+    browser.find("#download").click();
+    Path csv = folder.resolve("plan-snapshot-" + snapshot + ".csv");
+    eventually(
+        () ->
+            assertThat(Files.readString(csv))
+                .contains(
+                    "estimated,name,cpm\r\n",
+                    ",false,\"'" + HOSTILE + " Électric\",0\r\n",
+                    ",false,\"Electric cars\",1.5\r\n",
+                    ",false,,\r\n"));
+
+    browser.find("#share").click();
+    String link = browser.find("#link").getDomProperty("value");
+    describe("cars/new,Petrol cars,9\n");
+    browser.onPhone(
+        () -> {
+          browser.open(link);
+          browser.awaitText("#picks", "Electric cars");
+          browser.script("arguments[0].scrollIntoView({block: 'center'})", browser.find(".picks"));
+          assertThat(List.of("#picks .name", "#picks .cpm", "#picks .gain"))
+              .allMatch(browser::shows);
+        });
+    browser.find("#pool").sendKeys("geo/", Keys.ENTER);
+    browser.awaitText("[data-field=pool] .chips", "Of the prefixes, only those with “lectric”");
+  }
+
+  private static long describe(String rows) {
+    return client.describe(("segment,name,cpm\n" + rows).getBytes(UTF_8)).snapshot();
+  }
+
+  @Test
+  void neitherALinkNorSigningOutDropsAQuestionUnasked() {
+    browser.paste("#exclude", "cars/new\ncars/copy\n");
+    browser.answerConfirmations(false);
+    browser.find("#sign-out").click();
+    assertThat(browser.find("body").getDomAttribute("data-confirmed")).startsWith("Forget");
+    browser.script("location.hash = 'k=1&pool=cars/new&v=1'");
+    eventually(
+        () ->
+            assertThat(browser.find("body").getDomAttribute("data-confirmed")).startsWith("Open"));
+    assertThat(browser.address()).isEqualTo(page);
+    assertThat(browser.texts(".chips bdi")).containsExactly("cars/new", "cars/copy");
+
+    browser.answerConfirmations(true);
+    browser.script("location.hash = 'k=1&pool=cars/new&v=1'");
+    browser.awaitText("#picks .id", "cars/new");
+  }
+
+  @Test
+  void aLinksWrongTokenDoesNotReplaceAGoodOne() {
+    browser.open(page + "#token=wrong&k=1&pool=cars/new&v=1");
+    browser.awaitText("#picks .id", "cars/new");
+    browser.awaitText("#token-kept", "was refused");
+  }
+
+  @Test
+  void everyBadLineOfAPasteIsNamed() {
+    browser.paste(
+        "#pool",
+        "cars/new\n"
+            + "y".repeat(300)
+            + IntStream.range(0, 40)
+                .mapToObj("\ncars/new\t%d"::formatted)
+                .collect(Collectors.joining()));
+    run(1);
+    browser.awaitText("#problem-list", "“" + "y".repeat(60) + "…”");
+    browser.find("#problem-action").click();
+    run(1);
+    browser.awaitText("#problem", "Paste only the column of IDs");
+    assertThat(browser.texts("#problem-list li")).hasSize(40);
+  }
+
+  @Test
+  void aThousandPastedPrefixesAreCheckedInTwoCalls() {
+    browser.awaitText("#blank", "No plan yet");
+    browser.intercept(
+        "v1/",
+        "(url, init) => { document.body.dataset.calls = Number(document.body.dataset.calls ?? 0) + 1; return realFetch(url, init); }");
+    browser.paste(
+        "#exclude",
+        "cars/"
+            + IntStream.range(1, 1_000)
+                .mapToObj("\np%d/"::formatted)
+                .collect(Collectors.joining()));
+    eventually(() -> assertThat(browser.texts(".chips bdi")).startsWith("cars/…", "p1/"));
+    assertThat(browser.find("body").getDomAttribute("data-calls")).isEqualTo("2");
+    run(1);
+    browser.awaitText("#unmatched-title", "999 entries match no segment");
+  }
+
+  @Test
+  void phoneShowsAWholeMessage() {
+    browser.onPhone(
+        () -> {
+          browser.paste(
+              "#pool",
+              IntStream.range(0, 12)
+                  .mapToObj("boats/%d\n"::formatted)
+                  .collect(Collectors.joining()));
+          run(1);
+          browser.awaitText("#problem", "12 unknown segments");
+          assertThat(List.of("#problem-title", "#problem-action")).allMatch(browser::shows);
+        });
+  }
+
   /// Overwrites some fields of the gateway's plans, which are given as in a JavaScript object.
   private static void changeAnswers(String fields) {
     browser.intercept(

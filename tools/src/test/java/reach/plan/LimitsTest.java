@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
+import reach.api.SearchRequest;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.change.PairBatch;
@@ -117,8 +118,12 @@ class LimitsTest {
         };
     for (Supplier<Query<?>> query :
         List.<Supplier<Query<?>>>of(
-            () -> new SearchQuery("s/", 3, NAMES, late),
-            () -> PlanQuery.within(late, Ask.plan(3).request(), NAMES))) {
+            () ->
+                new SearchQuery(
+                    new SearchRequest("s/", "", 3), NAMES, WordMatches.Finder.inIdsOf(NAMES), late),
+            () ->
+                PlanQuery.within(
+                    late, Ask.plan(3).request(), NAMES, WordMatches.Finder.inIdsOf(NAMES)))) {
       reservedBytes = 0;
       assertThatThrownBy(() -> query.get().survey(sizes))
           .hasFieldOrPropertyWithValue("reason", Reason.UNAVAILABLE);

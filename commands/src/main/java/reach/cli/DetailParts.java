@@ -1,0 +1,89 @@
+package reach.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import reach.io.DetailCsv;
+
+/// Cuts rows of details into the bodies of requests, which wait in a temporary file.
+final class DetailParts implements Closeable {
+  private final FileChannel spool;
+  private final List<Integer> lengths = new ArrayList<>();
+
+  /// With one character for each byte.
+  private final StringBuilder part = new StringBuilder();
+
+  private int rows;
+
+  DetailParts() throws IOException {
+    spool =
+        FileChannel.open(
+            Files.createTempFile("reach-describe", null),
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE);
+  }
+
+  void add(DetailCsv.Row row) {
+    if (rows == 0) {
+      part.append("segment")
+          .append(row.name() == null ? "" : ",name")
+          .append(row.cpm() == null ? "" : ",cpm")
+          .append('\n');
+    }
+    appendQuoted(row.segment());
+    if (row.name() != null) {
+      part.append(',');
+      appendQuoted(row.name());
+    }
+    if (row.cpm() != null) {
+      part.append(',').append(row.cpm());
+    }
+    part.append('\n');
+    if (++rows == DetailCsv.REQUEST_ROWS) {
+      endPart();
+    }
+  }
+
+  private void appendQuoted(byte[] text) {
+    part.append('"').append(new String(text, ISO_8859_1).replace("\"", "\"\"")).append('"');
+  }
+
+  private void endPart() {
+    try {
+      Channels.newOutputStream(spool).write(part.toString().getBytes(ISO_8859_1));
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          new IOException("its temporary copy failed: " + e.getMessage(), e));
+    }
+    lengths.add(part.length());
+    part.setLength(0);
+    rows = 0;
+  }
+
+  /// Gives the bodies in the order of their rows, so that a segment's last row wins.
+  void forEach(Consumer<byte[]> sender) throws IOException {
+    if (rows > 0) {
+      endPart();
+    }
+    InputStream in = Channels.newInputStream(spool.position(0));
+    for (int length : lengths) {
+      sender.accept(in.readNBytes(length));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    spool.close();
+  }
+}

@@ -1,0 +1,151 @@
+package reach.cli;
+
+import static java.util.Objects.requireNonNullElse;
+import static picocli.CommandLine.Help.Visibility.NEVER;
+import static reach.base.Checks.require;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import reach.api.SearchRequest;
+import reach.api.SegmentList;
+import reach.base.Words;
+import reach.client.ReachClient;
+
+@Command(
+    name = "segments",
+    description =
+        "Finds segments by words in their IDs and names, and shows their sizes and prices.",
+    sortOptions = false,
+    abbreviateSynopsis = true)
+public final class SegmentsCommand implements Callable<Integer> {
+  private static final int USUAL_LIMIT = 20;
+  private static final int LARGEST_PAGE = 1_000;
+
+  @Mixin private ConnectionOptions connection;
+
+  @Parameters(
+      paramLabel = "WORD",
+      description = "Up to 8. Each must occur in the ID or the name, in any case.",
+      showDefaultValue = NEVER)
+  private List<String> words = new ArrayList<>();
+
+  @Option(
+      names = "--prefix",
+      paramLabel = "TEXT",
+      description = "Only segments whose ID starts with this.",
+      showDefaultValue = NEVER)
+  private String prefix = "";
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description =
+          "Show the N largest, up to 1,000. Default: 20, or with --csv every match, by ID.")
+  private @Nullable Integer limit;
+
+  @Option(
+      names = "--after",
+      paramLabel = "ID",
+      description = "List in the order of IDs, from after this one. '' starts the list.")
+  private @Nullable String after;
+
+  @Option(names = "--snapshot", paramLabel = "N", description = "Answer on exactly this snapshot.")
+  private @Nullable Long snapshot;
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "NAME",
+      description = "Answer only if the cluster has this name, which an earlier answer gave.")
+  private @Nullable String cluster;
+
+  @Option(names = "--json", description = "Print the HTTP answer.")
+  private boolean json;
+
+  @Option(names = "--csv", description = "Print CSV that is safe to open in a spreadsheet.")
+  private boolean csv;
+
+  @Override
+  public Integer call() {
+    return Terminal.run(this::search);
+  }
+
+  private int search() {
+    require(!(json && csv), "choose --json or --csv, not both");
+    var _ = IdLists.decoded(List.of(prefix, requireNonNullElse(after, "")));
+    boolean all = csv && limit == null;
+    var request =
+        new SearchRequest(
+            prefix,
+            String.join(" ", IdLists.decoded(words)),
+            requireNonNullElse(limit, all ? LARGEST_PAGE : USUAL_LIMIT),
+            all ? requireNonNullElse(after, "") : after,
+            snapshot,
+            cluster);
+    try (ReachClient client = connection.open()) {
+      if (json) {
+        Terminal.json(client.segmentsJson(request));
+      } else if (csv) {
+        printCsv(client, request, all);
+      } else {
+        printTable(client.segments(request));
+      }
+    }
+    return 0;
+  }
+
+  private static void printCsv(ReachClient client, SearchRequest request, boolean all) {
+    SegmentList page = client.segments(request);
+    Terminal.result("segment,size,name,cpm");
+    while (true) {
+      for (SegmentList.Entry each : page.segments()) {
+        Terminal.result(
+            AnswerText.cell(each.id())
+                + ","
+                + each.size()
+                + DetailText.cells(each.name(), each.cpm()));
+      }
+      Optional<SearchRequest> next = request.following(page);
+      // A reader such as `head` may have gone.
+      if (!all || next.isEmpty() || System.out.checkError()) {
+        return;
+      }
+      page = client.segments(next.get());
+    }
+  }
+
+  private void printTable(SegmentList list) {
+    List<SegmentList.Entry> shown = list.segments();
+    if (!shown.isEmpty()) {
+      int width =
+          shown.stream()
+              .mapToInt(each -> Words.grouped(each.size()).length())
+              .reduce("size".length(), Math::max);
+      String row = "%" + width + "s  %s";
+      List<String> described = DetailText.lines(shown);
+      Terminal.result(row.formatted("size", described.getFirst()));
+      for (int i = 0; i < shown.size(); i++) {
+        Terminal.result(row.formatted(Words.grouped(shown.get(i).size()), described.get(i + 1)));
+      }
+      Terminal.result("");
+    }
+    Terminal.result(
+        "Found %s with %s on snapshot %d."
+            .formatted(
+                AnswerText.count(list.matches(), "segment"),
+                AnswerText.count(list.pairs(), "pair"),
+                list.snapshot()));
+    if (list.next() != null) {
+      Terminal.result(
+          "For more, give the last ID to --after, and add --snapshot " + list.snapshot());
+    } else if (after == null && list.matches() > shown.size()) {
+      Terminal.result("These are the largest. --csv lists them all.");
+    }
+  }
+}

@@ -1,0 +1,220 @@
+package reach.io;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.PushbackInputStream;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reach.api.IdLimits;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.base.Refusal.BadRow;
+import reach.base.Words;
+import reach.change.Detail;
+
+/// Reads and checks CSV of segments' details, for the gateway and for the command alike. The header
+/// has `segment` and one or both of `name` and `cpm`, in any order. Nothing is trimmed.
+///
+/// The parser is given one character for each byte. So a cell's length is in bytes, and text that
+/// is not UTF-8 is the fault of one row.
+public final class DetailCsv {
+  /// The most rows in one request.
+  public static final int REQUEST_ROWS = 100_000;
+
+  /// Far more than a valid row takes.
+  private static final int LONGEST_ROW = 1 << 16;
+
+  private static final int MOST_BAD_ROWS = 1000;
+  private static final int MAX_THOUSANDTHS = 1_000_000;
+  private static final int QUOTED_CHARACTERS = 60;
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
+  private static final Pattern DECIMAL = Pattern.compile("[0-9]{1,6}(\\.[0-9]{1,3})?");
+  private static final String HEADER_RULE =
+      "the header must have segment, one or both of name and cpm, and nothing else";
+
+  /// A valid row. A detail is null if its column is absent, and empty if the row clears it.
+  ///
+  /// @param segment in UTF-8, as the name is
+  /// @param cpm as it was written
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  public record Row(byte[] segment, byte @Nullable [] name, @Nullable String cpm) {}
+
+  private final List<BadRow> badRows = new ArrayList<>();
+  private final CharsetDecoder utf8 = UTF_8.newDecoder();
+  private final CharBuffer decoded = CharBuffer.allocate(IdLimits.BYTES);
+  private int columns;
+  private int segmentColumn;
+  private int nameColumn;
+  private int cpmColumn;
+
+  private DetailCsv() {}
+
+  /// Passes on the rows before the first bad one, and then refuses with a list of the bad ones. It
+  /// leaves the stream open.
+  ///
+  /// @param mostRows more are refused as `TOO_LARGE`
+  public static void read(InputStream in, long mostRows, Consumer<Row> sink) throws IOException {
+    var csv = new DetailCsv();
+    try {
+      csv.readAll(recordsIn(in), mostRows, sink);
+    } catch (UncheckedIOException e) {
+      throw requireNonNull(e.getCause());
+    }
+    if (!csv.badRows.isEmpty()) {
+      throw Refusal.ofBadRows(csv.badRows, csv.badRows.size() == MOST_BAD_ROWS);
+    }
+  }
+
+  /// A valid `cpm` as a whole number.
+  public static int thousandths(String cpm) {
+    return new BigDecimal(cpm).movePointRight(3).intValueExact();
+  }
+
+  private static Iterator<CsvRecord> recordsIn(InputStream in) throws IOException {
+    var unmarked = new PushbackInputStream(in, BYTE_ORDER_MARK.length);
+    byte[] start = unmarked.readNBytes(BYTE_ORDER_MARK.length);
+    if (!Arrays.equals(start, BYTE_ORDER_MARK)) {
+      unmarked.unread(start);
+    }
+    return CsvReader.builder()
+        .allowUnclosedQuote(false)
+        .skipEmptyLines(false)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .maxBufferSize(2 * LONGEST_ROW)
+        .build(
+            CsvRecordHandler.of(row -> row.maxFieldSize(LONGEST_ROW).maxRecordSize(LONGEST_ROW)),
+            new InputStreamReader(unmarked, ISO_8859_1))
+        .iterator();
+  }
+
+  private void readAll(Iterator<CsvRecord> records, long mostRows, Consumer<Row> sink) {
+    CsvRecord last = null;
+    try {
+      if (!records.hasNext()) {
+        badRows.add(new BadRow(1, HEADER_RULE + " (there is no line at all)"));
+        return;
+      }
+      last = records.next();
+      if (!takeHeader(last.getFields())) {
+        badRows.add(
+            new BadRow(
+                1, HEADER_RULE + " (found " + quoted(String.join(",", last.getFields())) + ")"));
+        return;
+      }
+      for (long rows = 0; badRows.size() < MOST_BAD_ROWS && records.hasNext(); ) {
+        last = records.next();
+        if (last.getFieldCount() == 1 && last.getField(0).isEmpty()) {
+          continue;
+        }
+        if (++rows > mostRows) {
+          throw new Refusal(
+              Reason.TOO_LARGE,
+              "line %d: a request holds at most %s rows of details"
+                  .formatted(lineOf(last), Words.grouped(mostRows)));
+        }
+        take(last, sink);
+      }
+    } catch (CsvParseException e) {
+      // The parser wraps whatever its input throws, such as the refusal of a stalled upload.
+      if (e.getCause() instanceof Refusal refusal) {
+        throw refusal;
+      }
+      badRows.add(
+          new BadRow(
+              lineAfter(last),
+              "the row is far too long, or a quoted cell does not end at its closing quote"));
+    }
+  }
+
+  private static int lineOf(CsvRecord record) {
+    return (int) record.getStartingLineNumber();
+  }
+
+  private static int lineAfter(@Nullable CsvRecord record) {
+    return record == null
+        ? 1
+        : lineOf(record) + (int) (String.join(",", record.getFields()) + ",").lines().count();
+  }
+
+  private boolean takeHeader(List<String> header) {
+    columns = header.size();
+    segmentColumn = header.indexOf("segment");
+    nameColumn = header.indexOf("name");
+    cpmColumn = header.indexOf("cpm");
+    long details = IntStream.of(nameColumn, cpmColumn).filter(column -> column >= 0).count();
+    return segmentColumn >= 0 && details > 0 && columns == 1 + details;
+  }
+
+  private void take(CsvRecord record, Consumer<Row> sink) {
+    if (record.getFieldCount() != columns) {
+      badRows.add(
+          new BadRow(
+              lineOf(record),
+              "the row must have %d fields, got %d".formatted(columns, record.getFieldCount())));
+      return;
+    }
+    var row =
+        new Row(
+            record.getField(segmentColumn).getBytes(ISO_8859_1),
+            nameColumn < 0 ? null : record.getField(nameColumn).getBytes(ISO_8859_1),
+            cpmColumn < 0 ? null : record.getField(cpmColumn));
+    faultIn(row).ifPresent(fault -> badRows.add(new BadRow(lineOf(record), fault)));
+    if (badRows.isEmpty()) {
+      sink.accept(row);
+    }
+  }
+
+  private Optional<String> faultIn(Row row) {
+    if (row.segment.length == 0) {
+      return Optional.of("the segment is empty");
+    }
+    String cpm = row.cpm;
+    if (cpm != null
+        && !cpm.isEmpty()
+        && !(DECIMAL.matcher(cpm).matches() && thousandths(cpm) <= MAX_THOUSANDTHS)) {
+      return Optional.of(
+          "the cpm must be a number from 0 to 1000 with up to three decimals, such as 1.25, got "
+              + quoted(cpm));
+    }
+    return faultIn("segment", row.segment, IdLimits.BYTES)
+        .or(
+            () ->
+                row.name == null ? Optional.empty() : faultIn("name", row.name, Detail.MAX_BYTES));
+  }
+
+  private Optional<String> faultIn(String column, byte[] text, int mostBytes) {
+    if (text.length > mostBytes) {
+      return Optional.of("the " + column + " is longer than " + mostBytes + " bytes");
+    }
+    return utf8.reset().decode(ByteBuffer.wrap(text), decoded.clear(), true).isError()
+        ? Optional.of("the " + column + " is not valid UTF-8")
+        : Optional.empty();
+  }
+
+  private static String quoted(String cell) {
+    return Words.quoted(new String(cell.getBytes(ISO_8859_1), UTF_8), QUOTED_CHARACTERS);
+  }
+}
