@@ -102,6 +102,8 @@ It ran with races off, but for three catalogs whose challengers were under 95%, 
 - **Whole rows for probes** on deep data took 300 ms and more a plan, mostly to number segments that showed once. Long rows are now cut to the largest segments.
 - **Reading every half-sampled small target whole** sent plans on sparse data 8% more bytes.
 
+Plans over hundreds of regions needed [a sample of the regions](bugs/many-regions-outlast-the-guard.md#sampling-the-regions) as well.
+
 ## Untested
 
 Real nodes, bursts, and over 200M pairs. At production size most races would pass their allowance, and the challenger would stand unproved. Alone, it got as little as 81% on the regional

@@ -51,7 +51,6 @@ class HardCatalogTest {
     }
   }
 
-  /// The crowd is few enough for each pick to need no probe, but too large to read.
   @Test
   void planWhereOneRegionInThreeHasAFamilyReaches95PercentOfGreedy() throws IOException {
     HardCatalog.addTiedHalves(data, 700, 20, region -> 900 + region / 2, 3);
