@@ -75,8 +75,14 @@ public final class ReplicaBackup {
         check(job, checkpoint);
         host.scheduler().pause(Timing.RETRY_PERIOD);
       }
+      Runnable giveWay = shards.givingWay();
+      SavedStore.Watcher watcher =
+          () -> {
+            giveWay.run();
+            check(job, checkpoint);
+          };
       try {
-        saved = SavedStore.send(checkpoint, identity, writer, () -> check(job, checkpoint));
+        saved = SavedStore.send(checkpoint, identity, writer, watcher);
       } finally {
         turns.giveBack(place);
       }

@@ -13,6 +13,7 @@ import reach.cluster.Member;
 import reach.runtime.Host;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
+import reach.store.Scrub;
 import reach.store.Store;
 
 /// Copies a replica from a [ReplicaSource], at a rate that leaves both nodes room for queries. An
@@ -27,11 +28,13 @@ final class ReplicaCopier {
 
   private final Host host;
   private final StoreOpener opener;
+  private final QueryLoad queries;
   private int chunkBytes = LEAST_CHUNK_BYTES;
 
-  ReplicaCopier(Host host, StoreOpener opener) {
+  ReplicaCopier(Host host, StoreOpener opener, QueryLoad queries) {
     this.host = host;
     this.opener = opener;
+    this.queries = queries;
   }
 
   /// Stages a synced and verified store at snapshot `atLeast` or later. No folder is made before a
@@ -76,6 +79,7 @@ final class ReplicaCopier {
     ReplicaSource.File file = offer.files().get(index);
     require(file.name().matches("\\w[\\w.-]*"), "a source sent a bad file name");
     Path target = folder.resolve(file.name());
+    Runnable giveWay = queries.givingWay();
     long offset = 0;
     do {
       long most = Math.min(chunkBytes, file.bytes() - offset);
@@ -84,6 +88,7 @@ final class ReplicaCopier {
       host.disk().append(target, chunk);
       offset += chunk.length;
       host.scheduler().pause(pace.remaining());
+      giveWay.run();
     } while (offset < file.bytes());
     host.disk().sync(target);
   }
@@ -116,7 +121,11 @@ final class ReplicaCopier {
   private void verify(Path folder, int group, long atLeast) throws IOException {
     String identity = ReplicaFolders.identity(host.config().clusterId(), group);
     try (Store copy = opener.open(folder, identity)) {
-      copy.verify();
+      Runnable giveWay = queries.givingWay();
+      Scrub scrub = copy.scrub();
+      while (scrub.step() != Scrub.Stage.DONE) {
+        giveWay.run();
+      }
       if (copy.flushed() < atLeast) {
         throw new Refusal(Reason.DAMAGED, "a copied replica is older than its source said");
       }

@@ -15,5 +15,6 @@ record ShardContext(
     LogReader log,
     DiskHealth diskHealth,
     QueryLanes lanes,
+    QueryLoad queries,
     Runnable compactionDue,
     BooleanSupplier outOfHeap) {}

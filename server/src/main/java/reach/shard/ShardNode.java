@@ -52,6 +52,7 @@ public final class ShardNode implements AutoCloseable {
   private final ReplicaManager manager;
   private final ReplicaSource source;
   private final QueryLanes lanes;
+  private final QueryLoad queries;
   private final StepServer stream;
   private final Timer catchUp;
   private final List<Loop> compactors;
@@ -66,6 +67,7 @@ public final class ShardNode implements AutoCloseable {
     source = new ReplicaSource(host, replicas);
     int cores = NodeHeap.usableCoresOf(host.scheduler().cores());
     lanes = new QueryLanes(host.scheduler(), Math.min(cores, MAX_QUERY_THREADS));
+    queries = new QueryLoad(host.scheduler(), Math.min(cores, MAX_QUERY_THREADS));
     var routes =
         new StreamRoutes(host.config().sharding().groups(), manifest, host.hedger(), host.name());
     stream = StepServer.start(routes, new StreamedReplicas(replicas, manifest.newest()));
@@ -78,7 +80,7 @@ public final class ShardNode implements AutoCloseable {
     Runnable compactionDue = () -> compactors.forEach(Loop::wake);
     var context =
         new ShardContext(
-            host, manifest, log, diskHealth, lanes, compactionDue, replicas::exhaustHeap);
+            host, manifest, log, diskHealth, lanes, queries, compactionDue, replicas::exhaustHeap);
     manager = new ReplicaManager(context, boot, replicas, opener);
   }
 
@@ -158,7 +160,14 @@ public final class ShardNode implements AutoCloseable {
     replica.awaitApplied(replica.store().use(store -> store.snapshotOf(request)), deadline);
     catchUp.record(host.scheduler().clock().nanos() - start, TimeUnit.NANOSECONDS);
     Callable<byte[]> query = () -> replica.store().use(store -> store.answer(request, deadline));
-    return call.background() ? lanes.runInBackground(query, deadline) : lanes.run(query, deadline);
+    return call.background()
+        ? lanes.runInBackground(query, deadline)
+        : queries.count(() -> lanes.run(query, deadline));
+  }
+
+  /// For one long job to call between its steps, so that queries come first.
+  public Runnable givingWay() {
+    return queries.givingWay();
   }
 
   /// Files that can read a snapshot, and the segments' sizes and the erased households at it.

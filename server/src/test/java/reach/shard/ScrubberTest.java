@@ -7,11 +7,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
-import reach.base.Clock;
-import reach.runtime.Scheduler;
 import reach.store.Scrub;
 import reach.store.Store;
 
@@ -111,41 +107,6 @@ class ScrubberTest {
         }
         return steps[0] < fileSteps + countSteps ? Scrub.Stage.COUNTS : Scrub.Stage.DONE;
       };
-    }
-  }
-
-  /// Has only a clock, which the test moves.
-  private static final class SteppedTime implements Scheduler {
-    long nanos;
-
-    @Override
-    public Clock clock() {
-      return () -> nanos;
-    }
-
-    @Override
-    public Timer schedule(Duration delay, Runnable task) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Executor pool(String name, int threads) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public boolean await(CompletableFuture<?> future, Duration timeout) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public int cores() {
-      return 1;
-    }
-
-    @Override
-    public long randomLong() {
-      return 0;
     }
   }
 }

@@ -1,0 +1,53 @@
+package reach.shard;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import reach.base.Deadline;
+import reach.runtime.Retry;
+import reach.runtime.Scheduler;
+
+/// Counts a node's queries, so that copies and backups can give way to them. Those keep a third of
+/// the time, and so end under constant planning too.
+final class QueryLoad {
+  private static final int REST_TO_WORK = 2;
+
+  /// Far below any lease. A longer step was waiting for a link or a turn, which cost no query.
+  private static final Duration LONGEST_REST = Duration.ofMillis(500);
+
+  private final Scheduler scheduler;
+  private final int threads;
+  private final AtomicInteger queries = new AtomicInteger();
+
+  /// @param threads how many queries leave no core idle
+  QueryLoad(Scheduler scheduler, int threads) {
+    this.scheduler = scheduler;
+    this.threads = threads;
+  }
+
+  <T> T count(Supplier<T> query) {
+    queries.incrementAndGet();
+    try {
+      return query.get();
+    } finally {
+      queries.decrementAndGet();
+    }
+  }
+
+  /// For one job to call between its steps. It waits while queries take every core.
+  Runnable givingWay() {
+    return new Runnable() {
+      private long resumedAtNanos = scheduler.clock().nanos();
+
+      @Override
+      public void run() {
+        Duration worked = Duration.ofNanos(scheduler.clock().nanos() - resumedAtNanos);
+        Deadline latest = scheduler.after(worked.multipliedBy(REST_TO_WORK)).atMost(LONGEST_REST);
+        while (queries.get() >= threads && !latest.passed()) {
+          scheduler.pause(latest.atMost(Retry.SOON).remaining());
+        }
+        resumedAtNanos = scheduler.clock().nanos();
+      }
+    };
+  }
+}
