@@ -160,25 +160,21 @@ record Observation(
             shard -> shard.starting() || shard.claim(group).filter(c -> !c.verified()).isPresent());
   }
 
-  /// The snapshot of a group's middle copy, or the better of two. Replicas that are being converted
-  /// count while there is no other, since the conversion needs the disk.
+  /// The snapshot of a group's middle copy, or the better of two. Replicas that are being verified
+  /// or converted count while there is no other.
   OptionalLong middleApplied(int group) {
     List<ShardReport.Claim> copies = copies(group);
+    List<ShardReport.Claim> unverified =
+        layout().placement(group).holders().stream()
+            .flatMap(node -> claim(node, group).stream())
+            .filter(claim -> !claim.verified())
+            .toList();
     long[] applied =
-        (copies.isEmpty() ? claimsOfConverting(group) : copies)
+        (copies.isEmpty() ? unverified : copies)
             .stream().mapToLong(ShardReport.Claim::applied).sorted().toArray();
     return applied.length == 0
         ? OptionalLong.empty()
         : OptionalLong.of(applied[applied.length / 2]);
-  }
-
-  /// What those holders of a group say of it that are converting their replicas from 0.3.0.
-  private List<ShardReport.Claim> claimsOfConverting(int group) {
-    return layout().placement(group).holders().stream()
-        .flatMap(node -> shard(node).stream())
-        .filter(shard -> shard.converting() != null)
-        .flatMap(shard -> shard.claim(group).stream())
-        .toList();
   }
 
   /// The size of the log's blocks after one snapshot, through another.
