@@ -51,6 +51,9 @@ final class SimNode {
   /// How long each replica takes to apply a byte of a slice.
   Duration applyTimePerByte = Duration.ZERO;
 
+  /// How long each replica takes to open.
+  Duration openTime = Duration.ZERO;
+
   SimProcess process;
   Host host;
   ManifestClient manifest;
@@ -111,6 +114,9 @@ final class SimNode {
               }
               if (cannotOpenReplicas) {
                 throw new IOException("Input/output error");
+              }
+              if (openTime.isPositive()) {
+                booted.pause(openTime);
               }
               FakeStore store = cluster.bug.store(disk, folder, identity);
               store.mergesFail = () -> unmergeable.contains(folder);
