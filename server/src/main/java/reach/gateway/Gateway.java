@@ -21,9 +21,12 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.handler.GracefulHandler;
 import reach.admission.AdmissionQueue;
+import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Credentials;
@@ -32,7 +35,7 @@ import reach.cluster.NodeConfig;
 import reach.manifest.Authenticator;
 import reach.names.Dictionary;
 import reach.plan.Names;
-import reach.rpc.Refusals;
+import reach.runtime.Timing;
 
 /// A running HTTP server, and the table of its routes.
 public final class Gateway implements AutoCloseable {
@@ -90,9 +93,17 @@ public final class Gateway implements AutoCloseable {
     return server.port();
   }
 
-  /// Answers new requests with 503, and waits a while for those in progress to end.
+  /// Stops listening, and waits a while for the requests in progress to end. A connection that is
+  /// open may bring one more. Any client or proxy tries another gateway when it cannot connect,
+  /// while a 503 would reach the user.
   public void finishRequests(Duration limit) {
-    Refusals.endsWithin(requests.shutdown(), limit);
+    Deadline deadline = Deadline.after(limit);
+    for (Connector connector : requests.getServer().getConnectors()) {
+      var _ = connector.shutdown();
+    }
+    do {
+      LockSupport.parkNanos(Timing.URGENT_PERIOD.toNanos());
+    } while (requests.getCurrentRequestCount() > 0 && !deadline.passed());
   }
 
   @Override

@@ -107,6 +107,7 @@ final class JettySettings {
     connector.setPort(config.self().http().port());
     connector.setAcceptQueueSize(ACCEPT_QUEUE);
     connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+    connector.setShutdownIdleTimeout(IDLE_TIMEOUT.toMillis());
     connector.setAccepting(false);
     return connector;
   }

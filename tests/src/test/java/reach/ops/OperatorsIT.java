@@ -2,8 +2,10 @@ package reach.ops;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -63,12 +65,13 @@ class OperatorsIT extends WithCluster {
   }
 
   @Test
-  void aGatewayThatIsToldToStopFinishesItsUploads() throws Exception {
+  void aGatewayThatIsToldToStopFinishesItsUploadsAndRefusesNoRequest() throws Exception {
     int port = TestPorts.reserve();
     up("--nodes", 1, "--port", port).succeeded();
     String start = "segment,household\n";
     String end = "a,1\n";
-    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+    try (var idle = new Socket(InetAddress.getLoopbackAddress(), port);
+        var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
       String head =
           "POST /v1/batches HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
               .formatted(folder().token(), start.length() + end.length());
@@ -82,8 +85,18 @@ class OperatorsIT extends WithCluster {
 
       node.destroy();
 
-      await().atMost(WAIT).until(() -> get(0, "/readyz").statusCode() == 503);
-      assertThat(get(0, "/v1/snapshot").headers().firstValue("Retry-After")).isPresent();
+      await()
+          .atMost(WAIT)
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(
+                          () -> new Socket(InetAddress.getLoopbackAddress(), port).close())
+                      .isInstanceOf(ConnectException.class));
+      String late =
+          "GET /v1/snapshot HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n\r\n"
+              .formatted(folder().token());
+      idle.getOutputStream().write(late.getBytes(UTF_8));
+      assertThat(idle.getInputStream().readAllBytes()).asString(UTF_8).startsWith("HTTP/1.1 200");
       socket.getOutputStream().write(end.getBytes(UTF_8));
       assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).startsWith("HTTP/1.1 200");
     }
