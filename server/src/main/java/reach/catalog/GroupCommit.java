@@ -18,22 +18,44 @@ import reach.runtime.Timing;
 /// Equal commands, such as reads, are applied once. That happens after each of their callers
 /// arrived and before any returns, which is all that [Catalog#submit] promises.
 public final class GroupCommit {
+  private record Call(List<byte[]> commands, long blockBytes) {}
 
   private final BiFunction<List<byte[]>, Deadline, CommitResult> commit;
-  private final Coalescer<List<byte[]>, CommitResult> groups;
+  private final Coalescer<Call, CommitResult> groups;
+  private final CommitDelay delay = new CommitDelay();
 
   /// @param spacing the least time between commits
   public GroupCommit(Duration spacing, BiFunction<List<byte[]>, Deadline, CommitResult> commit) {
     this.commit = commit;
-    groups = new Coalescer<>(new SystemScheduler(), "the catalog", spacing, this::commitAll);
+    Coalescer.Pacing<Call> pacing =
+        (sinceLast, _, waiting) ->
+            sinceLast.compareTo(spacing) < 0
+                ? spacing.minus(sinceLast)
+                : delay.remaining(
+                    sinceLast, waiting.mapToLong(Call::blockBytes).summaryStatistics());
+    groups =
+        new Coalescer<>(
+            new SystemScheduler(), "the catalog", Coalescer.Limits.SERIAL, pacing, this::commitAll);
   }
 
   public CommitResult submit(List<byte[]> commands, Deadline deadline) {
-    // Checked here, so that one caller's mistake cannot fail the others.
-    return groups.get(commands, CatalogProtocol.checkSizes(commands), deadline);
+    return submit(commands, 0, deadline);
   }
 
-  private List<CommitResult> commitAll(List<List<byte[]>> callers) {
+  /// @param blockBytes the size of the blocks that they commit, which lets them [wait][CommitDelay]
+  public CommitResult submit(List<byte[]> commands, long blockBytes, Deadline deadline) {
+    // Checked here, so that one caller's mistake cannot fail the others.
+    int bytes = CatalogProtocol.checkSizes(commands);
+    delay.opened(blockBytes);
+    try {
+      return groups.get(new Call(commands, blockBytes), bytes, deadline);
+    } finally {
+      delay.closed(blockBytes);
+    }
+  }
+
+  private List<CommitResult> commitAll(List<Call> calls) {
+    List<List<byte[]>> callers = calls.stream().map(Call::commands).toList();
     var places = new HashMap<ByteBuffer, Integer>();
     var distinct = new ArrayList<byte[]>();
     for (List<byte[]> commands : callers) {

@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/// The state that the voters replicate. Calls never overlap, apart from [#check] and [#isRead].
+/// The state that the voters replicate. Calls never overlap, apart from those that do not read it.
 public interface StateMachine {
   /// Refuses a command that this build cannot read. The leader calls it before it logs a command,
   /// from any thread, so it must not read the state.
@@ -14,6 +14,11 @@ public interface StateMachine {
   /// Whether a command never changes the state, so that the leader may apply it alone, without
   /// logging it. As with [#check], any thread may ask.
   boolean isRead(byte[] command);
+
+  /// The size of the block that a command commits, or 0. As with [#check], any thread may ask.
+  default long blockBytes(byte[] command) {
+    return 0;
+  }
 
   /// The ids of the histories that a checkpoint and some commands belong to or begin. Like
   /// [#check], it does not read the state.

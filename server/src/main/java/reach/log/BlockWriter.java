@@ -77,7 +77,13 @@ public final class BlockWriter {
     this.manifest = manifest;
     committer = new BlockCommitter(host, manifest);
     var limits = new Coalescer.Limits(MAX_BLOCKS_IN_FLIGHT, FULL_BLOCK_BYTES, MAX_HELD_BYTES);
-    blocks = new Coalescer<>(host.scheduler(), "the log", limits, this::delay, this::write);
+    blocks =
+        new Coalescer<>(
+            host.scheduler(),
+            "the log",
+            limits,
+            (since, full, _) -> delay(since, full),
+            this::write);
     appendTime = host.meters().timer("reach.ingest.append");
     Gauge.builder("reach.ingest.held.bytes", blocks, Coalescer::heldBytes).register(host.meters());
   }

@@ -120,6 +120,11 @@ public final class ManifestMachine implements StateMachine {
   }
 
   @Override
+  public long blockBytes(byte[] command) {
+    return decode(command).command() instanceof Command.Commit commit ? commit.block().bytes() : 0;
+  }
+
+  @Override
   public Set<String> historiesIn(Optional<byte[]> checkpoint, List<byte[]> commands) {
     var ids = new TreeSet<String>();
     checkpoint

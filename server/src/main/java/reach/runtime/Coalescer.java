@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -24,17 +25,17 @@ public final class Coalescer<Q, R> {
   /// @param stepBytes a step takes no further request once it has this much
   /// @param heldBytes past this much waiting or running, a request is refused as `OVERLOADED`
   public record Limits(int steps, long stepBytes, long heldBytes) {
-    static final Limits SERIAL = new Limits(1, 512 << 10, 64 << 20);
+    public static final Limits SERIAL = new Limits(1, 512 << 10, 64 << 20);
   }
 
   /// Holds steps back, so that more requests share each.
   @FunctionalInterface
-  public interface Pacing {
+  public interface Pacing<Q> {
     /// How long the next step must still wait; zero or less if it may begin. It must not block.
     ///
     /// @param sinceLast the time since the last step began
     /// @param full whether enough is waiting to fill a step
-    Duration delay(Duration sinceLast, boolean full);
+    Duration delay(Duration sinceLast, boolean full, Stream<Q> waiting);
   }
 
   /// A read that concurrent callers share.
@@ -49,7 +50,7 @@ public final class Coalescer<Q, R> {
   private final Scheduler scheduler;
   private final String subject;
   private final Limits limits;
-  private final Pacing pacing;
+  private final Pacing<Q> pacing;
   private final Function<List<Q>, List<R>> step;
   private final Executor threads;
   private final ArrayDeque<Waiter<Q, R>> waiting = new ArrayDeque<>();
@@ -64,7 +65,7 @@ public final class Coalescer<Q, R> {
   /// @param spacing the least time from the start of one step to that of the next
   public Coalescer(
       Scheduler scheduler, String subject, Duration spacing, Function<List<Q>, List<R>> step) {
-    this(scheduler, subject, Limits.SERIAL, (sinceLast, _) -> spacing.minus(sinceLast), step);
+    this(scheduler, subject, Limits.SERIAL, (sinceLast, _, _) -> spacing.minus(sinceLast), step);
   }
 
   /// @param subject what is waited for, for thread names and refusals
@@ -73,7 +74,7 @@ public final class Coalescer<Q, R> {
       Scheduler scheduler,
       String subject,
       Limits limits,
-      Pacing pacing,
+      Pacing<Q> pacing,
       Function<List<Q>, List<R>> step) {
     this.scheduler = scheduler;
     this.subject = subject;
@@ -122,7 +123,9 @@ public final class Coalescer<Q, R> {
     for (dropExpired(); !waiting.isEmpty() && running < limits.steps(); dropExpired()) {
       long now = scheduler.clock().nanos();
       Duration sinceLast = Duration.ofNanos(now - lastStepAt);
-      Duration delay = pacing.delay(sinceLast, waitingBytes >= limits.stepBytes());
+      Duration delay =
+          pacing.delay(
+              sinceLast, waitingBytes >= limits.stepBytes(), waiting.stream().map(Waiter::request));
       if (delay.isPositive()) {
         timer = scheduler.schedule(delay, this::dispatch);
         return;
