@@ -108,7 +108,8 @@ public final class Harness {
       Dataset data = new Dataset("run" + first + "/", seed, households, longTail);
       Workload.Script script = details ? DetailWorkload.around(faults, http, urls, data) : faults;
       try (History history = new History(file, data)) {
-        Questions questions = new Questions(data, first == 0 && changes.isEmpty() && !expiry && !details);
+        Questions questions =
+            new Questions(data, first == 0 && changes.isEmpty() && !expiry && !details);
         asked.add(questions);
         Workload workload =
             new Workload(http, urls, history, questions, planners, Duration.ofMillis(thinkMillis));
