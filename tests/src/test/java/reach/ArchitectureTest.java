@@ -35,7 +35,7 @@ class ArchitectureTest {
         .matching("reach.(**)")
         .should()
         .beFreeOfCycles()
-        .check(PRODUCT.that(resideInAPackage("reach.catalog..")));
+        .check(PRODUCT.that(resideInAnyPackage("reach.catalog..", "reach.plan..")));
   }
 
   @Test
@@ -75,7 +75,7 @@ class ArchitectureTest {
     confine(List.of("wire", "sketch", "change", "question", "plan"), "base", "api");
     noClasses()
         .that()
-        .resideInAnyPackage("reach.sketch", "reach.question", "reach.plan")
+        .resideInAnyPackage("reach.sketch", "reach.question", "reach.plan..")
         .should()
         .dependOnClassesThat(inputAndOutput)
         .check(PRODUCT);

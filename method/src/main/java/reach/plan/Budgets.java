@@ -9,9 +9,9 @@ import reach.sketch.SketchSpec;
 /// @param coveredPerPick the same for each pick, where that comes to more
 /// @param leastCap rows this long are never capped
 /// @param cheapPairs reading this many pairs costs about as much as a round to the shards
-/// @param heldPairs the most pairs that a shortlist holds, where a household counts as several
-/// @param maxCovered the sampled households that picks may cover and still be held at once
-/// @param pageWeight the heaviest sketch that is fetched at once, unless it is one row or column
+/// @param heldPairs the most pairs that a shortlist holds
+/// @param maxCovered the sampled households that picks are meant to cover at most
+/// @param pageWeight half of the heaviest sketch that is fetched at once, unless it is one row
 /// @param leaders how many of a huge pool's largest segments have their sizes noted
 /// @param hugePool a pool with more segments than this is not sent to the shards
 public record Budgets(
@@ -24,10 +24,8 @@ public record Budgets(
     int pageWeight,
     int leaders,
     int hugePool) {
-  /// The longest column, and the longest row, that a plan will read.
-  static final int MAX_COLUMN = 2_000_000;
-
-  static final int MAX_ROW = 4_000_000;
+  /// The longest row that a plan will read.
+  public static final int MAX_ROW = 4_000_000;
 
   public static Budgets of(SketchSpec spec) {
     return new Budgets(
@@ -40,10 +38,5 @@ public record Budgets(
         3_000_000,
         30_000,
         200_000);
-  }
-
-  /// The longest column that a plan with these budgets will hold.
-  int maxColumn() {
-    return (int) Math.min(MAX_COLUMN, maxCovered * 10L / 9);
   }
 }

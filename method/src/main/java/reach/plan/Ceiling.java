@@ -4,44 +4,44 @@ import java.util.Arrays;
 
 /// What one plan has been shown of the most that others reach. Nothing that rests on a screen may
 /// be noted here. For one thread.
-final class Ceiling {
+public final class Ceiling {
   private final Problem problem;
   private double best;
   private double greedy = Double.POSITIVE_INFINITY;
 
-  Ceiling(Problem problem) {
+  public Ceiling(Problem problem) {
     this.problem = problem;
     best = problem.targetBound();
   }
 
   /// The most that any `k` picks reach, if they start with the included ones. Greedy has at least
   /// `1 - (1 - 1/n)^n` of that with `n` picks of its own.
-  double best() {
+  public double best() {
     int slots = Math.max(1, problem.slots());
     return Math.min(best, greedy / (1 - StrictMath.pow(1 - 1.0 / slots, slots)));
   }
 
   /// The most that exact greedy reaches.
-  double greedy() {
+  public double greedy() {
     return Math.min(best, greedy);
   }
 
-  void limitBest(double reach) {
+  public void limitBest(double reach) {
     best = Math.min(best, reach);
   }
 
-  void limitGreedy(double reach) {
+  public void limitGreedy(double reach) {
     greedy = Math.min(greedy, reach);
   }
 
   /// Notes exact greedy's own plan, with its exact gains.
-  void noteGreedy(Outcome plan) {
+  public void noteGreedy(Outcome plan) {
     noteGreedy(plan, 0);
   }
 
   /// The same for a greedy that could not see some households. After any of its steps, no segment
   /// adds more of the others than the next pick did, or than its own size.
-  void noteGreedy(Outcome plan, long unseen) {
+  public void noteGreedy(Outcome plan, long unseen) {
     long[] gains = plan.counts().gains();
     if (unseen == 0) {
       limitGreedy((double) plan.counts().reach());

@@ -13,18 +13,18 @@ import java.util.stream.LongStream;
 /// @param sampled the counts on a sample of the rest
 /// @param rate that sample's share of the rest
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-record Counts(long[] known, long[] sampled, double rate) {
+public record Counts(long[] known, long[] sampled, double rate) {
   /// With this many at a low rate, an estimate is over 2% out less than once in a billion times.
-  static final long RELIABLE = 95_000;
+  public static final long RELIABLE = 95_000;
 
   /// Standard deviations for 99.9% confidence.
   private static final double Z = 3.29;
 
-  static Counts exact(long[] counts) {
+  public static Counts exact(long[] counts) {
     return new Counts(counts, new long[counts.length], 1);
   }
 
-  boolean exact() {
+  public boolean exact() {
     return rate == 1;
   }
 
@@ -38,25 +38,25 @@ record Counts(long[] known, long[] sampled, double rate) {
     return Arrays.stream(sampled).sum();
   }
 
-  long reach() {
+  public long reach() {
     return Arrays.stream(known).sum() + scaled(total());
   }
 
   /// The standard deviation of [#reach].
-  double deviation() {
+  public double deviation() {
     return Math.sqrt((double) total() * (1 - rate)) / rate;
   }
 
-  long low() {
+  public long low() {
     return reach() - Math.round(Z * deviation());
   }
 
-  long high() {
+  public long high() {
     return reach() + Math.round(Z * deviation());
   }
 
   /// Each label's households, rounded so that they sum to [#reach].
-  long[] gains() {
+  public long[] gains() {
     long[] gains = new long[sampled.length];
     long sum = 0;
     for (int label = 0; label < gains.length; label++) {
@@ -93,7 +93,7 @@ record Counts(long[] known, long[] sampled, double rate) {
   }
 
   /// With more labels, whose households are all known.
-  Counts followedBy(long[] exact) {
+  public Counts followedBy(long[] exact) {
     return new Counts(
         LongStream.concat(Arrays.stream(known), Arrays.stream(exact)).toArray(),
         Arrays.copyOf(sampled, sampled.length + exact.length),
@@ -101,7 +101,7 @@ record Counts(long[] known, long[] sampled, double rate) {
   }
 
   /// [#gainsWithin], all lowered in proportion if their sum is over `most`.
-  long[] gainsWithin(long[] sizes, long most) {
+  public long[] gainsWithin(long[] sizes, long most) {
     long[] gains = gainsWithin(sizes);
     long sum = Arrays.stream(gains).sum();
     long excess = sum - most;

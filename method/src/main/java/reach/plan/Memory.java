@@ -3,8 +3,8 @@ package reach.plan;
 import java.util.Arrays;
 
 /// Adds up what a query holds for each purpose, and reserves the sum before it is used.
-final class Memory {
-  enum Use {
+public final class Memory {
+  public enum Use {
     /// The round under way. Pages keep this under [#MAX_REPLY_BYTES].
     REPLIES,
     /// The sets of candidates and of barred segments.
@@ -13,6 +13,8 @@ final class Memory {
     SAMPLE,
     /// The shortlist before it, while the new one is read.
     LAST_SAMPLE,
+    /// The list of a draft that is being challenged.
+    CHALLENGED,
     /// The segments that a screen is counting or ranking, or a small target's rows.
     SCREEN,
     /// The bitmaps of one race.
@@ -27,28 +29,50 @@ final class Memory {
   private final WorkLimit limit;
   private final long[] held = new long[Use.values().length];
 
-  Memory(WorkLimit limit) {
+  public Memory(WorkLimit limit) {
     this.limit = limit;
   }
 
   /// Ends a query that is no longer wanted.
-  void checkpoint() {
+  public void checkpoint() {
     limit.checkpoint();
   }
 
   /// See [WorkLimit#moveToBackground].
-  void moveToBackground() {
+  public void moveToBackground() {
     limit.moveToBackground();
   }
 
+  /// Reserves room for a new sample. Of the one so far, only the columns are left.
+  public void beginSample(long bytes) {
+    long last = heldFor(Use.SAMPLE);
+    hold(Use.SAMPLE, 0);
+    hold(Use.LAST_SAMPLE, last / 2);
+    hold(Use.SAMPLE, bytes);
+  }
+
+  /// Adds to what is held for one purpose.
+  public void grow(Use use, long bytes) {
+    hold(use, heldFor(use) + bytes);
+  }
+
+  public void holdAtLeast(Use use, long bytes) {
+    hold(use, Math.max(heldFor(use), bytes));
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Only an index into this object's own array.
+  private long heldFor(Use use) {
+    return held[use.ordinal()];
+  }
+
   /// Gives back all but the pool's sets.
-  void dropSamples() {
+  public void dropSamples() {
     Arrays.stream(Use.values()).filter(use -> use != Use.POOL).forEach(use -> hold(use, 0));
   }
 
   /// Replaces what is held for one purpose. It may end a query that is no longer wanted.
   @SuppressWarnings("EnumOrdinal") // Only an index into this object's own array.
-  void hold(Use use, long bytes) {
+  public void hold(Use use, long bytes) {
     long rounded = Math.ceilDiv(bytes, STEP_BYTES) * STEP_BYTES;
     if (rounded == held[use.ordinal()]) {
       return;

@@ -10,21 +10,21 @@ import reach.base.Reason;
 import reach.base.Refusal;
 
 /// A list of segment names from a request, with their numbers.
-final class Named {
+public final class Named {
   private static final int QUOTED_NAMES = 5;
 
   private final List<String> ids;
   private final Names names;
   private final int[] numbers;
 
-  Named(List<String> ids, Names names) {
+  public Named(List<String> ids, Names names) {
     this.ids = ids.stream().distinct().toList();
     this.names = names;
     numbers = this.ids.stream().mapToInt(names::find).toArray();
   }
 
   /// The numbers of the names that the dictionary has by now, in the list's order.
-  int[] numbers() {
+  public int[] numbers() {
     for (int i = 0; i < numbers.length; i++) {
       if (numbers[i] < 0) {
         numbers[i] = names.find(ids.get(i));

@@ -8,14 +8,14 @@ import org.roaringbitmap.RoaringBitmap;
 
 /// The segments that start with any of some prefixes. They are looked up at once, which can be
 /// slow, so that only the few names added since are tested while the size table waits.
-final class Prefixes {
+public final class Prefixes {
   private final Set<String> prefixes;
   private final int[] lengths;
   private final Names names;
   private final int looked;
   private final RoaringBitmap found;
 
-  Prefixes(List<String> prefixes, Names names) {
+  public Prefixes(List<String> prefixes, Names names) {
     // Short strings have close hashes, on which the probing of Set.copyOf takes seconds.
     this.prefixes = new HashSet<>(prefixes);
     this.names = names;
@@ -24,12 +24,12 @@ final class Prefixes {
     found = prefixes.isEmpty() ? new RoaringBitmap() : names.withPrefixes(prefixes);
   }
 
-  long bytes() {
+  public long bytes() {
     return found.getLongSizeInBytes();
   }
 
   /// A new set that has every match with a number below `limit`.
-  RoaringBitmap matches(int limit) {
+  public RoaringBitmap matches(int limit) {
     RoaringBitmap matches = found.clone();
     for (int segment = looked; segment < limit && lengths.length > 0; segment++) {
       String name = names.name(segment);

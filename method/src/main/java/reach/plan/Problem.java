@@ -12,7 +12,7 @@ import reach.question.Audience;
 /// @param targetGuess how many it would have if its segments were unrelated
 /// @param byName the order that breaks ties
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-record Problem(
+public record Problem(
     int k,
     int[] include,
     int[] includeSizes,
@@ -24,30 +24,23 @@ record Problem(
     IntComparator byName) {
 
   /// How many segments are left to pick.
-  int slots() {
+  public int slots() {
     return k - include.length;
   }
 
   /// What the plan would be if it were filled with the largest segments.
-  int[] largest() {
+  public int[] largest() {
     return SegmentLists.first(SegmentLists.join(include, SegmentLists.first(pool.largest(), k)), k);
   }
 
-  /// The same request, for a plan that starts with more picks. They stay in the pool, where they
-  /// add nothing.
-  Problem startingWith(int[] picks, int[] sizes) {
-    return new Problem(
-        k, picks, sizes, pool, audience, population, targetBound, targetGuess, byName);
-  }
-
   /// The length of the mean household's row, once it is cut to [Candidates#filter].
-  double meanDegree() {
+  public double meanDegree() {
     return (double) pool.filterPairs() / (double) Math.max(1, population);
   }
 
   /// A guess at the audience's households. Segments of one target tend to go together, so it is
   /// never far under the bound.
-  double guessHouseholds() {
+  public double guessHouseholds() {
     return Math.max(targetGuess, targetBound / 16);
   }
 }

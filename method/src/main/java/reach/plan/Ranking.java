@@ -13,12 +13,12 @@ import java.util.Arrays;
 ///
 /// Each segment also has a *min-hash*: a hash of its first household in some order. Copies of a
 /// segment have the same one.
-final class Ranking {
-  static final int BYTES_EACH = 24;
+public final class Ranking {
+  public static final int BYTES_EACH = 24;
 
   /// The best segments, and the highest score among the others.
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-  record Choice(int[] segments, double bestLeftOut) {}
+  public record Choice(int[] segments, double bestLeftOut) {}
 
   private final IntComparator byName;
   private final IntArrayList segments = new IntArrayList();
@@ -30,18 +30,18 @@ final class Ranking {
   }
 
   /// Returns its place, for [#raise].
-  int add(int segment, double score, int minHash) {
+  public int add(int segment, double score, int minHash) {
     segments.add(segment);
     scores.add(score);
     minHashes.add(minHash);
     return size() - 1;
   }
 
-  void raise(int place, double score) {
+  public void raise(int place, double score) {
     scores.set(place, Math.max(score, scores.getDouble(place)));
   }
 
-  int size() {
+  public int size() {
     return segments.size();
   }
 
@@ -50,13 +50,13 @@ final class Ranking {
     return segments.toIntArray();
   }
 
-  int[] best(int count) {
+  public int[] best(int count) {
     return choose(count, 0).segments();
   }
 
   /// The `count` best, after the best segment for each of `varied` min-hashes, so that copies of
   /// one segment cannot crowd out the others.
-  Choice choose(int count, int varied) {
+  public Choice choose(int count, int varied) {
     int[] best = bestOf(IntIterators.fromTo(0, size()), count + 1);
     if (size() <= count) {
       return new Choice(segmentsAt(best), Double.NEGATIVE_INFINITY);

@@ -4,10 +4,10 @@ import reach.base.Reason;
 import reach.base.Refusal;
 
 /// The refusal of a plan that could not be checked within the planner's limits.
-final class Unchecked {
+public final class Unchecked {
   private Unchecked() {}
 
-  static Refusal because(String cause) {
+  public static Refusal because(String cause) {
     return new Refusal(
         Reason.TOO_LARGE,
         "no plan could be shown to be as good as promised, because %s; narrow the candidates or lower k"

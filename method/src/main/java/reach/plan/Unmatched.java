@@ -8,14 +8,14 @@ import reach.api.Selection;
 
 /// Finds the parts of a request that select nothing. They are no error, since a list of exclusions
 /// outlives its segments, but each may be a slip that lets a barred segment be picked.
-final class Unmatched {
+public final class Unmatched {
   private Unmatched() {}
 
   /// The candidates' prefixes, the excluded prefixes and the excluded IDs that match no segment
   /// with a pair, in that order and once each.
   ///
   /// @param present whether a segment that the request selects or excludes has a pair
-  static List<String> in(PlanRequest request, Names names, IntPredicate present) {
+  public static List<String> in(PlanRequest request, Names names, IntPredicate present) {
     Selection candidates = request.candidates() == null ? Selection.NONE : request.candidates();
     List<String> prefixes =
         Stream.concat(candidates.prefixes().stream(), request.exclude().prefixes().stream())

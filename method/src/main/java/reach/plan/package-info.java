@@ -1,7 +1,7 @@
 /// Turns a request into rounds of questions for the shards, and their replies into an answer.
 ///
-/// [Planner] has the rule for plans, [Guard] keeps them from falling behind exact greedy, and
-/// [Source] is all that they read.
+/// Counts and searches are here, with what all queries share. Plans are made in [reach.plan.loop],
+/// and [Source] is all that they read.
 ///
 /// Free of I/O and clocks. Every choice here follows from the snapshot's pairs, the spec and the
 /// request, never from sharding, batching or segment numbers. An instance serves one request on one

@@ -31,17 +31,7 @@ public final class Greedy {
   private float bestWaiting;
   private final List<Pick> picks = new ArrayList<>();
 
-  /// The same pairs by household, in pages, if the caller has them. A pick then lowers `left` for
-  /// every column that it overlaps, and a column that has fallen behind needs no test.
-  private final List<Lists> rows;
-
-  private final int[] left;
-
-  private Greedy(
-      Lists columns, List<Lists> rows, float[] weights, int households, IntComparator tieOrder) {
-    this.rows = rows;
-    left = new int[rows.isEmpty() ? 0 : columns.size()];
-    Arrays.setAll(left, columns::length);
+  private Greedy(Lists columns, float[] weights, int households, IntComparator tieOrder) {
     starts = columns.starts();
     ends = Arrays.copyOfRange(starts, 1, starts.length);
     open = columns.entries();
@@ -62,21 +52,7 @@ public final class Greedy {
   /// @param tieOrder of columns with equal gains, the first in this order is taken
   public static List<Pick> pick(
       Lists columns, float[] weights, int households, int k, IntComparator tieOrder) {
-    return pick(columns, List.of(), weights, households, k, tieOrder);
-  }
-
-  /// The same picks. Among long columns of one length, nearly all are tested at each step, and rows
-  /// spare that.
-  ///
-  /// @param rows each household's columns, in pages, or no page. With them, columns must ascend.
-  public static List<Pick> pick(
-      Lists columns,
-      List<Lists> rows,
-      float[] weights,
-      int households,
-      int k,
-      IntComparator tieOrder) {
-    Greedy greedy = new Greedy(columns, rows, weights, households, tieOrder);
+    Greedy greedy = new Greedy(columns, weights, households, tieOrder);
     while (greedy.picks.size() < k && Math.max(greedy.bestBound(), greedy.bestWaiting) > 0) {
       if (greedy.bestBound() > greedy.bestWaiting) {
         greedy.takeBest(k);
@@ -93,7 +69,7 @@ public final class Greedy {
     bestWaiting = 0;
     for (int i = 0; i < waiting.size(); i++) {
       int column = columns[i];
-      if (gain(column) > floor && !picks.isEmpty() && rows.isEmpty()) {
+      if (gain(column) > floor && !picks.isEmpty()) {
         dropCovered(column);
       }
       float gain = gain(column);
@@ -150,9 +126,7 @@ public final class Greedy {
 
   /// Tests a column, and queues it again if its gain has fallen.
   private boolean stillGains(int column, float gain) {
-    if (rows.isEmpty() || gain(column) == gain) {
-      dropCovered(column);
-    }
+    dropCovered(column);
     if (gain(column) < gain && gain(column) > 0) {
       byGain.enqueue(key(column));
     }
@@ -175,21 +149,10 @@ public final class Greedy {
       covered[household] = 1;
     }
     picks.add(new Pick(column, gain(column), households));
-    int next = 0;
-    int first = 0;
-    for (Lists page : rows) {
-      for (; next < households.length && households[next] < first + page.size(); next++) {
-        int row = households[next] - first;
-        for (int i = page.start(row), end = page.end(row); i < end; i++) {
-          left[page.entries()[i]]--;
-        }
-      }
-      first += page.size();
-    }
   }
 
   private float gain(int column) {
-    return weights[column] * (rows.isEmpty() ? ends[column] - starts[column] : left[column]);
+    return weights[column] * (ends[column] - starts[column]);
   }
 
   private float bestBound() {

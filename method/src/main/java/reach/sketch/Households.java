@@ -59,12 +59,6 @@ public record Households(long[] positions, int[] placements) {
     return chosen;
   }
 
-  /// Their places in the order of their hashes on an arc, which no sharding changes.
-  public int[] orderOn(Arc arc) {
-    return HouseholdOrder.of(
-        Arrays.stream(positions).map(arc::hashOf).toArray(), placements, size());
-  }
-
   public void write(WireWriter out) {
     out.writeLongs(positions);
     out.writeInts(placements);

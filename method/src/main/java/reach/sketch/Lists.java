@@ -41,6 +41,14 @@ public record Lists(int[] starts, int[] entries) {
     return new Lists(starts, new int[starts[lengths.length]]);
   }
 
+  public static Lists of(int[][] lists) {
+    Lists all = ofLengths(Arrays.stream(lists).mapToInt(list -> list.length).toArray());
+    for (int i = 0; i < lists.length; i++) {
+      System.arraycopy(lists[i], 0, all.entries, all.start(i), lists[i].length);
+    }
+    return all;
+  }
+
   /// The parts' lists, one part after another.
   public static Lists concatenate(List<Lists> parts) {
     int[] starts = new int[parts.stream().mapToInt(Lists::size).sum() + 1];

@@ -15,11 +15,10 @@ import org.roaringbitmap.RoaringBitmap;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.sketch.Arc;
-import reach.sketch.Columns;
 import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.sketch.Lists;
-import reach.sketch.Rows;
+import reach.sketch.Marked;
 import reach.sketch.Sketch;
 
 /// The formats of requests and replies. To fuzz, run it alone with `JAZZER_FUZZ=1` in the
@@ -27,32 +26,36 @@ import reach.sketch.Sketch;
 class MessagesTest {
   private static final String REQUEST =
       """
-      060900000000000000BB87DA46C36B0718060000020D5ABC16DCEB5B2AF55FB2C6B884C812025B1963738E
-      05AD2B0000000000000000FA01000101010100000001010202020000000101030400000000020489000000
-      3F7F89C74104F728000000000000002001F401000003010101010000000101020202000000010103040000
-      003F7F89C74104F728000000000000002001010102110500D422020000000C000000E80300000101000001
-      0000000203370000003F7F89C74104F7280000000000000020040101010100000001010202020000000101
-      0304000000010102030000003F7F89C74104F7280000000000000020050101010100000001010202020000
-      000101030400000000020429000000010203050000003F7F89C74104F72800000000000000200208000000
-      0000000002
+      0609000000000000005B6D1A6C76953D2508000000000000020D5ABC16DCEB5B2AF55FB2C6B884C812025B
+      1963738E05AD2B0000000000000000C0020001010101000000010102020200000001010304000000000204
+      890000003F7F89C74104F7280000000000000020F401000003010101010000000101020202000000010103
+      040000003F7F89C74104F72800000000000000200002032E00000001010202000000020300000000000000
+      280000000000000001010102110500D422020000000C000000E80300000701010101000000010102020200
+      0000010103040000003F7F89C74104F72800000000000000200601010000010000000203370000003F7F89
+      C74104F7280000000000000020040101010100000001010202020000000101030400000001010203000000
+      3F7F89C74104F7280000000000000020050101010100000001010202020000000101030400000000020429
+      000000010203050000003F7F89C74104F728000000000000002002080000000000000002
       """;
   private static final String REPLY =
       """
-      0606746573742F300900000000000000A20339EB6C6FD45D060300020D5ABC16DCEB5B2AF55FB2C6B884C8
-      12025B1963738E05AD2B020206000000030105000000000501020D5ABC16DCEB5B2AF55FB2C6B884C81202
-      5B1963738E05AD2B020208000000020A840F00000002042D00000002F503011102110200DC220200000002
-      092C03000000711101000000000000000000
+      0606746573742F300900000000000000AAEA15F1FE5D29B00604000202060000000301050000000002042F
+      00000000020208000000020A840F00000002164D00F0FFFF03000001020D5ABC16DCEB5B2AF55FB2C6B884
+      C812025B1963738E05AD2B02F503011102110200DC220200000002092C0300000071110100000000000000
+      0000
       """;
 
   static byte[] request() {
     Audience audience = new Audience(new int[] {1}, new int[] {2, 3}, new int[] {4});
     Segments pool = new Segments.Pool(RoaringBitmap.bitmapOf(5, 70_000));
     Arc arc = Arc.whole(1).atRate(0.5);
+    Guide guide = new Guide(new int[] {6, 5}, new int[] {2}, new long[] {3, 40});
     return new Request(
             9,
             List.of(
-                new Question.ColumnsOf(audience, new int[] {9, 8}, arc, true, 500),
-                new Question.RowsOf(audience, arc, households(), pool, 12, 1_000),
+                new Question.ColumnsOf(audience, new int[] {9, 8}, arc, 500),
+                new Question.RowsOf(audience, arc, guide, pool, 12, 1_000),
+                new Question.Census(audience, arc),
+                new Question.Known(households()),
                 new Question.Count(Audience.EVERYONE, new Segments.Ranked(new int[] {7, 6}), arc),
                 new Question.Lengths(audience, new int[] {3}, arc),
                 new Question.Shares(audience, new int[] {9, 2}, new int[] {5, 6}, arc),
@@ -70,11 +73,11 @@ class MessagesTest {
   static byte[] reply() {
     List<Sketch> sketches =
         List.of(
-            new Columns(households(), new Lists(new int[] {0, 2, 3}, new int[] {1, 0, 1}), 5),
-            new Rows(
-                households(),
+            new Marked(new Lists(new int[] {0, 2, 3}, new int[] {1, 0, 1}), new int[] {15, 2}),
+            new Marked(
                 new Lists(new int[] {0, 0, 2}, new int[] {900, 3}),
-                new int[] {13, 2}),
+                new int[] {Marked.ofRow(1, true, 77), Marked.ofRow(0, false, -1)}),
+            new Sketch.Listed(households()),
             new Sketch.Oversized(501));
     Tally.Builder tally = new Tally.Builder();
     tally.add(2, 300);

@@ -19,10 +19,9 @@ class RequestSplitterTest {
         new Households(
             random.longs(200, 0, Arc.CIRCLE).toArray(),
             random.ints(200, 0, Integer.MAX_VALUE).toArray());
-    Question rows =
-        new Question.RowsOf(Audience.EVERYONE, Arc.whole(1), listed, new Segments.All(), 5, 9);
+    Question known = new Question.Known(listed);
     Question other = new Question.Growth(3, new Segments.All());
-    var whole = new RequestSplitter(new Request(7, List.of(other, rows)).toBytes(), sharding);
+    var whole = new RequestSplitter(new Request(7, List.of(other, known)).toBytes(), sharding);
     var hub = new RequestSplitter(whole.forGroups(2, 6), sharding);
 
     for (int group = 2; group < 6; group++) {
@@ -30,7 +29,7 @@ class RequestSplitterTest {
       assertThat(hub.forGroups(group, group + 1)).isEqualTo(whole.forGroups(group, group + 1));
       List<Question> got = Request.read(hub.forGroups(group, group + 1)).questions();
       assertThat(got.getFirst()).isEqualTo(other);
-      assertThat(((Question.RowsOf) got.getLast()).listed().placements())
+      assertThat(got.getLast().listed().placements())
           .isEqualTo(
               Arrays.stream(listed.placements()).filter(p -> sharding.groupOf(p) == own).toArray());
     }

@@ -19,7 +19,7 @@ class GreedyTest {
 
   @Property(seed = "1", tries = 600)
   void picksWhatPlainGreedyPicksWithTiesToTheFirstName(
-      @ForAll long seed, @ForAll boolean weighted, @ForAll boolean withRows) {
+      @ForAll long seed, @ForAll boolean weighted) {
     Random random = new Random(seed);
     BitSet[] sets = new BitSet[1 + random.nextInt(300)];
     int households = 1 + random.nextInt(300);
@@ -40,19 +40,9 @@ class GreedyTest {
     Lists lists =
         Lists.grouping(sets.length, columns.elements(), entries.elements(), entries.size());
     int k = random.nextInt(100);
-    List<Lists> pages = List.of();
-    if (withRows) {
-      Lists rows = lists.transposed(households);
-      int cut = random.nextInt(households);
-      lists = rows.transposed(sets.length);
-      pages =
-          List.of(
-              rows.select(IntStream.range(0, cut).toArray()),
-              rows.select(IntStream.range(cut, households).toArray()));
-    }
 
     List<Step> steps =
-        Greedy.pick(lists, pages, weights, households, k, BY_NAME).stream()
+        Greedy.pick(lists, weights, households, k, BY_NAME).stream()
             .map(
                 pick ->
                     new Step(

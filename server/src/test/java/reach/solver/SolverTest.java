@@ -486,7 +486,7 @@ class SolverTest {
   private static Question reseeded(Question question, double rate) {
     return question instanceof Question.ColumnsOf s
         ? new Question.ColumnsOf(
-            s.audience(), s.segments(), Arc.whole(99).atRate(rate), s.countSampled(), s.maxWeight())
+            s.audience(), s.segments(), Arc.whole(99).atRate(rate), s.maxWeight())
         : question;
   }
 

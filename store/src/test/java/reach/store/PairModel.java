@@ -16,16 +16,16 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reach.change.PairBatch;
 import reach.question.Audience;
+import reach.question.Guide;
 import reach.question.Question;
 import reach.question.Reply;
 import reach.question.Request;
 import reach.question.Segments;
 import reach.sketch.Arc;
-import reach.sketch.Columns;
 import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.sketch.Lists;
-import reach.sketch.Rows;
+import reach.sketch.Marked;
 import reach.sketch.Sharding;
 import reach.sketch.Sketch;
 
@@ -89,7 +89,7 @@ public final class PairModel {
     } else if (question instanceof Question.Known(Households listed)) {
       Set<Household> known = new HashSet<>(rowsAt(snapshot).keySet());
       truth.erased(snapshot).stream().forEach(known::add);
-      assertThat(((Rows) reply.sketches().removeFirst()).households().stream())
+      assertThat(((Sketch.Listed) reply.sketches().removeFirst()).households().stream())
           .containsExactlyInAnyOrderElementsOf(listed.stream().filter(known::contains).toList());
     } else {
       Map<Integer, Integer> tally = new TreeMap<>();
@@ -108,55 +108,64 @@ public final class PairModel {
     return rowsAt(snapshot).size();
   }
 
+  /// A sketch names no household, so each is compared as its mark followed by its labels.
   private void checkColumns(Sketch sketch, Question.ColumnsOf question, long snapshot) {
     Set<Household> sampled = sampled(question.audience(), question.arc(), snapshot);
-    var expected = rows(sampled, new Segments.Ranked(question.segments()), snapshot);
-    if (!isOversized(sketch, expected, Integer.MAX_VALUE, question.maxWeight())) {
-      Columns columns = (Columns) sketch;
-      Map<Household, List<Integer>> found = new HashMap<>();
-      for (int column = 0; column < columns.columns().size(); column++) {
-        for (int place : entriesOf(columns.columns(), column)) {
-          found
-              .computeIfAbsent(MemoryStore.at(columns.households(), place), _ -> new ArrayList<>())
-              .add(column);
-        }
-      }
-      assertThat(found).as("%s at %d", question, snapshot).isEqualTo(expected);
-      assertThat(columns.households().size()).isEqualTo(expected.size());
-      assertThat(columns.sampled()).isEqualTo(question.countSampled() ? sampled.size() : 0);
+    var rows = rows(sampled, new Segments.Ranked(question.segments()), snapshot);
+    if (!isOversized(sketch, weightOf(rows, Integer.MAX_VALUE), question.maxWeight())) {
+      Marked columns = (Marked) sketch;
+      List<String> expected = new ArrayList<>();
+      rows.forEach(
+          (household, row) ->
+              expected.add(
+                  (question.arc().isWhole() ? 0 : Marked.slice(household.position())) + " " + row));
+      Lists found = columns.lists().transposed(columns.marks().length);
+      expectRows(new Marked(found, columns.marks()), expected, question);
     }
   }
 
   private void checkRows(Sketch sketch, Question.RowsOf question, long snapshot) {
-    Set<Household> asked = sampled(question.audience(), question.arc(), snapshot);
-    IntStream.range(0, question.listed().size())
-        .forEach(i -> asked.add(MemoryStore.at(question.listed(), i)));
-    var expected = rows(asked, question.segments(), snapshot);
-    if (!isOversized(sketch, expected, question.cap(), question.maxWeight())) {
-      Rows rows = (Rows) sketch;
-      boolean fits = weightOf(expected, question.cap()) <= question.maxWeight();
-      for (int i = 0; i < rows.households().size(); i++) {
-        List<Integer> row = expected.remove(MemoryStore.at(rows.households(), i));
-        assertThat(rows.degrees()[i]).as("%s at %d", question, snapshot).isEqualTo(row.size());
-        boolean leftOut = row.size() > question.cap() || (!fits && rows.isCapped(i));
-        assertThat(Arrays.stream(entriesOf(rows.rows(), i)).sorted().boxed().toList())
-            .isEqualTo(leftOut ? List.of() : row);
+    Guide guide = question.guide();
+    IntUnaryOperator placeOf = labelling(new Segments.Ranked(guide.picks()));
+    Map<Household, Integer> blocks = new HashMap<>();
+    for (Household household : sampled(question.audience(), question.arc(), snapshot)) {
+      int[] places = labels(rowsAt(snapshot).get(household), placeOf);
+      int first = places.length > 0 ? places[0] : guide.picks().length;
+      int block = (int) Arrays.stream(guide.ends()).filter(end -> end <= first).count();
+      if (question.arc().hashOf(household.position()) < guide.thresholds()[block]) {
+        blocks.put(household, block);
       }
-      assertThat(expected).as("rows missing from %s at %d", question, snapshot).isEmpty();
+    }
+    var rows = rows(blocks.keySet(), question.segments(), snapshot);
+    if (!isOversized(sketch, weightOf(rows, question.cap()), question.maxWeight())) {
+      List<String> expected = new ArrayList<>();
+      rows.forEach(
+          (household, row) -> {
+            boolean capped = row.size() > question.cap();
+            int mark = Marked.ofRow(blocks.get(household), capped, household.position());
+            expected.add(mark + " " + (capped ? List.of() : row));
+          });
+      expectRows((Marked) sketch, expected, question);
     }
   }
 
-  /// Checks that no sketch is too heavy, and that a weight sent in its place leaves room for it.
-  private static boolean isOversized(
-      Sketch sketch, Map<Household, List<Integer>> rows, int cap, int maxWeight) {
-    if (sketch instanceof Sketch.Oversized(long weight)) {
-      assertThat(weight)
-          .isGreaterThan(maxWeight)
-          .isBetween(weightOf(rows, cap), weightOf(rows, Integer.MAX_VALUE));
-      return true;
+  private static void expectRows(Marked rows, List<String> expected, Question question) {
+    List<String> found = new ArrayList<>();
+    for (int row = 0; row < rows.marks().length; row++) {
+      int[] labels = entriesOf(rows.lists(), row);
+      Arrays.sort(labels);
+      found.add(rows.marks()[row] + " " + Arrays.toString(labels));
     }
-    assertThat(sketch.weight()).isLessThanOrEqualTo(maxWeight);
-    return false;
+    assertThat(found.stream().sorted().toList())
+        .as("%s", question)
+        .isEqualTo(expected.stream().sorted().toList());
+  }
+
+  /// Checks that a sketch is sent just if it fits, and that its weight is exact either way.
+  private static boolean isOversized(Sketch sketch, long weight, int maxWeight) {
+    assertThat(sketch.weight()).isEqualTo(weight);
+    assertThat(sketch instanceof Sketch.Oversized).isEqualTo(weight > maxWeight);
+    return weight > maxWeight;
   }
 
   private static long weightOf(Map<Household, List<Integer>> rows, int cap) {
@@ -194,6 +203,10 @@ public final class PairModel {
         }
       }
       tally.values().removeIf(sum -> sum == 0);
+    } else if (question instanceof Question.Census(Audience audience, Arc arc)) {
+      for (Household household : sampled(audience, arc, snapshot)) {
+        tally.merge(Question.Census.label(rowsAt(snapshot).get(household).size()), 1, Integer::sum);
+      }
     } else if (question instanceof Question.Lengths(Audience audience, int[] segments, Arc arc)) {
       rows(sampled(audience, arc, snapshot), new Segments.Ranked(segments), snapshot)
           .values()

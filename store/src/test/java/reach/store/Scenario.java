@@ -12,6 +12,7 @@ import reach.change.Change;
 import reach.change.PairBatch;
 import reach.change.SliceFormat;
 import reach.question.Audience;
+import reach.question.Guide;
 import reach.question.Question;
 import reach.question.Segments;
 import reach.sketch.Arc;
@@ -208,7 +209,7 @@ public final class Scenario {
         counted.turned(skipped).withLength(random.nextLong(counted.length() - skipped + 1));
     Arc following = counted.turned(counted.length()).withLength(arc().length());
     Question inArc = rows(audience, inside, picks);
-    Question listed = rows(audience, arc().withLength(0), picks);
+    Question uncovered = rows(audience.without(picks), counted, new int[0]);
     Question columns = columns(audience, inside);
     int[] others = some(2 * segments);
     return new Question[] {
@@ -216,7 +217,8 @@ public final class Scenario {
       new Question.Count(audience, new Segments.Ranked(picks), following),
       new Question.Count(audience, new Segments.Ranked(picks), inside),
       inArc,
-      listed,
+      uncovered,
+      new Question.Census(audience, counted),
       columns,
       new Question.Lengths(audience, others, inside),
       new Question.Count(audience.without(picks), new Segments.All(), counted),
@@ -245,27 +247,29 @@ public final class Scenario {
 
   private Question columns(Audience audience, Arc arc) {
     int[] wanted = some(random.nextBoolean() ? 6 : 2 * segments);
-    return new Question.ColumnsOf(audience, wanted, arc, random.nextBoolean(), maxWeight());
+    return new Question.ColumnsOf(audience, wanted, arc, maxWeight());
   }
 
-  /// As a screen asks: those whom some picks leave uncovered, and some that are listed. Those have
-  /// no position on the arc, and a few are in no store.
+  /// As a screen asks: none, some or all of the rows of each block of picks.
   private Question rows(Audience audience, Arc arc, int[] picks) {
-    List<Household> listed =
-        Stream.generate(
-                () -> random.nextInt(9) == 0 ? Household.of("x" + random.nextInt()) : household())
-            .limit(random.nextInt(random.nextBoolean() ? 4 : 400))
-            .filter(household -> !arc.holds(household.position()))
-            .distinct()
-            .toList();
+    int[] ends =
+        IntStream.rangeClosed(1, picks.length)
+            .filter(end -> end == picks.length || random.nextInt(3) == 0)
+            .limit(Guide.MAX_BLOCKS)
+            .toArray();
+    long[] thresholds =
+        random
+            .ints(ends.length + 1, 0, 4)
+            .mapToLong(kind -> kind > 1 ? Arc.CIRCLE : kind * random.nextLong(arc.length() + 1))
+            .toArray();
     Segments filter =
         random.nextBoolean()
             ? new Segments.All()
             : new Segments.Pool(RoaringBitmap.bitmapOfUnordered(some(2 * segments)));
     return new Question.RowsOf(
-        audience.without(picks),
+        audience,
         arc,
-        Households.of(listed),
+        new Guide(picks, ends, thresholds),
         filter,
         random.nextBoolean() ? Integer.MAX_VALUE : 1 + random.nextInt(50),
         maxWeight());

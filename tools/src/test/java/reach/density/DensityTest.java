@@ -25,8 +25,8 @@ import reach.question.Question;
 import reach.question.Reply;
 import reach.question.Segments;
 import reach.sketch.Arc;
-import reach.sketch.Columns;
 import reach.sketch.Household;
+import reach.sketch.Marked;
 import reach.sketch.Sharding;
 import reach.solver.Gather;
 import reach.store.Store;
@@ -56,15 +56,13 @@ class DensityTest {
               .ask(
                   List.of(
                       new Question.Count(Audience.EVERYONE, segment, Arc.whole(0)),
-                      new Question.ColumnsOf(
-                          Audience.EVERYONE, new int[] {7}, sample, false, 9_999)));
+                      new Question.ColumnsOf(Audience.EVERYONE, new int[] {7}, sample, 9_999)));
 
       long[] counted = new long[1];
       replies.forEach(reply -> reply.tallies().getFirst().forEach((_, n) -> counted[0] += n));
       assertThat(counted[0]).isEqualTo(120_000);
-      Columns merged =
-          Columns.merge(replies.stream().map(r -> (Columns) r.sketches().getFirst()).toList());
-      assertThat(merged.households().size()).isBetween(5_700, 6_300);
+      List<Marked> parts = replies.stream().map(r -> (Marked) r.sketches().getFirst()).toList();
+      assertThat(Marked.mergeColumns(parts)[0].length).isBetween(5_700, 6_300);
       assertThat(copies.work()).hasSize(8);
     }
   }

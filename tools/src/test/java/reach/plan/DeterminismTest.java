@@ -20,6 +20,7 @@ import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
 import reach.change.PairBatch;
 import reach.names.FixedNames;
+import reach.plan.loop.PlanQuery;
 import reach.question.Tally;
 import reach.sketch.Household;
 import reach.sketch.Sharding;

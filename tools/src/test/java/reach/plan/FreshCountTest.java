@@ -14,6 +14,7 @@ import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.change.PairBatch;
 import reach.generate.PairSource;
+import reach.plan.loop.PlanQuery;
 import reach.question.Question;
 import reach.question.Reply;
 import reach.sketch.Arc;

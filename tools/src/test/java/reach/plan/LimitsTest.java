@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,12 +20,13 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.change.PairBatch;
 import reach.names.FixedNames;
+import reach.plan.loop.PlanQuery;
 import reach.question.Question;
 import reach.question.Reply;
 import reach.question.Tally;
 import reach.sketch.Household;
 import reach.sketch.Lists;
-import reach.sketch.Rows;
+import reach.sketch.Marked;
 import reach.sketch.Sharding;
 import reach.sketch.Sketch;
 import reach.study.OneProcess;
@@ -45,7 +46,7 @@ class LimitsTest {
   @Test
   void noRoundBringsMoreThanWasReservedForIt() throws IOException {
     try (OneProcess product = giants()) {
-      PlanAnswer answer = plan(product, reply -> reply);
+      PlanAnswer answer = plan(product, (_, reply) -> reply);
       assertThat(answer.reach()).isEqualTo(40 + 5 * 10);
       assertThat(heaviestRound).isBetween((long) SEGMENTS, 3L * Ask.SMALL_BUDGETS.pageWeight());
     }
@@ -70,9 +71,9 @@ class LimitsTest {
         .hasMessageContaining("512 MiB");
   }
 
-  /// A plan that finds no room waits, and should do so before it holds any rows.
+  /// A plan that finds no room waits, and should do so before it holds any pairs.
   @Test
-  void wholeReadReservesItsRowsFirst() throws IOException {
+  void wholeReadReservesItsPairsFirst() throws IOException {
     int households = 10_000;
     int degree = 100;
     PairBatch batch = new PairBatch();
@@ -80,7 +81,7 @@ class LimitsTest {
       Household household = Household.of("plain/" + i);
       IntStream.range(i % 500, i % 500 + degree).forEach(segment -> batch.add(household, segment));
     }
-    // The pool is small but fits no shortlist, and its pages reserve little.
+    // The pool is small, so all of it is read, and its pages reserve little.
     Budgets budgets =
         new Budgets(20_000, 133, 1_024, 2_000_000, 4_000_000, 1_800_000, 60_000, 30_000, 200_000);
     List<Long> reserved = new ArrayList<>();
@@ -89,8 +90,8 @@ class LimitsTest {
       plan(
           product,
           new PlanQuery(Ask.plan(5).request(), NAMES, _ -> budgets),
-          reply -> {
-            if (reply.sketches().stream().anyMatch(Rows.class::isInstance)) {
+          (_, reply) -> {
+            if (!reply.sketches().isEmpty()) {
               reserved.add(reservedBytes);
             }
             return reply;
@@ -161,26 +162,22 @@ class LimitsTest {
     return product;
   }
 
-  private static Reply allCapped(Reply reply) {
-    reply
-        .sketches()
-        .replaceAll(
-            sketch ->
-                sketch instanceof Rows rows
-                    ? new Rows(
-                        rows.households(),
-                        Lists.ofLengths(new int[rows.degrees().length]),
-                        rows.degrees())
-                    : sketch);
+  private static Reply allCapped(Question question, Reply reply) {
+    if (question instanceof Question.RowsOf && reply.sketches().getFirst() instanceof Marked rows) {
+      int[] marks =
+          IntStream.of(rows.marks()).map(m -> Marked.ofRow(Marked.block(m), true, m)).toArray();
+      reply.sketches().set(0, new Marked(Lists.ofLengths(new int[marks.length]), marks));
+    }
     return reply;
   }
 
-  private PlanAnswer plan(OneProcess product, UnaryOperator<Reply> change) {
+  private PlanAnswer plan(OneProcess product, BiFunction<Question, Reply, Reply> change) {
     var query = new PlanQuery(Ask.plan(5).allOf("s/0").request(), NAMES, _ -> Ask.SMALL_BUDGETS);
     return plan(product, query, change);
   }
 
-  private PlanAnswer plan(OneProcess product, PlanQuery query, UnaryOperator<Reply> change) {
+  private PlanAnswer plan(
+      OneProcess product, PlanQuery query, BiFunction<Question, Reply, Reply> change) {
     Query<PlanAnswer> watched =
         new Query<>() {
           @Override
@@ -202,9 +199,9 @@ class LimitsTest {
 
   private final class Watch implements Shards.Filter, WorkLimit {
     private final Shards shards;
-    private final UnaryOperator<Reply> change;
+    private final BiFunction<Question, Reply, Reply> change;
 
-    Watch(Shards shards, UnaryOperator<Reply> change) {
+    Watch(Shards shards, BiFunction<Question, Reply, Reply> change) {
       this.shards = shards;
       this.change = change;
     }
@@ -216,7 +213,10 @@ class LimitsTest {
 
     @Override
     public List<Reply> ask(List<Question> questions) {
-      List<Reply> replies = shards.ask(questions).stream().map(change).toList();
+      List<Reply> replies =
+          shards.ask(questions).stream()
+              .map(reply -> change.apply(questions.getFirst(), reply))
+              .toList();
       long weight =
           replies.stream()
               .flatMap(reply -> reply.sketches().stream())

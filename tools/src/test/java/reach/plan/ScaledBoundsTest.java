@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -39,6 +40,12 @@ class ScaledBoundsTest {
     int scale = seed % 20 == 19 ? SCALE / 5 : SCALE;
     LocalCatalog catalog = new LocalCatalog(seed, scale);
     check(catalog.data.source(), catalog.ask, catalog.spec, scale);
+  }
+
+  /// Its best segments show in a first sample's rows about once each, and so get no column.
+  @Test
+  void segmentsThatASampleShowsOnlyOnceAreLookedForAgain() throws IOException {
+    localCatalog(93);
   }
 
   @ParameterizedTest

@@ -61,7 +61,7 @@ final class TieCatalog {
             case GRID -> addGrid(3 * own, random.nextInt(5, 6 + 200 / regions));
           };
     }
-    for (int i = decoys ? Math.max(500, Picker.firstWidth(k)) : 0; i > 0; i--) {
+    for (int i = decoys ? Math.max(500, (8 * k + 64)) : 0; i > 0; i--) {
       data.add("s/resold/" + i, bought);
     }
     for (int i = random.nextBoolean() ? 100 : 0; i > 0; i--) {

@@ -15,16 +15,17 @@ import reach.generate.PairSource;
 /// A seeded catalog that is small enough to find the best plan by search. It has a few large
 /// segments that overlap, and a crowd of smaller ones with copies and ties. Candidates start with
 /// `s/`.
-final class TinyCatalog {
+public final class TinyCatalog {
   /// So small that these catalogs are sampled, have huge pools and take several pages.
-  static final Budgets BUDGETS = new Budgets(400, 20, 16, 600, 300_000, 1_800_000, 400, 10, 40);
+  public static final Budgets BUDGETS =
+      new Budgets(400, 20, 16, 600, 300_000, 1_800_000, 400, 10, 40);
 
-  final PairSource source;
+  public final PairSource source;
 
   private final SplittableRandom random;
   private final List<BitSet> members = new ArrayList<>();
 
-  TinyCatalog(long seed) {
+  public TinyCatalog(long seed) {
     random = new SplittableRandom(seed);
     SetSystem data = new SetSystem();
     int[] all = data.fresh(200 << random.nextInt(8));
@@ -58,7 +59,7 @@ final class TinyCatalog {
   }
 
   /// The next of a seeded series of questions. One in eight has an empty target.
-  Ask ask(int mostPicks) {
+  public Ask ask(int mostPicks) {
     Ask ask = Ask.plan(random.nextInt(1, mostPicks + 1)).from("s/");
     if (random.nextInt(4) == 0) {
       ask.including("s/1");

@@ -222,6 +222,22 @@ enum Trap {
       return Ask.plan(10).allOf("target");
     }
   },
+  /// The same with long rows and too many segments to read by columns. A first screen can see
+  /// little, and must not pass for having found little.
+  NEEDLES_IN_A_HUGE_POOL {
+    @Override
+    Ask build(SetSystem data) {
+      Random random = new Random(15);
+      int[] bought = data.fresh(20_000);
+      int[] open = data.fresh(60_000);
+      for (int i = 0; i < 210_000; i++) {
+        int inside = i % 2_100 == 177 ? 60 : 50;
+        data.add("s/" + i, some(open, inside, random), some(bought, inside > 50 ? 0 : 12, random));
+      }
+      data.add("bought", bought);
+      return Ask.plan(100).noneOf("bought");
+    }
+  },
   /// A resold copy of what is already bought suggests a sample that holds next to nothing else.
   RESOLD_PURCHASE {
     @Override

@@ -8,8 +8,7 @@ import java.util.List;
 import java.util.Set;
 import reach.sketch.Household;
 import reach.sketch.Households;
-import reach.sketch.Lists;
-import reach.sketch.Rows;
+import reach.sketch.Sketch;
 import reach.store.SnapshotReader;
 import reach.store.Store;
 
@@ -17,7 +16,7 @@ import reach.store.Store;
 final class KnownHouseholds {
   private KnownHouseholds() {}
 
-  static Rows among(Households listed, Store store, SnapshotReader reader) {
+  static Sketch among(Households listed, Store store, SnapshotReader reader) {
     List<Household> known = new ArrayList<>();
     Set<Household> pairless = new HashSet<>();
     for (Household household : listed.stream().toList()) {
@@ -34,7 +33,6 @@ final class KnownHouseholds {
         throw new UncheckedIOException(e);
       }
     }
-    int[] degrees = new int[known.size()];
-    return new Rows(Households.of(known), Lists.ofLengths(degrees), degrees);
+    return new Sketch.Listed(Households.of(known));
   }
 }

@@ -20,12 +20,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.question.Audience;
+import reach.question.Guide;
 import reach.question.Question;
 import reach.question.Reply;
 import reach.question.Request;
 import reach.question.Segments;
 import reach.sketch.Arc;
-import reach.sketch.Households;
 import reach.store.PairModel;
 import reach.store.Scenario;
 import reach.store.Store;
@@ -78,7 +78,8 @@ class AnswersTest {
     for (Question question :
         List.of(
             new Question.Count(Audience.EVERYONE, all, whole),
-            new Question.RowsOf(Audience.EVERYONE, whole, Households.NONE, all, 0, 0),
+            new Question.RowsOf(Audience.EVERYONE, whole, Guide.EVERY_ROW, all, 0, 0),
+            new Question.Census(Audience.EVERYONE, whole),
             new Question.Growth(0, all),
             new Question.Growth(1, all))) {
       assertThat(checkpointsOf(question)).as("%s", question).isGreaterThan(1);

@@ -1,0 +1,87 @@
+package reach.plan.check;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import reach.plan.Context;
+import reach.plan.Memory;
+import reach.plan.pick.Draft;
+import reach.plan.pick.Shortlist;
+
+/// Greedy backwards: starts with a whole shortlist, and drops the columns that add least.
+///
+/// A household that `n` columns hold is worth `1 / n^3` to each. A member of a disjoint family
+/// shares its households with no other member, so it is worth more than a like column is, and more
+/// so as the others go. No first pick decides where this ends, so no tie does.
+final class Peeling {
+  /// A household that few columns hold is likely to end up with one, so it counts for far more.
+  private static final double POWER = 3;
+
+  /// The worth under which columns are dropped grows by this factor in each sweep. To drop one
+  /// column at a time would take a pass for each.
+  private static final double GROWTH = 1.25;
+
+  /// Whole numbers, so that the order of a column's households cannot matter.
+  private static final long[] WORTH =
+      IntStream.range(0, 4_096)
+          .mapToLong(n -> (long) (0x1p40 / StrictMath.pow(Math.max(1, n), POWER)))
+          .toArray();
+
+  private Peeling() {}
+
+  static Draft of(Context context, Shortlist list, int slots) {
+    context.memory.hold(Memory.Use.SCREEN, bytesFor(list));
+    int[] holders = new int[list.sample.numbered()];
+    int[] left = IntStream.range(0, list.size()).toArray();
+    Arrays.stream(left).forEach(place -> change(holders, list.column(place), 1));
+    // Worths only grow, so an old one says which columns are safe.
+    double[] worths = Arrays.stream(left).mapToDouble(p -> worth(holders, list, p)).toArray();
+    var byName = list.byName;
+    int count = left.length;
+    while (count > slots) {
+      context.memory.checkpoint();
+      IntArrays.quickSort(
+          left,
+          0,
+          count,
+          (a, b) ->
+              worths[a] == worths[b] ? byName.compare(b, a) : Double.compare(worths[a], worths[b]));
+      double bar = GROWTH * worths[left[0]];
+      int spare = count - slots;
+      int kept = 0;
+      for (int i = 0; i < count; i++) {
+        int place = left[i];
+        if (spare > 0 && worths[place] <= bar) {
+          worths[place] = worth(holders, list, place);
+          if (worths[place] <= bar) {
+            change(holders, list.column(place), -1);
+            spare--;
+            continue;
+          }
+        }
+        left[kept++] = place;
+      }
+      count = kept;
+    }
+    return list.only(Arrays.stream(left, 0, count).map(p -> list.segments[p]).toArray()).greedy();
+  }
+
+  /// For a count of each household's holders, and a few numbers for each column.
+  static long bytesFor(Shortlist list) {
+    return (long) Integer.BYTES * list.sample.numbered() + 4L * Double.BYTES * list.size();
+  }
+
+  private static double worth(int[] holders, Shortlist list, int place) {
+    long sum = 0;
+    for (int household : list.column(place)) {
+      sum += WORTH[Math.min(holders[household], WORTH.length - 1)];
+    }
+    return list.weight(place) * (double) sum;
+  }
+
+  static void change(int[] holders, int[] column, int by) {
+    for (int household : column) {
+      holders[household] += by;
+    }
+  }
+}

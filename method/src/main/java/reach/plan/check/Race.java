@@ -1,0 +1,336 @@
+package reach.plan.check;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.roaringbitmap.BatchIterator;
+import reach.plan.Candidates;
+import reach.plan.Context;
+import reach.plan.Counts;
+import reach.plan.Memory;
+import reach.plan.Outcome;
+import reach.plan.Problem;
+import reach.plan.ReachCounter;
+import reach.plan.SegmentLists;
+import reach.plan.check.Contenders.Entry;
+import reach.question.Audience;
+import reach.question.Question;
+import reach.question.Segments;
+
+/// Exact greedy across the groups, which send counts and no pairs, and keep nothing. For one plan.
+///
+/// Each [Heat] sends a draft of the next picks and the best [Contenders], and settles some steps.
+/// When a segment that is not listed might be next, a *census* counts the whole pool. The race ends
+/// once greedy's picks so far, and the largest gains that are left, show that a plan is good
+/// enough. What it asks depends on the snapshot alone, and not on the time, the groups or segments'
+/// numbers.
+///
+/// A race never gives up. That of a beaten plan starts *short*: it runs as other queries do, and
+/// asks for all of greedy's reach. Any other is *long*: it runs in the background, and asks only
+/// for the share that its caller needs. A [SampledRace] may show that first. See journal/proof.md.
+public final class Race {
+  /// A short race may cost this many times [Budgets#cheapPairs], which is a few seconds of one
+  /// core.
+  private static final double SHORT_COST = 1_000;
+
+  /// It may also have this many rounds, which each wait for the slowest group.
+  private static final int SHORT_ROUNDS = 60;
+
+  /// Fewer than this many rounds would settle too little to better a plan.
+  private static final int FEWEST_ROUNDS = 3;
+
+  /// The first sample's rounds cost at most this many times [Budgets#cheapPairs].
+  private static final double FIRST_SAMPLE_COST = 100;
+
+  private static final int SAMPLE_GROWTH = 4;
+
+  /// Looking up a list in every group costs about as much as this many pairs.
+  private static final double LIST_COST = 300;
+
+  /// A row costs this many besides its own.
+  private static final double ROW_COST = 80;
+
+  /// This many racers leave room for a draft of four steps.
+  private static final int MAX_RACERS = 200_000;
+
+  /// A heat has at least as many racers as steps, so more would not fit a question.
+  private static final int MAX_STEPS = 700;
+
+  /// A heat prepares for so many steps, and so many more for each that the last one settled.
+  private static final int STEPS_AHEAD = 16;
+
+  private static final int GROWTH = 3;
+
+  /// One of the plan's picks is drafted if it may add this share of what the best contender may. A
+  /// poorer one would bring most of the pool into the heat.
+  private static final double NEAR = 0.7;
+
+  /// A group is asked about this many pairs at most, which takes it under a second, and about this
+  /// many households, for each of which it holds two bytes.
+  private static final double PAIRS_PER_CALL = 50_000_000;
+
+  private static final double HOUSEHOLDS_PER_CALL = 8_000_000;
+
+  /// Hubs add counts up as `int`s, which this many households cannot overflow.
+  private static final double HOUSEHOLDS_PER_ROUND = 1 << 30;
+
+  private final Context context;
+  private final Problem problem;
+  private final ReachCounter counter;
+
+  /// Greedy's picks so far, in the order in which they were settled.
+  private final List<Entry> taken = new ArrayList<>();
+
+  private Contenders contenders;
+  private long included;
+  private long covered;
+  private double spent;
+  private int rounds;
+  private boolean isLong;
+  private boolean hadCensus;
+
+  public Race(Context context, ReachCounter counter) {
+    this.context = context;
+    this.counter = counter;
+    problem = context.problem;
+    contenders = Contenders.bySize(problem.pool(), problem.byName());
+  }
+
+  /// The plan if it reaches `share` of what greedy does, and otherwise greedy's picks.
+  public Outcome against(Outcome plan, double share) {
+    int first = problem.include().length;
+    int[] picks = Arrays.copyOfRange(plan.picks(), first, plan.picks().length);
+    long least = lowGain(plan);
+    Entry horizon = Entry.above(least - 1);
+    int[] field = contenders.upTo(horizon, MAX_RACERS);
+    isLong = !plan.beaten();
+    if (isLong || !staysShort(FEWEST_ROUNDS * cost(field))) {
+      if (share <= Proof.PROMISED && samplesProve(plan, horizon)) {
+        return plan;
+      }
+      isLong = true;
+    }
+    Outcome counted = plan.counts().exact() ? plan : counted(plan.picks(), plan);
+    included = Arrays.stream(counted.counts().gains(), 0, first).sum();
+    covered = included;
+    long reach = counted.counts().reach();
+    int[] draft = SegmentLists.first(picks, MAX_STEPS);
+    while (true) {
+      context.ceiling.limitBest((double) (covered + mostOf(LongStream.empty(), restGain())));
+      context.ceiling.limitGreedy((double) mostGreedy(restGain()));
+      double wanted = isLong ? share : 1;
+      if (wanted * context.ceiling.greedy() <= (double) reach) {
+        return counted;
+      }
+      Entry best = contenders.best();
+      int unsettled = unsettled(best);
+      if (unsettled == 0) {
+        return greedy(counted);
+      }
+      boolean blocked = best.equals(contenders.rest());
+      if (blocked || (!hadCensus && wanted * (double) mostGreedy(least) <= (double) reach)) {
+        if (charge(costOfCensus())) {
+          census();
+        }
+        continue;
+      }
+      Question.Shares question =
+          nextHeat(draft, Collections.max(List.of(best, horizon), contenders.order));
+      if (!charge(cost(SegmentLists.join(question.draft(), question.others())))) {
+        continue;
+      }
+      int before = taken.size();
+      List<Entry> guess = run(question).guess(Math.min(unsettled, MAX_STEPS));
+      draft = guess.stream().mapToInt(Entry::segment).toArray();
+      int ahead = STEPS_AHEAD + GROWTH * (taken.size() - before);
+      horizon = guess.isEmpty() ? Entry.above(0) : guess.get(Math.min(ahead, guess.size() - 1));
+      // A guess knows overlaps only near the last draft. Elsewhere it takes one region's like
+      // segments in a row, of which one can be right. The plan's picks are spread over all regions.
+      List<Entry> scouts =
+          contenders.bestOf(picks, NEAR * (double) contenders.best().gain(), ahead);
+      if (!scouts.isEmpty()) {
+        horizon = Collections.max(List.of(horizon, scouts.getLast()), contenders.order);
+        int[] joined =
+            SegmentLists.join(SegmentLists.first(draft, ahead), segmentsOf(scouts), draft);
+        draft = SegmentLists.first(joined, MAX_STEPS);
+      }
+    }
+  }
+
+  /// Whether the plan is proved without exact counts. Each sample is several times the last, so
+  /// those that fail add little to the cost.
+  private boolean samplesProve(Outcome plan, Entry horizon) {
+    int[] largest = contenders.upTo(horizon, SampledRace.MAX_RACERS);
+    double whole = cost(largest);
+    var race = new SampledRace(context, plan, largest, question -> askOfSample(question, whole));
+    double rate = 1;
+    while (rate * whole > FIRST_SAMPLE_COST * context.budgets.cheapPairs()) {
+      rate /= SAMPLE_GROWTH;
+    }
+    boolean proved = Proof.of(context, plan.picks(), plan.counts()).proved();
+    for (; !proved && rate < 1; rate *= SAMPLE_GROWTH) {
+      proved = race.proves(context.circle.atRate(rate));
+    }
+    return proved;
+  }
+
+  private long[] askOfSample(Question.Shares question, double wholeCost) {
+    charge(question.arc().rate() * wholeCost + LIST_COST * question.racers());
+    return ask(question);
+  }
+
+  /// A gain that nine in ten of a plan's steps reach. Greedy will seldom take a segment with less.
+  private long lowGain(Outcome plan) {
+    long[] gains = plan.counts().gains();
+    Arrays.sort(gains);
+    return gains.length == 0 ? 1 : Math.max(1, gains[gains.length / 10]);
+  }
+
+  /// As much of the draft as fits beside the contenders that may be as good as `horizon`. The
+  /// others keep their old bounds, as in lazy greedy.
+  private Question.Shares nextHeat(int[] draft, Entry horizon) {
+    int[] chosen = contenders.upTo(horizon, MAX_RACERS);
+    int steps = draft.length;
+    while ((steps + 1L) * (steps + chosen.length) > Question.Shares.MAX_LABELS) {
+      steps--;
+    }
+    int[] racers = SegmentLists.join(SegmentLists.first(draft, steps), chosen);
+    int[] others = IntStream.of(racers).skip(steps).sorted().toArray();
+    return new Question.Shares(open(), Arrays.copyOf(draft, steps), others, context.circle);
+  }
+
+  private Heat run(Question.Shares question) {
+    Heat heat = new Heat(question, ask(question), problem.byName());
+    for (Entry pick : heat.take(contenders.bestBeside(heat.racers), contenders.order)) {
+      taken.add(pick);
+      covered += pick.gain();
+    }
+    for (int place = 0; place < heat.racers.length; place++) {
+      contenders.lower(heat.racers[place], heat.gains[place]);
+    }
+    return heat;
+  }
+
+  /// Counts every candidate's gain, a page at a time, and lists the best.
+  private void census() {
+    hadCensus = true;
+    Candidates pool = problem.pool();
+    contenders = new Contenders(context.budgets.hugePool(), problem.byName());
+    Audience open = open();
+    int[] buffer = new int[censusPage()];
+    for (BatchIterator rest = pool.inBatches(); rest.hasNext(); ) {
+      int[] segments = Arrays.copyOf(buffer, rest.nextBatch(buffer));
+      var question = new Question.Shares(open, new int[0], segments, context.circle);
+      long[] gains = ask(question);
+      for (int place = 0; place < segments.length; place++) {
+        contenders.add(segments[place], gains[place]);
+      }
+    }
+    contenders.trim();
+  }
+
+  private int censusPage() {
+    return Math.min(Question.Shares.MAX_LABELS, context.budgets.pageWeight());
+  }
+
+  private long[] ask(Question.Shares question) {
+    if (isLong) {
+      context.memory.moveToBackground();
+    }
+    long listed = Math.max(contenders.size(), 2L * context.budgets.hugePool());
+    context.memory.hold(Memory.Use.RACE, Contenders.BYTES_EACH * (listed + question.racers()));
+    int groups = context.source.groups();
+    double atOnce = Math.min(HOUSEHOLDS_PER_ROUND, groups * HOUSEHOLDS_PER_CALL);
+    // Each part looks up every list again, so only the pairs are worth spreading.
+    double pairs = Math.min(sizeOf(question.draft()) + sizeOf(question.others()), costOfRows());
+    double parts =
+        Math.max(pairs / groups / PAIRS_PER_CALL, (double) problem.population() / atOnce);
+    return context.source.shares(question, (int) (parts * question.arc().rate()) + 1, isLong);
+  }
+
+  private Audience open() {
+    return problem.audience().without(problem.include()).without(segmentsOf(taken));
+  }
+
+  /// Counts a round's cost, unless that makes the race long. It then returns false, since a long
+  /// race asks for less and may not need the round.
+  private boolean charge(double cost) {
+    if (!isLong && !staysShort(cost)) {
+      isLong = true;
+      return false;
+    }
+    spent += cost;
+    rounds++;
+    return true;
+  }
+
+  private boolean staysShort(double cost) {
+    return spent + cost <= SHORT_COST * context.budgets.cheapPairs() && rounds < SHORT_ROUNDS;
+  }
+
+  /// About how many pairs a round goes through, by the racers' lists or by the open rows.
+  private double cost(int[] racers) {
+    return Math.min(sizeOf(racers) + LIST_COST * racers.length, costOfRows());
+  }
+
+  private double costOfCensus() {
+    Candidates pool = problem.pool();
+    double lists = pool.pairsAtMost() + LIST_COST * (double) pool.count();
+    return Math.min(lists, (double) Math.ceilDiv(pool.count(), censusPage()) * costOfRows());
+  }
+
+  private double sizeOf(int[] segments) {
+    return (double) IntStream.of(segments).mapToLong(s -> (long) context.sizeAtMost(s)).sum();
+  }
+
+  private double costOfRows() {
+    double households = problem.guessHouseholds();
+    double open = Math.max(households / 8, households - (double) covered);
+    return open * (ROW_COST + problem.meanDegree());
+  }
+
+  private long restGain() {
+    return contenders.rest().gain();
+  }
+
+  /// Greedy's picks are the best of those taken and those to come, and none of those adds more than
+  /// its bound.
+  private long mostGreedy(long ofRest) {
+    return included + mostOf(taken.stream().mapToLong(Entry::gain), ofRest);
+  }
+
+  private long mostOf(LongStream others, long ofRest) {
+    return contenders.mostOf(problem.slots(), others, ofRest);
+  }
+
+  /// How many of greedy's steps may yet go to a segment that is not taken, of which `next` is best.
+  private int unsettled(Entry next) {
+    long ahead = taken.stream().filter(pick -> contenders.order.compare(pick, next) < 0).count();
+    return next.gain() == 0 ? 0 : (int) Math.max(0, problem.slots() - ahead);
+  }
+
+  private Outcome greedy(Outcome plan) {
+    List<Entry> steps = taken.stream().sorted(contenders.order).limit(problem.slots()).toList();
+    long[] gains =
+        LongStream.concat(
+                Arrays.stream(plan.counts().gains(), 0, problem.include().length),
+                steps.stream().mapToLong(Entry::gain))
+            .toArray();
+    int[] picks = SegmentLists.join(problem.include(), segmentsOf(steps));
+    Outcome greedy = new Outcome(picks, Counts.exact(gains), plan.households(), plan.pairs());
+    context.ceiling.noteGreedy(greedy);
+    return greedy;
+  }
+
+  private Outcome counted(int[] picks, Outcome plan) {
+    Counts counts = counter.exactly(new Segments.Ranked(picks));
+    return new Outcome(picks, counts, plan.households(), plan.pairs());
+  }
+
+  private static int[] segmentsOf(List<Entry> picks) {
+    return picks.stream().mapToInt(Entry::segment).toArray();
+  }
+}

@@ -1,0 +1,99 @@
+package reach.plan.pick;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import reach.plan.Context;
+import reach.plan.Memory;
+import reach.sketch.Greedy;
+import reach.sketch.Lists;
+
+/// Greedy on the whole pool, from a sample's rows. Most segments show in a row or two and cannot
+/// matter, so only those that show often enough are turned into columns.
+public final class RowGreedy {
+  /// The first guess is that the last pick adds this part of an even share of the rows.
+  private static final int LAST_OF_EVEN = 16;
+
+  /// Where rows are long, so many segments show this often by chance that it starts higher.
+  private static final int PAIRS_PER_HIT = 100_000;
+
+  private static final int MAX_FIRST_HITS = 30;
+
+  /// Contenders may be left out below this many rows, if the last pick has twice as many.
+  private static final int ENOUGH_HITS = 4;
+
+  private RowGreedy() {}
+
+  /// @param observer sees the rows before greedy uses them up
+  public static Draft of(
+      Context context, Sampler.Drawn drawn, BiConsumer<Sample, RowPile> observer) {
+    RowPile pile = new RowPile(context.memory, drawn.parts());
+    drawn.parts().clear();
+    context.memory.hold(
+        Memory.Use.SAMPLE, (long) Sampler.BYTES_PER_HOUSEHOLD * drawn.sample().numbered());
+    observer.accept(drawn.sample(), pile);
+    Draft draft =
+        drawn.sample().isWhole()
+            ? picksAlone(context, drawn.sample(), pile)
+            : withContenders(context, drawn.sample(), pile);
+    context.memory.hold(Memory.Use.SCREEN, 0);
+    context.memory.grow(Memory.Use.SAMPLE, draft.list().bytes());
+    return draft;
+  }
+
+  /// On a list that also has the segments which chance may have held back.
+  private static Draft withContenders(Context context, Sample sample, RowPile pile) {
+    int slots = context.problem.k() - sample.fixed().length;
+    // One row says nothing of a segment, unless it is to fill a slot that would stay spare.
+    int fewest = sample.fixed().length > context.problem.include().length ? 1 : 2;
+    int least = Math.clamp(sample.numbered() / (LAST_OF_EVEN * slots), 2, 2 * ENOUGH_HITS);
+    while (true) {
+      RowPile.Turned turned = pile.turned(least, context.problem.pool()::contains);
+      Lists lists = turned.columns();
+      int[][] columns = new int[lists.size()][];
+      Arrays.setAll(
+          columns, c -> Arrays.copyOfRange(lists.entries(), lists.start(c), lists.end(c)));
+      Draft draft = Shortlist.of(context, sample, turned.segments(), columns).greedy();
+      double gain = draft.lastGain();
+      int needed = (int) Math.max(fewest, gain - Blocks.FAR * Math.sqrt(gain));
+      if (least <= Math.max(needed, Math.min(gain / 2, ENOUGH_HITS))) {
+        return draft;
+      }
+      least = needed;
+    }
+  }
+
+  /// In passes, each among the segments that are in so many of the rows still uncovered. Its list
+  /// holds only what each pick adds.
+  private static Draft picksAlone(Context context, Sample sample, RowPile pile) {
+    int slots = context.problem.k() - sample.fixed().length;
+    IntArrayList picks = new IntArrayList();
+    List<int[]> columns = new ArrayList<>();
+    byte[] covered = new byte[sample.numbered()];
+    int guess = pile.pairs() / PAIRS_PER_HIT + covered.length / (LAST_OF_EVEN * slots);
+    for (int least = Math.clamp(guess, 1, MAX_FIRST_HITS);
+        least > 0 && picks.size() < slots;
+        least = least <= 2 ? least - 1 : Math.max(2, least / 3)) {
+      RowPile.Turned turned = pile.turned(least, context.problem.pool()::contains);
+      int[] segments = turned.segments();
+      float[] weights = new float[segments.length];
+      Arrays.fill(weights, 1);
+      IntComparator ties = (a, b) -> context.problem.byName().compare(segments[a], segments[b]);
+      for (Greedy.Pick pick :
+          Greedy.pick(turned.columns(), weights, covered.length, slots - picks.size(), ties)) {
+        if (pick.households().length >= least) {
+          picks.add(segments[pick.column()]);
+          columns.add(pick.households());
+          Arrays.stream(pick.households()).forEach(row -> covered[row] = 1);
+        }
+      }
+      pile.drop(covered);
+    }
+    return Shortlist.of(context, sample, picks.toIntArray(), columns.toArray(int[][]::new))
+        .follow(IntStream.range(0, picks.size()).toArray());
+  }
+}

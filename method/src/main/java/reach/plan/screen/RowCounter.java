@@ -1,0 +1,258 @@
+package reach.plan.screen;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import reach.plan.Candidates;
+import reach.plan.Context;
+import reach.plan.Memory;
+import reach.plan.Ranking;
+import reach.sketch.Lists;
+import reach.sketch.Marked;
+import reach.sketch.Sketch;
+import reach.wire.Radix;
+
+/// Adds up a [Screen]'s rows by segment, and notes the *suspects*: segments whose estimated gain
+/// reaches a step's bar. Rows come last step first, so a segment's running sum is its gain at that
+/// step.
+///
+/// There may be 100M segments, so pairs are first put in buckets by the high bits of their segment.
+/// One bucket's sums then fit the processor's cache. Most screens are one batch, and need keep no
+/// sums. Between batches, only those that were touched are kept.
+final class RowCounter {
+  private static final int LOW_BITS = 16;
+  private static final int LOW_MASK = (1 << LOW_BITS) - 1;
+
+  /// A bucket's entry packs a row's place in its slab with the low bits of a segment.
+  private static final int SLAB_ROWS = 1 << (31 - LOW_BITS);
+
+  private static final int BATCH_PAIRS = 16_000_000;
+  private static final int BYTES_PER_SUM = 10;
+
+  /// The state of a segment that is not a suspect. A suspect's is its place in the ranking plus
+  /// one.
+  private static final int UNSEEN = 0;
+
+  /// The sum of a segment that cannot become a suspect.
+  private static final float RULED_OUT = Float.NEGATIVE_INFINITY;
+
+  /// A bucket's touched segments between batches.
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  private record Sums(char[] lows, float[] sums, int[] states) {
+    static final Sums NONE = new Sums(new char[0], new float[0], new int[0]);
+  }
+
+  private final Context context;
+  private final Screen.Step[] steps;
+  private final IntPredicate wanted;
+
+  private final Ranking suspects;
+  private final IntArrayList suspectSizes = new IntArrayList();
+  private final List<Sums> buckets = new ArrayList<>();
+  private long keptSums;
+
+  /// The open bucket.
+  private final float[] sums = new float[1 << LOW_BITS];
+
+  private final int[] states = new int[1 << LOW_BITS];
+  private final char[] touched = new char[(1 << LOW_BITS) + 1];
+  private int touchedCount;
+
+  /// Up to [#SLAB_ROWS] rows, with their pairs in buckets.
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  private record Slab(Lists buckets, int[] marks, float[] weights, float[] cuts) {}
+
+  /// The current batch, and its weight.
+  private final List<Slab> uncounted = new ArrayList<>();
+
+  private long batchPairs;
+
+  /// For each block, the rows that were over the cap.
+  private final long[] capped;
+
+  /// @param steps one for each block
+  RowCounter(Context context, Screen.Step[] steps, IntPredicate wanted) {
+    this.context = context;
+    this.steps = steps;
+    this.wanted = wanted;
+    suspects = context.ranking();
+    capped = new long[steps.length];
+  }
+
+  /// Each with its best [Screen.Step#score]. Call it after the last page.
+  Ranking suspects() {
+    countBatch(false);
+    return suspects;
+  }
+
+  /// The households that the capped rows stand for.
+  double capped() {
+    double sum = 0;
+    for (int block = 0; block < capped.length; block++) {
+      sum += capped[block] == 0 ? 0 : (double) capped[block] * steps[block].weight();
+    }
+    return sum;
+  }
+
+  /// Takes the next page, and says to go on.
+  boolean add(List<Marked> parts) {
+    Marked page = Marked.mergeRows(parts);
+    Lists rows = page.lists();
+    int[] marks = page.marks();
+    // By falling mark, which is by falling block. Rows with equal marks count alike.
+    long[] keys = new long[marks.length];
+    Arrays.setAll(keys, row -> (long) (Integer.MAX_VALUE - marks[row]) << Integer.SIZE | row);
+    long[] sorted = Radix.sortByHighHalf(keys, keys.length);
+    for (int from = 0; from < marks.length; from += SLAB_ROWS) {
+      int end = Math.min(marks.length, from + SLAB_ROWS);
+      addSlab(rows, marks, Arrays.stream(sorted, from, end).mapToInt(key -> (int) key).toArray());
+    }
+    if (batchPairs >= BATCH_PAIRS) {
+      countBatch(true);
+    }
+    return true;
+  }
+
+  private void hold(long growth) {
+    long kept = BYTES_PER_SUM * keptSums + (long) Ranking.BYTES_EACH * suspects.size();
+    context.memory.hold(Memory.Use.SCREEN, kept + Integer.BYTES * batchPairs + growth);
+  }
+
+  private void addSlab(Lists rows, int[] allMarks, int[] order) {
+    int[] marks = Arrays.stream(order).map(row -> allMarks[row]).toArray();
+    float[] weights = new float[order.length];
+    float[] cuts = new float[order.length];
+    for (int place = 0; place < order.length; place++) {
+      int block = Marked.block(marks[place]);
+      weights[place] = steps[block].weight();
+      cuts[place] = steps[block].cut();
+      capped[block] += Marked.isCapped(marks[place]) ? 1 : 0;
+      batchPairs += Sketch.weightOf(rows.length(order[place]), 1);
+    }
+    hold(0);
+    uncounted.add(new Slab(inBuckets(rows, order), marks, weights, cuts));
+  }
+
+  private static Lists inBuckets(Lists rows, int[] order) {
+    int[] segments = rows.entries();
+    int[] lengths = new int[1 << (31 - LOW_BITS)];
+    int any = 0;
+    for (int row : order) {
+      for (int i = rows.start(row), end = rows.end(row); i < end; i++) {
+        lengths[segments[i] >>> LOW_BITS]++;
+        any |= segments[i];
+      }
+    }
+    Lists buckets = Lists.ofLengths(Arrays.copyOf(lengths, (any >>> LOW_BITS) + 1));
+    int[] next = buckets.starts().clone();
+    int[] entries = buckets.entries();
+    for (int at = 0; at < order.length; at++) {
+      int place = at << LOW_BITS;
+      for (int i = rows.start(order[at]), end = rows.end(order[at]); i < end; i++) {
+        int segment = segments[i];
+        entries[next[segment >>> LOW_BITS]++] = place | (segment & LOW_MASK);
+      }
+    }
+    return buckets;
+  }
+
+  /// @param more whether another batch follows, which needs the sums
+  private void countBatch(boolean more) {
+    int end = uncounted.stream().mapToInt(slab -> slab.buckets.size()).max().orElse(0);
+    for (int bucket = 0; bucket < end; bucket++) {
+      int length = 0;
+      for (Slab slab : uncounted) {
+        length += bucket < slab.buckets.size() ? slab.buckets.length(bucket) : 0;
+      }
+      if (length > 0) {
+        hold((long) (BYTES_PER_SUM + Ranking.BYTES_EACH) * Math.min(1 << LOW_BITS, length));
+        open(bucket);
+        for (Slab slab : uncounted) {
+          if (bucket < slab.buckets.size()) {
+            count(bucket, slab);
+          }
+        }
+        if (more) {
+          keep(bucket);
+        }
+        close();
+      }
+    }
+    uncounted.clear();
+    batchPairs = 0;
+    hold(0);
+  }
+
+  private void open(int bucket) {
+    while (buckets.size() <= bucket) {
+      buckets.add(Sums.NONE);
+    }
+    Sums kept = buckets.get(bucket);
+    touchedCount = kept.lows.length;
+    for (int i = 0; i < touchedCount; i++) {
+      touched[i] = kept.lows[i];
+      sums[touched[i]] = kept.sums[i];
+      states[touched[i]] = kept.states[i];
+    }
+  }
+
+  /// The hot loop. It lists the segments whose sum was 0 without a branch.
+  private void count(int bucket, Slab slab) {
+    int[] entries = slab.buckets.entries();
+    float[] weights = slab.weights;
+    float[] cuts = slab.cuts;
+    int fresh = touchedCount;
+    for (int i = slab.buckets.start(bucket), end = slab.buckets.end(bucket); i < end; i++) {
+      int low = entries[i] & LOW_MASK;
+      int row = entries[i] >>> LOW_BITS;
+      float sum = sums[low];
+      touched[fresh] = (char) low;
+      fresh += ((Float.floatToRawIntBits(sum) & Integer.MAX_VALUE) - 1) >>> 31;
+      sum += weights[row];
+      sums[low] = sum;
+      if (sum >= cuts[row]) {
+        note(bucket << LOW_BITS | low, slab.marks[row], sum);
+      }
+    }
+    touchedCount = fresh;
+  }
+
+  /// Bars only rise as the rows go on, so a segment that is too small now always will be.
+  private void note(int segment, int mark, float gain) {
+    int low = segment & LOW_MASK;
+    Screen.Step step = steps[Marked.block(mark)];
+    if (states[low] != UNSEEN) {
+      if (Candidates.mayExceed(suspectSizes.getInt(states[low] - 1), step.bar())) {
+        suspects.raise(states[low] - 1, step.score(gain));
+      }
+      return;
+    }
+    int size = context.problem.pool().sizeAtMost(segment);
+    if (Candidates.mayExceed(size, step.bar()) && wanted.test(segment)) {
+      states[low] = suspects.add(segment, step.score(gain), mark) + 1;
+      suspectSizes.add(size);
+    } else {
+      sums[low] = RULED_OUT;
+    }
+  }
+
+  private void keep(int bucket) {
+    Sums kept =
+        new Sums(
+            Arrays.copyOf(touched, touchedCount), new float[touchedCount], new int[touchedCount]);
+    for (int i = 0; i < touchedCount; i++) {
+      kept.sums[i] = sums[touched[i]];
+      kept.states[i] = states[touched[i]];
+    }
+    keptSums += touchedCount - buckets.set(bucket, kept).lows.length;
+  }
+
+  private void close() {
+    for (int i = 0; i < touchedCount; i++) {
+      sums[touched[i]] = 0;
+      states[touched[i]] = UNSEEN;
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package reach.plan.screen;
+
+import reach.plan.pick.Draft;
+
+/// What a look at the pool could see. It works with the roots of gains, whose noise is the same for
+/// few hits as for many.
+///
+/// @param ends see [Blocks]
+/// @param keeps the share of each block's households that it looked at
+/// @param cuts for each block, the root of the estimated gain from which it named a segment
+@SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+public record Sight(int[] ends, double[] keeps, double[] cuts) {
+  /// One step that it could not see must not outweigh all the others.
+  private static final double MOST_ODDS = 50;
+
+  /// A logistic curve of this slope is within 0.01 of the normal distribution.
+  private static final double LOGISTIC = 1.702;
+
+  /// Keeps the noise from falling to nothing, so that exact gains still have finite scores.
+  private static final double LEAST_UNSEEN = 0.02;
+
+  /// The deviations in one unit of a gain's root, when this share of the households is read.
+  static double perRoot(double keep) {
+    return 2 * Math.sqrt(keep / (1 + LEAST_UNSEEN - keep));
+  }
+
+  /// The odds that it did not name a segment as good as a pick, as a mean over a draft's value.
+  double oddsOfMissing(Draft draft) {
+    double sum = 0;
+    for (int step = 0, block = 0; step < draft.steps().size(); step++) {
+      block += block < ends.length && step == ends[block] ? 1 : 0;
+      if (keeps[block] > 0) {
+        // A block's segments were tested at its first step.
+        int first = block == 0 ? 0 : block == ends.length ? step : ends[block - 1];
+        double root = Math.sqrt(draft.gain(first) / draft.sample().rate());
+        double shortBy = (cuts[block] - root) * perRoot(keeps[block]);
+        sum += draft.gain(step) * Math.min(MOST_ODDS, StrictMath.exp(LOGISTIC * shortBy));
+      }
+    }
+    return sum / draft.value();
+  }
+}

@@ -1,0 +1,246 @@
+package reach.plan.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
+import reach.api.PlanRequest;
+import reach.bench.exact.ExactGreedy;
+import reach.bench.exact.PairIndex;
+import reach.change.PairBatch;
+import reach.generate.PairSource;
+import reach.plan.Ask;
+import reach.plan.Budgets;
+import reach.plan.Candidates;
+import reach.plan.Context;
+import reach.plan.Memory;
+import reach.plan.Named;
+import reach.plan.NamedTarget;
+import reach.plan.Names;
+import reach.plan.Outcome;
+import reach.plan.Problem;
+import reach.plan.Query;
+import reach.plan.ReachCounter;
+import reach.plan.SetSystem;
+import reach.plan.Shards;
+import reach.plan.SizeTable;
+import reach.plan.Source;
+import reach.plan.TinyCatalog;
+import reach.question.Question;
+import reach.question.Reply;
+import reach.question.Segments;
+import reach.question.Tally;
+import reach.sketch.Arc;
+import reach.sketch.Household;
+import reach.sketch.Sharding;
+import reach.study.OneProcess;
+import reach.study.SourceNames;
+
+/// Runs races by themselves, against a plan that is too poor to end them.
+class RaceTest {
+  private static final int CATALOGS = Integer.getInteger("catalogs", 20);
+
+  @TempDir Path dir;
+
+  @Test
+  void aRaceTakesExactGreedysPicksInTheirOrder() throws IOException {
+    for (long seed = 0; seed < CATALOGS; seed++) {
+      TinyCatalog catalog = new TinyCatalog(seed);
+      ExactGreedy exact = new ExactGreedy(new PairIndex(catalog.source));
+      try (OneProcess product = load(catalog.source, dir.resolve("catalog-" + seed))) {
+        for (int question = 0; question < 4; question++) {
+          PlanRequest request = catalog.ask(150).request();
+          var race =
+              new Raced<>(
+                  request,
+                  new SourceNames(catalog.source),
+                  TinyCatalog.BUDGETS,
+                  RaceTest::toTheEnd);
+          Outcome outcome = product.answer(race, Ask.seeded(seed)).outcome();
+          ExactGreedy.Plan greedy = exact.plan(request);
+          assertThat(outcome.picks())
+              .as("catalog %d, %s", seed, request)
+              .isEqualTo(greedy.picks().toIntArray());
+          assertThat(outcome.counts().reach()).isEqualTo(greedy.reach());
+        }
+      }
+    }
+  }
+
+  /// Each chain's segments overlap only each other, and thousands tie at every step.
+  @Test
+  void tenThousandTiedStepsTakeFewRounds() throws IOException {
+    SetSystem data = new SetSystem();
+    for (int chain = 0; chain < 3_000; chain++) {
+      int[] households = data.fresh(14);
+      for (int link = 0; link < 4; link++) {
+        int from = 3 * ((link + chain) % 4);
+        data.add("s/%d/%d".formatted(link, chain), Arrays.copyOfRange(households, from, from + 5));
+      }
+    }
+    assertThat(roundsToFollowGreedy(data, 10_000)).isLessThan(40);
+  }
+
+  /// Drafts get the towns' order wrong. Keeping only the steps before the first mistake takes 29.
+  @Test
+  void stepsThatDoNotOverlapAreSettledTogether() throws IOException {
+    SetSystem data = new SetSystem();
+    Random random = new Random(1);
+    for (int town = 0; town < 300; town++) {
+      int[] households = data.fresh(400);
+      for (int i = 0; i < 20; i++) {
+        data.add("s/%d/%d".formatted(town, i), SetSystem.some(households, 40, random));
+      }
+    }
+    assertThat(roundsToFollowGreedy(data, 2_000)).isLessThan(20);
+  }
+
+  /// Each trait is sold in three versions, so neither sizes nor the target bound greedy well.
+  @Test
+  void aSampleBoundsGreedysReachCloselyFromAbove() throws IOException {
+    SetSystem data = new SetSystem();
+    Random random = new Random(1);
+    int[] all = data.fresh(400_000);
+    data.add("all", all).add("some", SetSystem.some(all, 100_000, random));
+    for (int trait = 0, from = 0; trait < 6; trait++) {
+      int size = (int) (100_000 * Math.pow(0.75, trait));
+      for (int version = 0; version < 3; version++) {
+        int[] members = Arrays.copyOfRange(all, from + version * size / 8, from + size);
+        data.add("s/" + (3 * trait + version), members);
+      }
+      from += size;
+    }
+    PairSource source = data.source();
+    ExactGreedy exact = new ExactGreedy(new PairIndex(source));
+    try (OneProcess product = load(source, dir)) {
+      for (int seed = 0; seed < 60; seed++) {
+        Ask ask = Ask.plan(2 + seed % 5).from("s/");
+        ask = seed % 2 == 0 ? ask.noneOf("some") : ask;
+        ask = seed % 3 == 0 ? ask.including("s/" + random.nextInt(16)) : ask;
+        var race =
+            new Raced<>(
+                ask.request(),
+                new SourceNames(source),
+                Budgets.of(Ask.seeded(0)),
+                RaceTest::sampledBound);
+        double bound = product.answer(race, Ask.seeded(seed)).outcome();
+        double truth = (double) exact.plan(ask.request()).reach();
+        assertThat(bound).as("seed %d, %s", seed, ask.request()).isBetween(truth, 1.05 * truth);
+      }
+    }
+  }
+
+  private static double sampledBound(Context context, ReachCounter counter) {
+    int[] largest =
+        Contenders.bySize(context.problem.pool(), context.problem.byName())
+            .upTo(Contenders.Entry.above(0), 16);
+    new SampledRace(
+            context,
+            includedOnly(context, counter),
+            largest,
+            question -> context.source.shares(question, 1, /* background= */ true))
+        .proves(context.circle.atRate(0.5));
+    return context.ceiling.greedy();
+  }
+
+  private static Outcome toTheEnd(Context context, ReachCounter counter) {
+    return new Race(context, counter).against(includedOnly(context, counter), 1);
+  }
+
+  private static Outcome includedOnly(Context context, ReachCounter counter) {
+    int[] include = context.problem.include();
+    return new Outcome(include, counter.exactly(new Segments.Ranked(include)), 0, 0);
+  }
+
+  private int roundsToFollowGreedy(SetSystem data, int k) throws IOException {
+    PairSource source = data.source();
+    PlanRequest request = Ask.plan(k).request();
+    try (OneProcess product = load(source, dir)) {
+      var race =
+          new Raced<>(
+              request, new SourceNames(source), Budgets.of(Ask.seeded(0)), RaceTest::toTheEnd);
+      Raced.Result<Outcome> result = product.answer(race, Ask.seeded(0));
+      assertThat(result.outcome().picks())
+          .isEqualTo(new ExactGreedy(new PairIndex(source)).plan(request).picks().toIntArray());
+      return result.rounds();
+    }
+  }
+
+  private static OneProcess load(PairSource source, Path dir) throws IOException {
+    PairBatch batch = new PairBatch();
+    IntArrayList row = new IntArrayList();
+    for (int number = 0; number < source.households(); number++) {
+      Household household = Household.of("h" + number);
+      source.segmentsOf(number, row);
+      row.forEach(segment -> batch.add(household, segment));
+    }
+    OneProcess product = new OneProcess(dir, new Sharding(3, 3));
+    product.add(List.of(batch));
+    return product;
+  }
+
+  /// A proof asks the shards for nothing but counts, and its heats as background work.
+  private record CountsOnly(Shards shards) implements Shards.Filter {
+    @Override
+    public List<Reply> ask(List<Question> questions) {
+      assertThat(questions).hasOnlyElementsOfType(Question.Count.class);
+      return shards.ask(questions);
+    }
+
+    @Override
+    public void addUp(Question question, boolean background, Consumer<Tally> receiver) {
+      assertThat(background).isTrue();
+      shards.addUp(question, background, receiver);
+    }
+  }
+
+  private record Raced<T>(
+      PlanRequest request, Names names, Budgets budgets, BiFunction<Context, ReachCounter, T> race)
+      implements Query<Raced.Result<T>> {
+    record Result<T>(T outcome, int rounds) {}
+
+    @Override
+    public RoaringBitmap segments() {
+      return RoaringBitmap.bitmapOfRange(0, names.size());
+    }
+
+    @Override
+    public Job<Result<T>> survey(SizeTable sizes) {
+      int[] include = new Named(request.include(), names).numbers();
+      RoaringBitmap pool =
+          RoaringBitmap.andNot(names.withPrefixes(List.of("s/")), RoaringBitmap.bitmapOf(include));
+      NamedTarget target = new NamedTarget(request.target(), names);
+      var problem =
+          new Problem(
+              request.k(),
+              include,
+              IntStream.of(include).map(sizes::sizeOf).toArray(),
+              new Candidates(sizes, sizes.present(pool), request.k(), budgets, names::compare),
+              target.audience(sizes),
+              sizes.population(),
+              target.maxHouseholds(sizes),
+              target.guessHouseholds(sizes),
+              names::compare);
+      return setting -> run(problem, setting);
+    }
+
+    private Result<T> run(Problem problem, Setting setting) {
+      Memory memory = new Memory(setting.limit());
+      Source source = new Source(new CountsOnly(setting.shards()), memory, budgets.pageWeight());
+      Arc circle = Arc.whole(setting.spec().seed());
+      var counter = new ReachCounter(source, problem.audience(), circle);
+      T outcome = race.apply(new Context(problem, budgets, source, memory, circle), counter);
+      return new Result<>(outcome, setting.shards().usage().rounds());
+    }
+  }
+}
