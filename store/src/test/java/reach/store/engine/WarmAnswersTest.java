@@ -17,9 +17,9 @@ import reach.api.Selection;
 import reach.api.Target;
 import reach.api.When;
 import reach.plan.Budgets;
-import reach.plan.PlanQuery;
 import reach.plan.Query;
 import reach.plan.ReachQuery;
+import reach.plan.loop.PlanQuery;
 
 /// Whatever the stores' caches and a solver's sizes have been through, a query gets the answer that
 /// it would get without them.
@@ -65,10 +65,10 @@ class WarmAnswersTest {
     // The stream moves on during rounds, and other queries overtake the one that waits.
     cluster.duringRound =
         () -> {
-          if (random.nextInt(8) == 0) {
+          if (random.nextInt(3) == 0) {
             event();
           }
-          if (nested < 2 && random.nextInt(40) == 0) {
+          if (nested < 2 && random.nextInt(13) == 0) {
             nested++;
             overtaking++;
             check(plan());
