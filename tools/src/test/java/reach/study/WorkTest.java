@@ -34,7 +34,7 @@ import reach.generate.PairSink;
 import reach.generate.Recipe;
 import reach.generate.Shape;
 import reach.plan.Names;
-import reach.plan.PlanQuery;
+import reach.plan.loop.PlanQuery;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
 import reach.sketch.SketchSpec;
@@ -140,7 +140,7 @@ class WorkTest {
       case GENTLE -> new Size(60, 4);
       case SPARSE, SMALL -> new Size(12, 4);
       case CLASSIC_WIDE -> new Size(10, 1);
-      case CLASSIC_DEEP -> new Size(90, 1);
+      case CLASSIC_DEEP -> new Size(140, 1);
     };
   }
 
