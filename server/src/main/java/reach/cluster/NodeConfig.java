@@ -63,7 +63,7 @@ public record NodeConfig(
     return secrets.resolveSibling("members");
   }
 
-  /// Where a gateway keeps names while it runs.
+  /// Where a gateway keeps names and past sizes while it runs.
   public Path scratch() {
     return data.resolve("names");
   }

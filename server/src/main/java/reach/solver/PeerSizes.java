@@ -14,7 +14,6 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
-import reach.plan.SizeTable;
 import reach.rpc.Refusals;
 import reach.rpc.Transport;
 import reach.runtime.Timing;
@@ -69,11 +68,7 @@ final class PeerSizes {
   /// Packing a copy keeps the table itself free to advance.
   private byte[] packAndRelease(StandingSizes own) {
     try {
-      Sizes sizes = own.copy();
-      WireWriter out = new WireWriter(sizes.table().limit() + 64);
-      out.writeLong(sizes.snapshot());
-      sizes.table().write(out);
-      return out.toBytes();
+      return own.copy().pack();
     } finally {
       packing.release();
     }
@@ -92,8 +87,7 @@ final class PeerSizes {
         try {
           byte[] reply = callWhileAlive(peer, snapshot);
           if (reply.length > 0) {
-            WireReader in = new WireReader(reply);
-            return Optional.of(new Sizes(in.readLong(), SizeTable.read(in)));
+            return Optional.of(Sizes.unpack(reply));
           }
         } catch (Refusal refusal) {
           LOG.debug("{} gives no segment sizes: {}", peer.name(), refusal.detail());

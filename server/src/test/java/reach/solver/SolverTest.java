@@ -2,13 +2,16 @@ package reach.solver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static reach.plan.Ask.ids;
 import static reach.plan.Ask.plan;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reach.api.PlanAnswer;
 import reach.api.SegmentList;
 import reach.api.When;
@@ -43,6 +48,7 @@ import reach.question.Segments;
 import reach.rpc.LocalNetwork;
 import reach.runtime.Hedgers;
 import reach.runtime.Signal;
+import reach.runtime.SystemDisk;
 import reach.sketch.Arc;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
@@ -126,7 +132,8 @@ class SolverTest {
 
   private Solver solverOn(String host, Names names) {
     Routes routes = routesOf(host, new Address(host, 1, host));
-    return new Solver(routes, names, _ -> {}, 8, new SimpleMeterRegistry());
+    var saved = new SavedSizes(new SystemDisk(), dir.resolve(host));
+    return new Solver(routes, names, _ -> {}, saved, 8, new SimpleMeterRegistry());
   }
 
   private Routes routesOf(String name, Address address) {
@@ -213,11 +220,46 @@ class SolverTest {
     commit();
     try (var other = solverOn("other", new GrowingNames(250_000))) {
       PlanAnswer first = other.plan(plan(2).request());
-      IntStream.range(0, 3).forEach(_ -> commit());
-      assertThat(other.search("", 1).snapshot()).isEqualTo(4);
+      IntStream.range(0, 101).forEach(_ -> commit());
+      assertThat(other.search("", 1).snapshot()).isEqualTo(102);
+      List<Long> summedTo = watchSumsSince(1);
+
       assertThat(other.plan(plan(2).when(at(1)).request()).segments()).isEqualTo(first.segments());
-      shardOne = this::withoutCountingAllAfresh;
+      assertThat(summedTo).containsOnly(102L);
+      commit();
+      assertThat(other.search("", 1).snapshot()).isEqualTo(103);
       assertThat(other.plan(plan(2).when(at(1)).request()).segments()).isEqualTo(first.segments());
+      assertThat(summedTo).containsOnly(102L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldPinSumsOnlyTheChangesUpToSavedSizesUnlessThoseAreDamaged(boolean damaged)
+      throws IOException {
+    commit();
+    try (var other = solverOn("other", new GrowingNames(250_000))) {
+      PlanAnswer first = other.plan(plan(2).compared().request());
+      PairBatch many = new PairBatch();
+      IntStream.range(0, PastSizes.LEAST_CHANGES)
+          .forEach(i -> many.add(Household.of("many/" + i % 1_000), i / 1_000));
+      commit(many.slices(sharding));
+      Path file = dir.resolve("other/2.sizes");
+      await().atMost(Duration.ofMinutes(1)).until(() -> Files.exists(file));
+      if (damaged) {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[Long.BYTES]++;
+        Files.write(file, bytes);
+      }
+      commit();
+      assertThat(other.search("", 1).snapshot()).isEqualTo(3);
+      List<Long> summedTo = watchSumsSince(1);
+
+      PlanAnswer pinned = other.plan(plan(2).compared().when(at(1)).request());
+
+      assertThat(pinned.segments()).isEqualTo(first.segments());
+      assertThat(pinned.comparison()).isEqualTo(first.comparison());
+      assertThat(summedTo).containsOnly(damaged ? 3L : 2L);
     }
   }
 
@@ -504,6 +546,20 @@ class SolverTest {
 
   private byte[] honestly(int group, byte[] request) {
     return stores.get(group).answer(request);
+  }
+
+  /// Gets the snapshots up to which a group is asked to sum every segment's growth.
+  private List<Long> watchSumsSince(long since) {
+    List<Long> snapshots = new CopyOnWriteArrayList<>();
+    shardOne =
+        (group, bytes) -> {
+          Request request = Request.read(bytes);
+          if (request.questions().contains(new Question.Growth(since, new Segments.All()))) {
+            snapshots.add(request.snapshot());
+          }
+          return honestly(group, bytes);
+        };
+    return snapshots;
   }
 
   private byte[] withoutCountingAllAfresh(int group, byte[] request) {
