@@ -290,10 +290,13 @@ public final class RatisInstance implements Closeable {
 
   /// Writes a checkpoint and has Ratis purge its log, if this much has been applied since the last.
   public void checkpointIfDue(long entries, long bytes) throws IOException {
-    if (!state.checkpointDue(entries, bytes)) {
+    boolean purges = state.takePurgeTurn(entries, bytes);
+    if (purges || state.replayIsLong()) {
+      state.writeCheckpoint();
+    }
+    if (!purges) {
       return;
     }
-    state.writeCheckpoint();
     var _ =
         server.snapshotManagementAsync(
             SnapshotManagementRequest.newCreate(

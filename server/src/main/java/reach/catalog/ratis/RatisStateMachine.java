@@ -40,6 +40,12 @@ import reach.runtime.Signal;
 final class RatisStateMachine extends BaseStateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(RatisStateMachine.class);
 
+  /// A voter that has just started replays this many entries in about a fifth of a second.
+  private static final int SHORT_REPLAY = 1_000;
+
+  /// A large state is saved less often, so that each entry costs at most this much writing.
+  private static final int SAVED_BYTES_PER_ENTRY = 1_000;
+
   private final StateMachine machine;
   private final VoterDisk disk;
   private final Function<String, CompletableFuture<Optional<Checkpoint>>> fetchFrom;
@@ -51,7 +57,9 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private volatile long names;
   private final Signal namesAdded = new Signal();
-  private long bytesSinceCapture;
+  private long bytesSincePurge;
+  private long indexAtPurge;
+  private long stateBytes;
   private long indexAtCapture;
 
   /// The newest checkpoint that Ratis knows of, and the newest that is durable.
@@ -79,7 +87,9 @@ final class RatisStateMachine extends BaseStateMachine {
     announced = checkpoint.position();
     durable = announced;
     indexAtCapture = announced.index();
-    bytesSinceCapture = 0;
+    indexAtPurge = indexAtCapture;
+    bytesSincePurge = 0;
+    stateBytes = checkpoint.state().length;
     setLastAppliedTermIndex(termIndex(announced));
   }
 
@@ -102,8 +112,22 @@ final class RatisStateMachine extends BaseStateMachine {
     return new LogPosition(applied.getTerm(), applied.getIndex());
   }
 
-  synchronized boolean checkpointDue(long entries, long bytes) {
-    return applied().index() - indexAtCapture >= entries || bytesSinceCapture >= bytes;
+  /// Says so once for each so many entries or bytes. Entries count from the log's first, so that
+  /// restarts cannot put a purge off.
+  synchronized boolean takePurgeTurn(long entries, long bytes) {
+    long index = applied().index();
+    boolean due = index / entries > indexAtPurge / entries || bytesSincePurge >= bytes;
+    if (due) {
+      indexAtPurge = index;
+      bytesSincePurge = 0;
+    }
+    return due;
+  }
+
+  /// Whether a checkpoint would be cheap beside the replay that it spares the next start.
+  synchronized boolean replayIsLong() {
+    return applied().index() - indexAtCapture
+        >= Math.max(SHORT_REPLAY, stateBytes / SAVED_BYTES_PER_ENTRY);
   }
 
   /// Writes a checkpoint. Ratis purges its log when it next calls [#takeSnapshot].
@@ -112,6 +136,7 @@ final class RatisStateMachine extends BaseStateMachine {
     disk.save(checkpoint);
     synchronized (this) {
       durable = durable.max(checkpoint.position());
+      stateBytes = checkpoint.state().length;
     }
   }
 
@@ -120,7 +145,6 @@ final class RatisStateMachine extends BaseStateMachine {
     long nameEntries = names;
     Supplier<byte[]> state = machine.capture();
     indexAtCapture = through.head().index();
-    bytesSinceCapture = 0;
     return () -> new Checkpoint(through, nameEntries, state.get());
   }
 
@@ -154,7 +178,7 @@ final class RatisStateMachine extends BaseStateMachine {
       Entry entry = decode(logged);
       machine.enter(lineage.head().era());
       byte[] result = apply(entry);
-      bytesSinceCapture += entry.payload().length;
+      bytesSincePurge += entry.payload().length;
       updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
       return CompletableFuture.completedFuture(
           Message.valueOf(UnsafeByteOperations.unsafeWrap(result)));

@@ -5,8 +5,8 @@ import reach.runtime.Timing;
 
 /// Settings that no promise depends on.
 ///
-/// @param checkpointEntries a checkpoint is written after this many entries or `checkpointBytes`.
-///   The Raft log keeps about twice as much, and a restart replays up to as much.
+/// @param checkpointEntries the Raft log is purged to a checkpoint after this many entries or
+///   `checkpointBytes`, and so keeps about twice as much
 /// @param waitForAll how long a recovering voter waits for every voter, before it settles for all
 ///   but one
 public record VoterSettings(long checkpointEntries, long checkpointBytes, Duration waitForAll) {

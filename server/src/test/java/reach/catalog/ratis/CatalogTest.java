@@ -48,6 +48,24 @@ final class CatalogTest {
     }
   }
 
+  @Test
+  void aVoterSavesItsStateLongBeforeItPurgesItsLogAndStartsFromThat() throws IOException {
+    try (Voters voters = new Voters(root, 3, VoterSettings.DEFAULT)) {
+      voters.write(1);
+      voters.awaitReady(voters.all());
+      voters.stop(2);
+      voters.write(1_050);
+      Voters.until(() -> !voters.files(0, "checkpoint").isEmpty());
+
+      voters.stop(0, 1);
+      voters.start(voters.all());
+      voters.write(1);
+      voters.assertNothingLost();
+      voters.assertRepaired(voters.all());
+      assertThat(voters.files(0, "log_0-")).isNotEmpty();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void aReadAddsNothingToTheLog(int count) throws IOException {
