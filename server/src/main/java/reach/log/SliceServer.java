@@ -6,9 +6,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import reach.base.Deadline;
 import reach.base.Refusal;
@@ -18,8 +18,9 @@ import reach.manifest.Slot;
 import reach.runtime.Host;
 import reach.runtime.Workers;
 
-/// Gives a replica its next slices, wherever their blocks are kept. Slices come from this node's
-/// disk if it can, and otherwise from the holders, a whole band at a time and many blocks a call.
+/// Gives a replica its next slices, wherever their blocks are kept. A whole band is read and cached
+/// at a time: from this node's disk if it can be, and otherwise from the holders, many blocks a
+/// call.
 final class SliceServer {
   /// What one reply should carry of a band, if blocks divide evenly between groups.
   static final int BAND_BYTES = 8 << 20;
@@ -92,8 +93,9 @@ final class SliceServer {
       LogReader.Request request, BlockPage page, List<Block> blocks, Deadline deadline) {
     var slices = new ArrayList<byte[]>();
     try {
-      for (var slice : gather(blocks, request.group())) {
-        slices.add(host.scheduler().get(slice, deadline, "a block's holders"));
+      for (var slice : gather(blocks, bands.bandOf(request.group()))) {
+        slices.add(
+            host.scheduler().get(slice, deadline, "a block's holders").apply(request.group()));
       }
     } catch (Refusal refusal) {
       long failedAfter = slices.isEmpty() ? request.after() : page.snapshotAt(slices.size() - 1);
@@ -119,39 +121,41 @@ final class SliceServer {
     return blocks.subList(0, count);
   }
 
-  private List<CompletableFuture<byte[]>> gather(List<Block> blocks, int group) {
-    int band = bands.bandOf(group);
-    var slices = new ArrayList<CompletableFuture<byte[]>>();
-    var toFetch = new LinkedHashMap<List<String>, List<Block>>();
+  /// For each block, the slices of the band's groups.
+  private List<CompletableFuture<IntFunction<byte[]>>> gather(List<Block> blocks, int band) {
+    var slices = new ArrayList<CompletableFuture<IntFunction<byte[]>>>();
+    var missed = new ArrayList<Block>();
     for (Block block : blocks) {
-      var local = readHere(block, group);
-      if (local.isPresent()) {
-        slices.add(CompletableFuture.completedFuture(local.get()));
-        continue;
+      slices.add(
+          block.addsPairs()
+              ? cache
+                  .get(new BandCache.Key(block.id(), band), () -> missed.add(block))
+                  .thenApply(all -> group -> all.forStore(group - bands.first(band)))
+              : CompletableFuture.completedFuture(_ -> NO_PAIRS));
+    }
+    var toFetch = new LinkedHashMap<List<String>, List<Block>>();
+    for (Block block : missed) {
+      if (!readHere(block, band)) {
+        var sameHolders = block.holders().stream().sorted().toList();
+        toFetch.computeIfAbsent(sameHolders, _ -> new ArrayList<>()).add(block);
       }
-      var sameHolders = block.holders().stream().sorted().toList();
-      var shared =
-          cache.get(
-              new BandCache.Key(block.id(), band),
-              () -> toFetch.computeIfAbsent(sameHolders, _ -> new ArrayList<>()).add(block));
-      slices.add(shared.thenApply(all -> all.forStore(group - bands.first(band))));
     }
     Deadline deadline = host.scheduler().after(FETCH_TIMEOUT);
     toFetch.values().forEach(some -> fetchThreads.execute(() -> fetch(some, band, deadline)));
     return slices;
   }
 
-  private Optional<byte[]> readHere(Block block, int group) {
-    if (!block.addsPairs()) {
-      return Optional.of(NO_PAIRS);
-    }
+  /// Fills the cache from this node's disk, and says whether it could.
+  private boolean readHere(Block block, int band) {
     if (!block.holders().contains(host.name())) {
-      return Optional.empty();
+      return false;
     }
     try {
-      return Optional.of(files.parts(block, group, group + 1).forStore(0));
+      BlockParts parts = files.parts(block, bands.first(band), bands.end(band));
+      cache.fill(new BandCache.Key(block.id(), band), parts);
+      return true;
     } catch (Refusal lostOrDamaged) {
-      return Optional.empty();
+      return false;
     }
   }
 
