@@ -34,10 +34,11 @@ public final class LogReader {
   private static final int LEAST_BYTES = 32 << 10;
   private static final byte[] NOTHING = {};
 
+  /// @param groups of one band. The reply may leave out any but the first.
   /// @param wanted the newest snapshot that the caller knows to exist
   /// @param skip how much of the first slice the caller has
-  /// @param limit the most bytes of slices to send
-  record Request(int group, long after, long wanted, int skip, int limit) {}
+  /// @param limit the most bytes of slices to send for each group
+  record Request(List<Integer> groups, long after, long wanted, int skip, int limit) {}
 
   /// Slices whose slots follow each other with no break, from `first` on.
   public record Stretch(Slot first, List<byte[]> slices) {
@@ -51,12 +52,18 @@ public final class LogReader {
   ///
   /// @param begun the start of the slice that follows `after`
   @SuppressWarnings("ArrayRecordComponent")
-  private record Cursor(long after, byte[] begun, int limit) {}
+  private record Cursor(long after, byte[] begun, int limit) {
+    /// A group whose polls have lately failed, or been cut, makes its own.
+    boolean canShare() {
+      return begun.length == 0 && limit >= SliceServer.BAND_BYTES;
+    }
+  }
 
   private final Host host;
   private final ManifestClient manifest;
   private final Bands bands;
   private final List<Member> deputies;
+  private final SharedPolls polls;
   private final Map<Integer, Cursor> cursors = new ConcurrentHashMap<>();
 
   /// By group, how far along the ring its stand-ins for the home have moved.
@@ -67,6 +74,7 @@ public final class LogReader {
     this.manifest = manifest;
     bands = Bands.of(host.config());
     deputies = new Deputies(host.config()).all();
+    polls = new SharedPolls(host.scheduler());
   }
 
   /// A group's slices for the next snapshots after `after`: a few megabytes, as soon as there are
@@ -77,7 +85,8 @@ public final class LogReader {
     Deadline quick = host.scheduler().after(Timing.MAX_HEDGE_DELAY.dividedBy(2));
     SliceReply reply;
     try {
-      reply = poll(group, after, begun.length, last.limit);
+      var from = new Cursor(after, begun, last.limit);
+      reply = polls.next(group, after, () -> levelWith(group, from), groups -> poll(groups, from));
     } catch (Refusal refusal) {
       int smaller = Math.max(LEAST_BYTES, Math.min(last.limit, SliceServer.BAND_BYTES) / 4);
       cursors.put(group, new Cursor(after, begun, smaller));
@@ -95,22 +104,37 @@ public final class LogReader {
     return stretch;
   }
 
-  private SliceReply poll(int group, long after, int skip, int limit) {
-    List<Member> servers = serversOf(group);
+  /// The groups of this one's band that can share its poll.
+  private List<Integer> levelWith(int group, Cursor own) {
+    int band = bands.bandOf(group);
+    var level = new ArrayList<Integer>();
+    for (int other = bands.first(band); own.canShare() && other < bands.end(band); other++) {
+      Cursor its = cursors.get(other);
+      if (its != null && its.after == own.after && its.canShare()) {
+        level.add(other);
+      }
+    }
+    return level;
+  }
+
+  private List<SliceReply> poll(List<Integer> groups, Cursor from) {
+    List<Member> servers = serversOf(groups.getFirst());
     // On a slow link, a hedge only sends the same bytes over it again.
-    Duration delay = limit < SliceServer.BAND_BYTES ? Timing.MAX_HEDGE_DELAY : HEDGE_DELAY;
+    Duration delay = from.limit < SliceServer.BAND_BYTES ? Timing.MAX_HEDGE_DELAY : HEDGE_DELAY;
     var poll =
         new LongPoll(
             METHOD,
-            after,
+            from.after,
             manifest.newest(),
-            wanted -> Versioned.write(new Request(group, after, wanted, skip, limit)),
+            wanted ->
+                Versioned.write(
+                    new Request(groups, from.after, wanted, from.begun.length, from.limit)),
             delay);
     try {
       return SliceReply.fromBytes(host.hedger().awaitPoll(servers, poll));
     } catch (Refusal refusal) {
       servers.forEach(server -> host.hedger().pingRarely(server.rpc()));
-      moved.merge(group, CANDIDATES - 1, Integer::sum);
+      groups.forEach(group -> moved.merge(group, CANDIDATES - 1, Integer::sum));
       throw refusal;
     }
   }

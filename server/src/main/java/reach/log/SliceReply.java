@@ -31,16 +31,28 @@ record SliceReply(Slot first, List<byte[]> slices, boolean cut) {
     return new SliceReply(first, slices, false);
   }
 
-  byte[] toBytes() {
-    WireWriter out = new Slices(slices).write();
-    first.write(out);
-    out.writeVarint(cut ? 1 : 0);
+  int mostBytes() {
+    return new Slices(slices).mostBytes();
+  }
+
+  /// The replies for several groups, one after the other.
+  static byte[] toBytes(List<SliceReply> replies) {
+    var out = new WireWriter(replies.stream().mapToInt(SliceReply::mostBytes).sum());
+    for (SliceReply reply : replies) {
+      new Slices(reply.slices).write(out);
+      reply.first.write(out);
+      out.writeVarint(reply.cut ? 1 : 0);
+    }
     return out.toBytes();
   }
 
-  static SliceReply fromBytes(byte[] message) {
+  static List<SliceReply> fromBytes(byte[] message) {
     var in = new WireReader(message);
-    List<byte[]> slices = Slices.read(in).slices();
-    return new SliceReply(Slot.read(in), slices, in.readVarint() != 0);
+    var replies = new ArrayList<SliceReply>();
+    do {
+      List<byte[]> slices = Slices.read(in).slices();
+      replies.add(new SliceReply(Slot.read(in), slices, in.readVarint() != 0));
+    } while (in.hasMore());
+    return replies;
   }
 }

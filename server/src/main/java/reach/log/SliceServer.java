@@ -4,6 +4,7 @@ import static reach.base.Checks.require;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -64,20 +65,23 @@ final class SliceServer {
     fetchThreads = host.scheduler().pool("log-fetch", FETCHERS);
   }
 
-  /// Answers a long poll with a [SliceReply]. It takes a thread only once there is something to
-  /// send, and room for that.
+  /// Answers a long poll with a [SliceReply] for each group that fits. It takes a thread only once
+  /// there is something to send, and room for that.
   byte[] follow(LogReader.Request request, Deadline deadline) {
-    require(request.group() >= 0 && request.group() < bands.groups(), "no such group");
+    List<Integer> groups = request.groups();
+    require(
+        groups.stream().allMatch(group -> group >= 0 && group < bands.groups()), "no such group");
+    require(groups.stream().map(bands::bandOf).distinct().count() == 1, "a poll is for one band");
     return tail.hold(request.after(), request.wanted(), deadline)
         ? servers.call(() -> begin(request, deadline), deadline).get()
-        : SliceReply.NONE.toBytes();
+        : SliceReply.toBytes(Collections.nCopies(groups.size(), SliceReply.NONE));
   }
 
   /// Makes a small reply at once, and leaves the wait for a large one to the caller's thread.
   private Supplier<byte[]> begin(LogReader.Request request, Deadline deadline) {
     BlockPage page = tail.after(request.after());
     List<Block> blocks = span(page, request.limit());
-    long bytes = blocks.stream().mapToLong(Block::bytes).sum() / bands.count();
+    long bytes = bandBytes(blocks);
     if (bytes <= SMALL_BYTES) {
       byte[] reply = read(request, page, blocks, deadline);
       return () -> reply;
@@ -91,11 +95,10 @@ final class SliceServer {
 
   private byte[] read(
       LogReader.Request request, BlockPage page, List<Block> blocks, Deadline deadline) {
-    var slices = new ArrayList<byte[]>();
+    var slices = new ArrayList<IntFunction<byte[]>>();
     try {
-      for (var slice : gather(blocks, bands.bandOf(request.group()))) {
-        slices.add(
-            host.scheduler().get(slice, deadline, "a block's holders").apply(request.group()));
+      for (var slice : gather(blocks, bands.bandOf(request.groups().getFirst()))) {
+        slices.add(host.scheduler().get(slice, deadline, "a block's holders"));
       }
     } catch (Refusal refusal) {
       long failedAfter = slices.isEmpty() ? request.after() : page.snapshotAt(slices.size() - 1);
@@ -104,8 +107,23 @@ final class SliceServer {
         throw refusal;
       }
     }
-    return SliceReply.of(page.slots().getFirst(), slices, request.skip(), request.limit())
-        .toBytes();
+    var replies = new ArrayList<SliceReply>();
+    // Each group's slices repeat the shared parts, so together they can far exceed the band.
+    long left = SMALL_BYTES + bandBytes(blocks);
+    for (int group : request.groups()) {
+      List<byte[]> own = slices.stream().map(band -> band.apply(group)).toList();
+      var reply = SliceReply.of(page.slots().getFirst(), own, request.skip(), request.limit());
+      left -= reply.mostBytes();
+      if (left < 0 && !replies.isEmpty()) {
+        break;
+      }
+      replies.add(reply);
+    }
+    return SliceReply.toBytes(replies);
+  }
+
+  private long bandBytes(List<Block> blocks) {
+    return blocks.stream().mapToLong(Block::bytes).sum() / bands.count();
   }
 
   private List<Block> span(BlockPage page, long limit) {

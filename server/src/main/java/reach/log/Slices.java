@@ -10,15 +10,20 @@ public record Slices(List<byte[]> slices) {
   private static final int VERSION = 2;
 
   byte[] toBytes() {
-    return write().toBytes();
+    var out = new WireWriter(mostBytes());
+    write(out);
+    return out.toBytes();
   }
 
-  WireWriter write() {
-    var out = new WireWriter(40 + slices.stream().mapToInt(slice -> slice.length + 5).sum());
+  /// With room for a few fields after them.
+  int mostBytes() {
+    return 40 + slices.stream().mapToInt(slice -> slice.length + 5).sum();
+  }
+
+  void write(WireWriter out) {
     out.writeVarint(VERSION);
     out.writeVarint(slices.size());
     slices.forEach(out::writeBytes);
-    return out;
   }
 
   static Slices fromBytes(byte[] message) {

@@ -22,7 +22,9 @@ class SliceReplyTest {
       List<byte[]> left = slices.subList(received.size(), slices.size());
       var first = new Slot(received.size() + 1, 7);
       SliceReply reply =
-          SliceReply.fromBytes(SliceReply.of(first, left, begun.size(), limit).toBytes());
+          SliceReply.fromBytes(
+                  SliceReply.toBytes(List.of(SliceReply.of(first, left, begun.size(), limit))))
+              .getFirst();
       assertThat(reply.slices().stream().mapToInt(part -> part.length).sum()).isBetween(0, limit);
       assertThat(reply.slices()).isNotEmpty();
       assertThat(reply.first()).isEqualTo(first);

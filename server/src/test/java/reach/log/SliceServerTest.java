@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +41,28 @@ class SliceServerTest {
     OwnProcess.run("-Xmx128m", SliceServerTest.class, dir.toString(), sliceBytes);
   }
 
+  @Test
+  void onePollBringsEachOfItsGroupsTheirOwnSlices(@TempDir Path dir) throws Exception {
+    List<SliceReply> replies =
+        poll(serverOf(dir, BlockParts.of(new byte[][] {{0}, {1}, {2}})), 2, 0);
+
+    assertThat(replies).hasSize(2);
+    assertThat(replies.getFirst().slices()).hasSize(BLOCKS).containsOnly(new byte[] {2});
+    assertThat(replies.getLast().slices()).hasSize(BLOCKS).containsOnly(new byte[] {0});
+  }
+
+  @Test
+  void aReplyDoesNotRepeatALargeSharedPart(@TempDir Path dir) throws Exception {
+    var parts = new BlockParts(new byte[1 << 20], new byte[3][0]);
+
+    assertThat(poll(serverOf(dir, parts), 0, 1, 2)).hasSize(1);
+  }
+
+  private static List<SliceReply> poll(SliceServer server, Integer... groups) {
+    var request = new LogReader.Request(List.of(groups), 0, BLOCKS, 0, Integer.MAX_VALUE);
+    return SliceReply.fromBytes(server.follow(request, Deadline.after(Duration.ofMinutes(5))));
+  }
+
   public static void main(String[] arguments) throws Exception {
     Thread.setDefaultUncaughtExceptionHandler(
         (_, failure) -> {
@@ -47,8 +70,9 @@ class SliceServerTest {
           Runtime.getRuntime().halt(1);
         });
     int sliceBytes = Integer.parseInt(arguments[1]);
-    SliceServer server = serverOfLargeBlocks(Path.of(arguments[0]), sliceBytes);
-    var request = new LogReader.Request(0, 0, BLOCKS, 0, Integer.MAX_VALUE);
+    SliceServer server =
+        serverOf(Path.of(arguments[0]), BlockParts.of(new byte[][] {new byte[sliceBytes]}));
+    var request = new LogReader.Request(List.of(0), 0, BLOCKS, 0, Integer.MAX_VALUE);
     Callable<Integer> poll =
         () -> server.follow(request, Deadline.after(Duration.ofMinutes(5))).length;
     try (var replicas = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -58,23 +82,33 @@ class SliceServerTest {
     }
   }
 
-  private static SliceServer serverOfLargeBlocks(Path data, int sliceBytes) throws Exception {
+  private static SliceServer serverOf(Path data, BlockParts parts) throws Exception {
+    int groups = parts.slices().length;
     var self = new Member("n0", List.of(Role.values()), "rack", "localhost", 0);
     var config =
         new NodeConfig(
-            "test", self, List.of(self), new Sharding(1, 1), "", false, data, data, 3_600, 60);
+            "test",
+            self,
+            List.of(self),
+            new Sharding(groups, groups),
+            "",
+            false,
+            data,
+            data,
+            3_600,
+            60);
     var host = Host.of(config, new LocalNetwork().join(self.rpc()), new CompositeMeterRegistry());
     var manifest =
         new ManifestClient(
             config, new MemoryCatalog(command -> command), host.hedger(), (_, _, _) -> {});
-    var files = new BlockFiles(host.disk(), data, 1);
+    var files = new BlockFiles(host.disk(), data, groups);
     var blocks = new ArrayList<Block>();
     for (int number = 1; number <= BLOCKS; number++) {
       var id = new BlockId(1_000, number);
-      byte[] bytes = BlockFormat.encode(id, BlockParts.of(new byte[][] {new byte[sliceBytes]}));
+      byte[] bytes = BlockFormat.encode(id, parts);
       files.put(bytes);
       blocks.add(
-          new Block(id, BlockFormat.header(bytes, 1).checksum(), bytes.length, List.of("n0")));
+          new Block(id, BlockFormat.header(bytes, groups).checksum(), bytes.length, List.of("n0")));
     }
     var tail = new TailCache(host.scheduler(), manifest);
     tail.extend(new BlockPage(0, BLOCKS, blocks));
