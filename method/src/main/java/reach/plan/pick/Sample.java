@@ -8,6 +8,7 @@ import reach.sketch.Arc;
 /// Some segments are *fixed* as the plan's first picks. The groups leave their households out of
 /// the sketch, so fixed picks take no room however much they overlap. The others are *open*.
 ///
+/// @param staged whether more is fixed than the request included
 /// @param fixedCovers the sampled households that each fixed pick was first to cover
 /// @param census of the open households, on the arc or a part of it
 /// @param slices for each household in the sketch, by its number
@@ -17,6 +18,7 @@ import reach.sketch.Arc;
 public record Sample(
     Arc arc,
     int[] fixed,
+    boolean staged,
     long[] fixedCovers,
     Census census,
     byte[] slices,

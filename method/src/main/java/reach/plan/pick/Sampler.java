@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import reach.plan.Context;
 import reach.plan.Memory;
 import reach.plan.SegmentLists;
@@ -79,12 +80,25 @@ public record Sampler(Context context, int[] fixed, double households) {
   ///
   /// @param budget in pairs
   public Shortlist columns(int[] wanted, double rate, long budget) {
+    return columns(wanted, rate, budget, null);
+  }
+
+  /// The same, but if an earlier list has them all, only the households past its arc are read.
+  public Shortlist columns(int[] wanted, double rate, long budget, @Nullable Shortlist earlier) {
     int[] segments = SegmentLists.without(wanted, fixed);
+    Pile pile = new Pile(budget);
     Arc arc = Threshold.atLeast(rate).on(context.circle);
+    if (earlier != null
+        && Arrays.equals(earlier.sample.fixed(), fixed)
+        && earlier.sample.capped() == 0
+        && earlier.sample.arc().length() < arc.length()
+        && earlier.unlisted(segments).length == 0) {
+      pile.startWith(earlier.only(segments));
+    }
     double pairs = guessPairs(segments) * arc.rate();
     Audience open = audience();
     Drawn drawn =
-        draw(arc, pairs, budget, (on, most) -> new Question.ColumnsOf(open, segments, on, most));
+        draw(arc, pairs, pile, (on, most) -> new Question.ColumnsOf(open, segments, on, most));
     return Shortlist.merge(context, drawn.sample, segments, drawn.parts);
   }
 
@@ -97,21 +111,21 @@ public record Sampler(Context context, int[] fixed, double households) {
     return draw(
         arc,
         households * arc.rate() * degree,
-        budget,
+        new Pile(budget),
         (on, most) -> new Question.RowsOf(open, on, Guide.EVERY_ROW, among, cap, most));
   }
 
   /// @param pairs a guess at the sketch's
   private Drawn draw(
-      Arc arc, double pairs, long budget, BiFunction<Arc, Integer, Question> question) {
+      Arc arc, double pairs, Pile pile, BiFunction<Arc, Integer, Question> question) {
     double censused = Math.min(1, MAX_CENSUS / (households * arc.rate()));
     double weight = pairs + Sketch.HOUSEHOLD_WEIGHT * Math.min(pairs, households * arc.rate());
-    Pile pile = new Pile(budget);
+    Arc unread = arc.turned(pile.length).withLength(arc.length() - pile.length);
     // A query that finds no room waits, and should do so before it holds any of the sketch.
-    context.memory.beginSample((long) (BYTES_PER_PAIR * Math.min(pairs, (double) budget)));
+    context.memory.beginSample((long) (BYTES_PER_PAIR * Math.min(pairs, (double) pile.budget)));
     context.source.read(
-        new Stretch(arc, question, on -> tallies(on, censused)),
-        weight,
+        new Stretch(unread, question, on -> tallies(on, censused)),
+        weight * unread.rate() / arc.rate(),
         audience().isEveryone(),
         pile);
     context.memory.hold(Memory.Use.SAMPLE, pile.bytes());
@@ -126,9 +140,17 @@ public record Sampler(Context context, int[] fixed, double households) {
         capped += Marked.isCapped(mark) ? 1 : 0;
       }
     }
-    Census census = new Census(pile.degrees, censused * read.rate());
+    Census census = new Census(pile.degrees, arc.withLength(pile.censusLength).rate());
     return new Drawn(
-        new Sample(read, fixed, pile.covers, census, slices, capped, !read.equals(arc)),
+        new Sample(
+            read,
+            fixed,
+            fixed.length > context.problem.include().length,
+            pile.covers,
+            census,
+            slices,
+            capped,
+            !read.equals(arc)),
         pile.parts);
   }
 
@@ -151,9 +173,21 @@ public record Sampler(Context context, int[] fixed, double households) {
     private long pairs;
     private long households;
     private long length;
+    private long censusLength;
 
     Pile(long budget) {
       this.budget = budget;
+    }
+
+    void startWith(Shortlist list) {
+      Sample sample = list.sample;
+      parts.add(list.asSketch());
+      Arrays.setAll(degrees, label -> sample.census().counts()[label]);
+      Arrays.setAll(covers, place -> sample.fixedCovers()[place]);
+      pairs = list.pairs();
+      households = sample.numbered();
+      length = sample.arc().length();
+      censusLength = sample.isCounted() ? length : (long) (sample.census().rate() * Arc.CIRCLE);
     }
 
     long bytes() {
@@ -176,6 +210,7 @@ public record Sampler(Context context, int[] fixed, double households) {
         sheaf.addTally(1, covers);
       }
       length += ((Stretch) page).arc().length();
+      censusLength += ((Question.Census) page.tallies().getFirst()).arc().length();
       return true;
     }
   }

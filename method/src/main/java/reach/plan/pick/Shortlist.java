@@ -129,6 +129,12 @@ public final class Shortlist {
     return Sampler.BYTES_PER_PAIR * pairs() + (long) BYTES_PER_COLUMN * size();
   }
 
+  Marked asSketch() {
+    int[] marks = new int[sample.numbered()];
+    Arrays.setAll(marks, household -> sample.slices()[household]);
+    return new Marked(Lists.of(columns), marks);
+  }
+
   /// Greedy's picks after the sample's fixed ones.
   public Draft greedy() {
     return new Draft(this, slots(), greedy(Lists.of(columns), weights));
