@@ -1,24 +1,21 @@
 package reach.plan;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
-import it.unimi.dsi.fastutil.ints.IntIterator;
-import it.unimi.dsi.fastutil.ints.IntIterators;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
-/// Segments with scores, read best first. Equal scores go by name, so the order of adding never
-/// shows.
+/// Segments with scores, read best first. Equal scores go by min-hash and then by name, so the
+/// order of adding never shows.
 ///
 /// Each segment also has a *min-hash*: a hash of its first household in some order. Copies of a
-/// segment have the same one.
+/// segment have the same one. It also spares comparing most names, which is slow.
 public final class Ranking {
   public static final int BYTES_EACH = 24;
-
-  /// The best segments, and the highest score among the others.
-  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-  public record Choice(int[] segments, double bestLeftOut) {}
 
   private final IntComparator byName;
   private final IntArrayList segments = new IntArrayList();
@@ -51,34 +48,49 @@ public final class Ranking {
   }
 
   public int[] best(int count) {
-    return choose(count, 0).segments();
+    double least = scoreAfter(count);
+    int[] above =
+        IntStream.range(0, size()).filter(place -> scores.getDouble(place) > least).toArray();
+    IntArrays.stableSort(above, this::compare);
+    IntStream level = IntStream.range(0, size()).filter(place -> scores.getDouble(place) == least);
+    return IntStream.concat(
+            Arrays.stream(segmentsAt(above)), Arrays.stream(bestOf(level, count - above.length)))
+        .toArray();
   }
 
-  /// The `count` best, after the best segment for each of `varied` min-hashes, so that copies of
-  /// one segment cannot crowd out the others.
-  public Choice choose(int count, int varied) {
-    int[] best = bestOf(IntIterators.fromTo(0, size()), count + 1);
+  /// The highest score after the `count` best.
+  public double scoreAfter(int count) {
     if (size() <= count) {
-      return new Choice(segmentsAt(best), Double.NEGATIVE_INFINITY);
+      return Double.NEGATIVE_INFINITY;
     }
+    var best = new DoubleHeapPriorityQueue(Arrays.copyOf(scores.elements(), count + 1));
+    for (int place = count + 1; place < size(); place++) {
+      if (scores.getDouble(place) > best.firstDouble()) {
+        best.dequeueDouble();
+        best.enqueue(scores.getDouble(place));
+      }
+    }
+    return best.firstDouble();
+  }
+
+  /// The `count` best that differ in their min-hashes.
+  public int[] bestKinds(int count) {
     Int2IntOpenHashMap bestByMinHash = new Int2IntOpenHashMap();
-    for (int place = 0; varied > 0 && place < size(); place++) {
+    for (int place = 0; place < size(); place++) {
       bestByMinHash.mergeInt(minHashes.getInt(place), place, (a, b) -> compare(a, b) < 0 ? a : b);
     }
-    int[] distinct = bestOf(bestByMinHash.values().iterator(), varied);
-    return new Choice(
-        SegmentLists.join(segmentsAt(distinct), segmentsAt(Arrays.copyOf(best, count))),
-        scores.getDouble(best[count]));
+    return bestOf(bestByMinHash.values().intStream(), count);
   }
 
-  private int[] bestOf(IntIterator places, int count) {
+  private int[] bestOf(IntStream places, int count) {
     Best best = new Best(count, this::compare);
-    places.forEachRemaining((int place) -> best.offer(place));
-    return best.take();
+    places.forEach(best::offer);
+    return segmentsAt(best.take());
   }
 
   private int compare(int left, int right) {
     int order = Double.compare(scores.getDouble(right), scores.getDouble(left));
+    order = order != 0 ? order : Integer.compare(minHashes.getInt(right), minHashes.getInt(left));
     return order != 0 ? order : byName.compare(segments.getInt(left), segments.getInt(right));
   }
 

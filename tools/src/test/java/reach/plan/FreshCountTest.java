@@ -34,7 +34,8 @@ class FreshCountTest {
   @Test
   void challengerIsCountedBeyondTheSampleThatChoseTheDraft() throws IOException {
     SetSystem data = new SetSystem();
-    PlanRequest request = HardCatalog.addOwnersAndRenters(data, 40, 50, 4_000).getFirst().request();
+    PlanRequest request =
+        HardCatalog.addOwnersAndRenters(data, 20, 50, 10_000).getFirst().request();
     PairSource source = data.source();
     List<Arc> counted = new ArrayList<>();
     try (OneProcess product = new OneProcess(dir, new Sharding(3, 3))) {

@@ -27,9 +27,6 @@ final class SampleSize {
   /// The noise that a new sample is made for, which leaves half the tolerance to the rest.
   private static final double NOISE = 0.007;
 
-  /// Noise falls more quickly than the root of the sample, as fewer segments stay in each race.
-  private static final double EXPONENT = 1.5;
-
   /// Fixed in turn, a plan's picks may cover this many times [Budgets#maxCovered].
   private static final int STAGED_COVERED = 4;
 
@@ -112,7 +109,8 @@ final class SampleSize {
     double least = Math.max(screened ? AFTER_A_SCREEN : 1, LEAST * aimOf(draft) / covered(draft));
     least = doubt.isSettled() ? Math.max(least, WORTH_GROWING) : least;
     double most = Math.max(MAX_GROWTH, MAX_AIMS * aim / covered(draft));
-    double factor = Math.clamp(StrictMath.pow(doubt.noise() / wanted, EXPONENT), least, most);
+    // Noise falls as the sample grows, and not as its root, since fewer segments stay in each race.
+    double factor = Math.clamp(doubt.noise() / wanted, least, most);
     return Math.min(1, draft.sample().rate() * Math.min(factor, Math.max(1, room(draft))));
   }
 

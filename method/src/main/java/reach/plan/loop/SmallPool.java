@@ -18,7 +18,7 @@ import reach.plan.pick.Shortlist;
 /// every pair that could change a pick. Sizes and names often rule out all but the first few.
 final class SmallPool {
   /// More segments seldom lower the last gain by more than this share.
-  private static final double FALL = 0.9;
+  static final double FALL = 0.9;
 
   private SmallPool() {}
 
@@ -29,7 +29,7 @@ final class SmallPool {
       return Optional.empty();
     }
     Sampler sampler = Sampler.of(context);
-    boolean few = pool.count() <= pool.largest().length + Drafter.LISTS_IN_A_ROUND;
+    boolean few = pool.count() <= pool.largest().length + Sketcher.LISTS_IN_A_ROUND;
     Draft draft = among(sampler, few && !pool.isHuge() ? larger(pool, 0) : pool.largest());
     baseline.observe(draft.list());
     if (certainSteps(context, draft) < draft.slots() && !pool.isHuge()) {

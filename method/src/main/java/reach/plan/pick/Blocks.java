@@ -90,7 +90,7 @@ public record Blocks(Draft draft, int[] ends, double[] bars) {
           best = score > best && open > 0 ? score : best;
         }
         if (best > -deviations) {
-          ranking.add(list.segments[place], best, 0);
+          ranking.add(list.segments[place], best, list.column(place).length);
         }
       }
     }

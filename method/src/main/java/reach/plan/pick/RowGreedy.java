@@ -37,7 +37,7 @@ public final class RowGreedy {
         Memory.Use.SAMPLE, (long) Sampler.BYTES_PER_HOUSEHOLD * drawn.sample().numbered());
     observer.accept(drawn.sample(), pile);
     Draft draft =
-        drawn.sample().isWhole()
+        drawn.sample().isWhole() || drawn.sample().staged()
             ? picksAlone(context, drawn.sample(), pile)
             : withContenders(context, drawn.sample(), pile);
     context.memory.hold(Memory.Use.SCREEN, 0);
@@ -48,8 +48,6 @@ public final class RowGreedy {
   /// On a list that also has the segments which chance may have held back.
   private static Draft withContenders(Context context, Sample sample, RowPile pile) {
     int slots = context.problem.k() - sample.fixed().length;
-    // One row says nothing of a segment, unless it is to fill a slot that would stay spare.
-    int fewest = sample.fixed().length > context.problem.include().length ? 1 : 2;
     int least = Math.clamp(sample.numbered() / (LAST_OF_EVEN * slots), 2, 2 * ENOUGH_HITS);
     while (true) {
       RowPile.Turned turned = pile.turned(least, context.problem.pool()::contains);
@@ -59,7 +57,7 @@ public final class RowGreedy {
           columns, c -> Arrays.copyOfRange(lists.entries(), lists.start(c), lists.end(c)));
       Draft draft = Shortlist.of(context, sample, turned.segments(), columns).greedy();
       double gain = draft.lastGain();
-      int needed = (int) Math.max(fewest, gain - Blocks.FAR * Math.sqrt(gain));
+      int needed = (int) Math.max(2, gain - Blocks.FAR * Math.sqrt(gain));
       if (least <= Math.max(needed, Math.min(gain / 2, ENOUGH_HITS))) {
         return draft;
       }
@@ -68,7 +66,8 @@ public final class RowGreedy {
   }
 
   /// In passes, each among the segments that are in so many of the rows still uncovered. Its list
-  /// holds only what each pick adds.
+  /// holds only what each pick adds. Picks that only fill spare slots need not be exactly greedy's,
+  /// which spares turning the many segments that are in a single long row.
   private static Draft picksAlone(Context context, Sample sample, RowPile pile) {
     int slots = context.problem.k() - sample.fixed().length;
     IntArrayList picks = new IntArrayList();
@@ -85,7 +84,7 @@ public final class RowGreedy {
       IntComparator ties = (a, b) -> context.problem.byName().compare(segments[a], segments[b]);
       for (Greedy.Pick pick :
           Greedy.pick(turned.columns(), weights, covered.length, slots - picks.size(), ties)) {
-        if (pick.households().length >= least) {
+        if (pick.households().length >= (sample.staged() ? least / 2 : least)) {
           picks.add(segments[pick.column()]);
           columns.add(pick.households());
           Arrays.stream(pick.households()).forEach(row -> covered[row] = 1);

@@ -58,6 +58,13 @@ public record Doubt(double noise, double outside, double tolerance) {
   /// stake. It is half of what is promised.
   private static final double AIMED_LOSS = 0.025;
 
+  /// The bound from sizes is met only by segments that overlap nothing. It has no error to leave
+  /// room for, so it counts for this part of an estimate.
+  private static final double OF_SIZES = 0.5;
+
+  /// No plan adds more than is uncovered, so that bound needs no room for ties either.
+  private static final double OF_UNCOVERED = 0.4;
+
   public static Doubt of(Context context, Draft draft, Field field) {
     double bound = bound(context, draft, field);
     double outside =
@@ -67,7 +74,8 @@ public record Doubt(double noise, double outside, double tolerance) {
           case Field.Screened screened ->
               bound <= tolerance(draft) / 4 ? bound : missedBy(screened, draft, bound);
         };
-    return new Doubt(noise(draft), Math.min(bound, outside), tolerance(draft));
+    double sure = bound(context, draft, field, OF_UNCOVERED, OF_SIZES);
+    return new Doubt(noise(draft, field), Math.min(sure, outside), tolerance(draft));
   }
 
   public static double tolerance(Draft draft) {
@@ -94,10 +102,14 @@ public record Doubt(double noise, double outside, double tolerance) {
 
   /// What greedy on half the sample loses on all of it. Less is left out as the sample nears the
   /// whole target.
-  private static double noise(Draft draft) {
+  private static double noise(Draft draft, Field field) {
     double rate = draft.sample().rate();
     if (draft.sample().isWhole()) {
       return 0;
+    }
+    if (field instanceof Field.Rows && draft.sample().staged()) {
+      // It has no contenders to try. Each pick may owe a household to chance.
+      return 0.5 * draft.steps().size() * (1 - rate) / draft.value();
     }
     double own = (double) (draft.covered() - draft.sample().fixedCovered());
     // With slots to spare no pick took the place of another.
@@ -110,6 +122,11 @@ public record Doubt(double noise, double outside, double tolerance) {
   /// The most that unlisted segments could add: what is uncovered, or what the largest of them
   /// would in place of the weakest picks.
   public static double bound(Context context, Draft draft, Field field) {
+    return bound(context, draft, field, 1, 1);
+  }
+
+  private static double bound(
+      Context context, Draft draft, Field field, double ofUncovered, double ofSizes) {
     if (field instanceof Field.Rows) {
       return (double) draft.sample().capped() / draft.value();
     }
@@ -119,7 +136,7 @@ public record Doubt(double noise, double outside, double tolerance) {
     for (int i = 0; i < sizes.length; i++) {
       sum += Math.max(0, sizes[i] * draft.sample().rate() - draft.gain(sizes.length - 1 - i));
     }
-    return Math.min(draft.uncovered(), sum) / draft.value();
+    return Math.min(ofUncovered * draft.uncovered(), ofSizes * sum) / draft.value();
   }
 
   /// Bounds on the sizes of the largest unlisted segments, one for each slot.

@@ -47,7 +47,7 @@ public final class Screen {
   private static final double BONUS = 0.5;
 
   /// What a row costs besides its pairs, in pairs.
-  private static final double ROW_COST = 150;
+  public static final double ROW_COST = 150;
 
   /// Rows are read again with a higher cap while it hides more than this share of the reach.
   private static final double MAX_HIDDEN = 0.006;

@@ -1,0 +1,139 @@
+package reach.plan.loop;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import reach.plan.Budgets;
+import reach.plan.Candidates;
+import reach.plan.Context;
+import reach.plan.Problem;
+import reach.plan.check.Baseline;
+import reach.plan.check.SampledCeiling;
+import reach.plan.pick.Draft;
+import reach.plan.pick.RowGreedy;
+import reach.plan.pick.Sampler;
+import reach.plan.pick.Shortlist;
+import reach.plan.screen.Field;
+
+/// Draws a sketch and runs greedy on it, and says what sketches cost, in pairs. For one plan.
+final class Sketcher {
+  /// Looking up a list in every group costs about as much as this many pairs.
+  static final double LIST_COST = 800;
+
+  /// A round costs about as much as this many lists.
+  static final int LISTS_IN_A_ROUND = 1_000;
+
+  /// With rows up to this long, a sample of a target's rows is as large as one of columns that cost
+  /// as much.
+  static final double SHORT_ROW = 200;
+
+  /// Near the whole, reading the rest costs less than the count that it spares.
+  private static final double NEARLY_WHOLE = 0.6;
+
+  /// A full first sample of rows has this many times [Budgets#cheapPairs]. A target with no more is
+  /// read whole at once, as even one pick would need most of it.
+  private static final double FIRST_ROWS = 3;
+
+  /// It is full for this many picks, and smaller for fewer. Any plan counts as having some picks
+  /// besides, as a few need more households each.
+  private static final double ROWS_PICKS = 600;
+
+  private static final int PICKS_BESIDES = 40;
+
+  /// A target with this few households is read whole even if its rows are long.
+  private static final int FEW_HOUSEHOLDS = 500;
+
+  private final Context context;
+  private final Problem problem;
+  private final Candidates pool;
+  private final Budgets budgets;
+  private final Baseline baseline;
+
+  /// The last sketch, which the next may go on from.
+  private @Nullable Shortlist held;
+
+  private boolean drewRows;
+
+  Sketcher(Context context, Baseline baseline) {
+    this.baseline = baseline;
+    this.context = context;
+    problem = context.problem;
+    pool = problem.pool();
+    budgets = context.budgets;
+  }
+
+  boolean drewRows() {
+    return drewRows;
+  }
+
+  Turn columns(Sampler sampler, int[] list, double wanted, Field field) {
+    double rate = wanted > NEARLY_WHOLE ? 1 : wanted;
+    held = sampler.columns(list, rate, budgets.heldPairs(), held);
+    Draft draft = held.greedy();
+    SampledCeiling.note(context, draft);
+    baseline.observe(draft.list());
+    return new Turn(draft, field);
+  }
+
+  Turn rows(Sampler sampler, double degree, double rate, int cap) {
+    long budget = cap == Budgets.MAX_ROW ? everyRowPairs() : maxRowPairs();
+    Draft draft =
+        RowGreedy.of(
+            context,
+            sampler.rows(pool.filter(), cap, degree, rate > NEARLY_WHOLE ? 1 : rate, budget),
+            baseline::observe);
+    SampledCeiling.noteRows(context, draft);
+    // The list of a staged sample has only what each pick adds.
+    held = draft.sample().staged() ? null : draft.list();
+    drewRows = true;
+
+    return new Turn(draft, new Field.Rows());
+  }
+
+  /// The share of a target that a first sample of rows takes.
+  ///
+  /// @param pairs in all of its rows
+  double rowRate(double pairs) {
+    double share = Math.min(1, (problem.k() + PICKS_BESIDES) / ROWS_PICKS);
+    double rate = share * firstRows() / pairs;
+    return Math.min(1, rate);
+  }
+
+  /// A target with this many households gets exact greedy if its rows hold no more pairs.
+  double promisedPairs(double households) {
+    double usual = budgets.cheapPairs() / 2.0;
+    return households <= FEW_HOUSEHOLDS ? Math.max(usual, 0.7 * (double) maxRowPairs()) : usual;
+  }
+
+  /// Rows with this many pairs cost about as much as a screen and its suspects' columns.
+  double cheapRows() {
+    return 2.5 * budgets.cheapPairs();
+  }
+
+  /// A sample of rows leaves out only giants, each of which would fill a good part of it.
+  int rowCap() {
+    return 200 * budgets.leastCap();
+  }
+
+  /// A read of every row goes on for longer, as a part of it would be of little use.
+  long everyRowPairs() {
+    return budgets.heldPairs() / 4 * 5L;
+  }
+
+  double sizes(int[] segments) {
+    return (double) Arrays.stream(segments).mapToLong(s -> (long) context.sizeAtMost(s)).sum();
+  }
+
+  /// What some segments' columns cost on a share of the households.
+  double costOf(int[] segments, double rate) {
+    return segments.length * LIST_COST + sizes(segments) * rate;
+  }
+
+  double firstRows() {
+    return FIRST_ROWS * budgets.cheapPairs();
+  }
+
+  /// Rows take three times the memory of columns while they are turned.
+  private long maxRowPairs() {
+    return budgets.heldPairs() / 8 * 3L;
+  }
+}

@@ -1,0 +1,203 @@
+package reach.plan.loop;
+
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import reach.plan.Candidates;
+import reach.plan.Context;
+import reach.plan.Memory;
+import reach.plan.Ranking;
+import reach.plan.SegmentLists;
+import reach.plan.check.Guard;
+import reach.plan.pick.Blocks;
+import reach.plan.pick.Draft;
+import reach.plan.pick.Sampler;
+import reach.plan.pick.Shortlist;
+import reach.plan.screen.Doubt;
+import reach.plan.screen.Field;
+import reach.plan.screen.Screen;
+import reach.plan.screen.Sight;
+
+/// Brings in the segments that a draft's list may lack. For one plan.
+final class Widener {
+  /// A listed segment stays if it came within this many deviations of a pick.
+  static final double CLOSE = 2;
+
+  /// A screen names this many suspects for each slot, and these besides.
+  private static final int SUSPECTS_PER_SLOT = 3;
+
+  private static final int SUSPECTS_BESIDES = 300;
+
+  /// This part of the suspects are the stronger ones. See [Doubt].
+  private static final double STRONGER = 0.3;
+
+  /// This part of the suspects' places goes to the best of each kind, so that copies of one segment
+  /// leave room for others.
+  private static final double KINDS = 0.4;
+
+  /// A first screen reads fewer rows if less than this share of the reach is at stake.
+  private static final double FULL_STAKE = 0.08;
+
+  /// With fewer than this part of its hits, a screen would see too little to settle anything.
+  private static final double LEAST_EFFORT = 0.3;
+
+  /// So many contenders stay on the list beside a screen's suspects.
+  private static final int KEPT_PER_SLOT = 2;
+
+  private static final int KEPT_BESIDES = 30;
+
+  /// Dear rows may name up to this many suspects for one pick, and half as many for these slots, as
+  /// each miss then matters less.
+  private static final double MOST_SUSPECTS = 4_500;
+
+  private static final double HALVING_SLOTS = 150;
+
+  /// A draft is poor if this much of it is in doubt, and a screen of it would cost this part of a
+  /// first sample of rows. Its bars are then too low for one screen to settle anything.
+  private static final double POOR = 0.12;
+
+  private static final double DEAR_SCREEN = 0.7;
+
+  /// Fewer rows than this for each slot would make a poorer draft still.
+  private static final double ROWS_PER_SLOT = 15;
+
+  /// A list of the picks' whole crowd is worth this many screens.
+  private static final double CROWD_WORTH = 3;
+
+  private final Context context;
+  private final Candidates pool;
+  private final SampleSize size;
+  private final Sketcher sketcher;
+
+  /// Multiplies a screen's rows and suspects. It doubles whenever a screen leaves doubt.
+  private double power = 1;
+
+  private int screens;
+
+  Widener(Context context, SampleSize size, Sketcher sketcher) {
+    this.context = context;
+    this.size = size;
+    this.sketcher = sketcher;
+    pool = context.problem.pool();
+  }
+
+  /// The picks, their closest contenders, and either every segment that is large enough to matter
+  /// or a screen's suspects, whichever costs less.
+  Turn wider(Turn last, Blocks blocks, Doubt doubt, double rate) {
+    power *= last.field() instanceof Field.Screened ? 2 : 1;
+    Draft draft = blocks.draft();
+    Sampler sampler = Sampler.like(context, draft.sample());
+    int[] picks = draft.ownPicks();
+    double effort = power > 1 ? power : Math.clamp(doubt.outside() / FULL_STAKE, LEAST_EFFORT, 1);
+    // Looking up lists costs the groups most, so little at stake also means a short list.
+    double breadth = Math.min(1, effort);
+    int[] kept =
+        SegmentLists.join(
+            picks,
+            blocks
+                .contenders(context, CLOSE)
+                .best((int) (breadth * KEPT_PER_SLOT * draft.slots()) + KEPT_BESIDES));
+    Screen screen = new Screen(context, blocks, effort, rate);
+    // The suspects may cost as much as the rows that named them.
+    double each = Sketcher.LIST_COST + sketcher.sizes(kept) / Math.max(1, kept.length) * rate / 2;
+    double widest = MOST_SUSPECTS * power / (1 + draft.slots() / HALVING_SLOTS);
+    int width =
+        (int)
+            Math.max(
+                breadth * width(draft),
+                Math.min(Math.min(widest, maxWidth()), screen.cost() / each));
+    double cost =
+        screen.cost()
+            + (kept.length + width + 0.0) * each
+            + Sketcher.LISTS_IN_A_ROUND * Sketcher.LIST_COST;
+    double next =
+        size.ahead(
+            draft, rate, sketcher.sizes(SegmentLists.first(pool.largest(), kept.length + width)));
+    double least = SmallPool.FALL * blocks.bars()[blocks.last()] / draft.sample().rate();
+    // Picks that tie have a crowd, which the challenge would otherwise have to search for.
+    double worth = Guard.isContested(context, draft) ? CROWD_WORTH * cost : cost;
+    Optional<int[]> large =
+        pool.largerThan(least).filter(all -> sketcher.costOf(all, rate) <= worth);
+    if (large.isPresent() && draft.list().unlisted(large.get()).length > 0) {
+      return sketcher.columns(
+          sampler, SegmentLists.join(picks, large.get()), next, new Field.Largest(least));
+    }
+    double degree = draft.list().degree();
+    if (isPoor(draft, doubt, screen)) {
+      return sketcher.rows(
+          sampler, degree, sketcher.rowRate(sampler.households() * degree), sketcher.rowCap());
+    }
+    Shortlist listed = draft.list().only(kept);
+    IntPredicate wanted = segment -> pool.contains(segment) && listed.placeOf(segment) < 0;
+    Screen.Found found = screen.run(wanted, rate, screens++);
+    Ranking suspects = found.suspects();
+    if (suspects.size() == 0 && doubt.withOutside(found.hidden()).isSmall()) {
+      return new Turn(draft, new Field.Settled(found.hidden(), new double[0]));
+    }
+    int[] best = suspects.best(width);
+    int[] kinds = suspects.size() > width ? suspects.bestKinds((int) (KINDS * width)) : new int[0];
+    int[] stronger = SegmentLists.join(kept, varied(best, kinds, (int) (STRONGER * best.length)));
+    Sight sight = screen.sight(suspects.scoreAfter(width));
+    int[] list = SegmentLists.join(stronger, varied(best, kinds, width));
+    context.memory.hold(Memory.Use.SCREEN, 0);
+    return sketcher.columns(
+        sampler, list, next, new Field.Screened(picks, stronger, sight, found.hidden()));
+  }
+
+  /// Whether to start again from a sample of rows, if the target's are short.
+  private boolean isPoor(Draft draft, Doubt doubt, Screen screen) {
+    double degree = draft.list().degree();
+    double rows = draft.sample().open() * sketcher.rowRate(draft.sample().open() * degree);
+    return screens == 0
+        && !sketcher.drewRows()
+        && !draft.sample().staged()
+        && pool.isHuge()
+        && degree <= Sketcher.SHORT_ROW
+        && rows >= ROWS_PER_SLOT * draft.slots()
+        && doubt.outside() > POOR
+        && screen.cost() > DEAR_SCREEN * rows * degree;
+  }
+
+  /// A sample's rows were a screen of every step, whose suspects are the contenders on a new list.
+  ///
+  /// @param leftOut the deviations by which the best of the others passed a bar
+  static Field asScreen(Blocks blocks, int[] list, double leftOut, Doubt doubt) {
+    Draft draft = blocks.draft();
+    double rate = draft.sample().rate();
+    double deviations = Math.max(-Blocks.FAR, leftOut);
+    // A segment in fewer rows than any that has a column was never a contender.
+    Shortlist shown = draft.list();
+    int fewest = IntStream.range(0, shown.size()).map(p -> shown.column(p).length).min().orElse(1);
+    double[] keeps = new double[blocks.last() + 1];
+    Arrays.fill(keeps, rate);
+    double[] cuts =
+        Arrays.stream(blocks.bars())
+            .map(bar -> Math.sqrt(Math.max(fewest - 0.5, bar + deviations * Math.sqrt(bar)) / rate))
+            .toArray();
+    boolean complete =
+        leftOut == Double.NEGATIVE_INFINITY
+            && draft.lastGain() - CLOSE * Math.sqrt(draft.lastGain()) >= fewest;
+    int[] picks = draft.ownPicks();
+    int stronger = picks.length + (int) (STRONGER * (list.length - picks.length));
+    return new Field.Screened(
+        picks,
+        complete ? list : SegmentLists.first(list, stronger),
+        new Sight(blocks.ends(), keeps, cuts),
+        doubt.outside());
+  }
+
+  int width(Draft draft) {
+    return (int)
+        Math.min(power * (SUSPECTS_PER_SLOT * draft.slots() + SUSPECTS_BESIDES), maxWidth());
+  }
+
+  private double maxWidth() {
+    return context.budgets.heldPairs() / 32.0 + Candidates.ranked(context.problem.k());
+  }
+
+  private static int[] varied(int[] best, int[] kinds, int count) {
+    return SegmentLists.first(
+        SegmentLists.join(SegmentLists.first(kinds, (int) (KINDS * count)), best), count);
+  }
+}
