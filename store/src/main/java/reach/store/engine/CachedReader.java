@@ -143,16 +143,16 @@ final class CachedReader {
   }
 
   private static void patch(Longs changes, Selection selection, PairBuffer out) {
+    var patch = new Patch();
     for (int i = 0, first = 0; first < changes.size; i++) {
       int end = endOf(selection.majors.getInt(i), changes, first);
       if (first < end) {
         int place = selection.places.getInt(i);
-        out.reserve(out.length(place) + end - first);
-        int from = out.starts[place];
-        int to = out.ends[place];
-        out.finish(
-            place,
-            Patch.apply(out.values, from, to, changes.values, first, end, out.values, out.size));
+        patch.start(end - first);
+        for (int change = first; change < end; change++) {
+          patch.add((int) changes.values[change], MinorRange.WHOLE);
+        }
+        patch.apply(out.values, out.starts[place], out.ends[place], out, place);
       }
       first = end;
     }

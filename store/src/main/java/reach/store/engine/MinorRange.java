@@ -8,6 +8,9 @@ import reach.store.HouseholdNumbers;
 record MinorRange(int first, int last) {
   static final MinorRange WHOLE = new MinorRange(0, Integer.MAX_VALUE);
 
+  /// A walk over minor numbers takes about a cache line at a time.
+  private static final int STRIDE = 16;
+
   /// @param end the bucket after the last, which is above the first
   static MinorRange ofBuckets(int first, int end) {
     return end - first == BUCKETS
@@ -23,7 +26,7 @@ record MinorRange(int first, int last) {
   }
 
   boolean holds(int minor) {
-    return minor >= first && minor <= last;
+    return ((minor - first) | (last - minor)) >= 0;
   }
 
   /// Where it starts among the ascending minor numbers in `[from, to)`.
@@ -44,11 +47,26 @@ record MinorRange(int first, int last) {
   /// A walk from the guess stays within a few cache lines, which a bisection would not.
   private static int search(int[] minors, int from, int to, int wanted) {
     int at = guess(from, to, wanted);
+    while (at > from && minors[at - 1] >= wanted) {
+      at -= STRIDE;
+    }
+    return advance(minors, Math.max(from, at), to, wanted);
+  }
+
+  /// The first index in `[from, to)` whose minor number is at least `wanted`, or else `to`. It is
+  /// for when that is near `from`.
+  static int advance(int[] minors, int from, int to, int wanted) {
+    int at = from;
+    for (; at + STRIDE <= to; at += STRIDE) {
+      if (minors[at + STRIDE - 1] >= wanted) {
+        at += 8 & ((minors[at + 7] - wanted) >> 31);
+        at += 4 & ((minors[at + 3] - wanted) >> 31);
+        at += 2 & ((minors[at + 1] - wanted) >> 31);
+        return at + ((minors[at] - wanted) >>> 31);
+      }
+    }
     while (at < to && minors[at] < wanted) {
       at++;
-    }
-    while (at > from && minors[at - 1] >= wanted) {
-      at--;
     }
     return at;
   }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.IntSupplier;
 import reach.store.PairBuffer;
-import reach.store.record.Longs;
 import reach.store.record.Records;
 import reach.store.tree.TreeName;
 
@@ -39,10 +38,12 @@ final class PairCache {
 
   private static final int LENGTH = EntryRing.HEADER;
   private static final int CHANGES = LENGTH + 1;
-  private static final int BASE = CHANGES + 1;
+
+  /// How many of the log's changes the base has.
+  private static final int IN_BASE = CHANGES + 1;
 
   /// The log has every change after this snapshot.
-  private static final int OLDEST = BASE + 1;
+  private static final int OLDEST = IN_BASE + 1;
 
   private static final int LOG = OLDEST + 1;
   private static final int LEAST_SLACK = 16;
@@ -113,7 +114,7 @@ final class PairCache {
     Found[] found = new Found[majors.length];
     IntArrayList stale = new IntArrayList();
     int[] entries = new int[majors.length];
-    Longs patch = new Longs();
+    var patch = new Patch();
     long stamp = lock.readLock();
     try {
       ring.findAll(majors, majors.length, entries);
@@ -142,7 +143,8 @@ final class PairCache {
     return found;
   }
 
-  /// Overlaps the cache misses of several entries: first for the headers, and then for the minors.
+  /// Overlaps the cache misses of several entries: first for the headers, and then for the logs
+  /// and the minors.
   private void warm(int[] entries, int from, int to, MinorRange range) {
     int[] ints = ring.ints;
     int sum = 0;
@@ -154,50 +156,60 @@ final class PairCache {
       if (entry != NONE) {
         int end = entry + ring.sizeOf(entry);
         int start = end - ints[entry + LENGTH];
-        sum += ints[entry + LOG + 2 * ints[entry + CHANGES] - 1];
-        int first = Math.max(start, MinorRange.guess(start, end, range.first()) - LINE / 2);
-        int last = Math.min(end - 1, MinorRange.guess(start, end, range.last()) + LINE / 2);
-        for (int at = first; at < last; at += LINE) {
-          sum += ints[at];
-        }
-        sum += ints[last];
+        // A guess is out by about half the root of the length.
+        int margin = LINE / 2 + (int) Math.sqrt(end - start) / 2;
+        sum += touch(Math.max(entry, endOfBase(entry) - LINE), endOfLog(entry));
+        sum +=
+            touch(
+                Math.max(start, MinorRange.guess(start, end, range.first()) - margin),
+                Math.min(end, MinorRange.guess(start, end, range.last()) + margin));
       }
     }
     touched += sum;
   }
 
+  private int touch(int from, int to) {
+    int[] ints = ring.ints;
+    int sum = ints[to - 1];
+    for (int at = from; at < to; at += LINE) {
+      sum += ints[at];
+    }
+    return sum;
+  }
+
   /// Puts an entry's range at a snapshot in a buffer, and says whether it is due for a new base.
   private boolean copy(
-      int entry, int at, MinorRange range, Longs patch, PairBuffer out, int place) {
+      int entry, int at, MinorRange range, Patch patch, PairBuffer out, int place) {
     int[] ints = ring.ints;
-    int base = ints[entry + BASE];
+    int base = endOfBase(entry);
+    patch.start(ints[entry + CHANGES]);
+    int redone = base;
+    for (int end = endOfLog(entry); redone < end && ints[redone] <= at; redone += 2) {
+      patch.add(ints[redone + 1], range);
+    }
+    for (int undone = base; undone > entry + LOG && ints[undone - 2] > at; undone -= 2) {
+      patch.add(ints[undone - 1] ^ (int) Records.REMOVAL, range);
+    }
     int length = ints[entry + LENGTH];
-    int from = endOfLog(entry, Math.min(base, at));
-    int to = endOfLog(entry, Math.max(base, at));
-    long undo = at < base ? Records.REMOVAL : 0;
-    patch.size = 0;
-    patch.reserve((to - from) / 2);
-    for (int change = from; change < to; change += 2) {
-      long record = Integer.toUnsignedLong(ints[change + 1]) ^ undo;
-      patch.values[patch.size] = record;
-      patch.size += range.holds(Records.minor(record)) ? 1 : 0;
-    }
-    if (patch.size > 1) {
-      Arrays.sort(patch.values, 0, patch.size);
-    }
     int end = entry + ring.sizeOf(entry);
     int first = range.startIn(ints, end - length, end);
-    int last = range.endIn(ints, end - length, end);
-    out.reserve(last - first + patch.size);
-    out.finish(
-        place, Patch.apply(ints, first, last, patch.values, 0, patch.size, out.values, out.size));
-    return roomIn(entry) < slackFor(length) / 2 || (at > base && to - from > 16 + length / 16);
+    patch.apply(ints, first, range.endIn(ints, end - length, end), out, place);
+    return roomIn(entry) < slackFor(length) / 2 || redone - base > 16 + length / 16;
+  }
+
+  /// Where the changes that an entry's base has end.
+  private int endOfBase(int entry) {
+    return entry + LOG + 2 * ring.ints[entry + IN_BASE];
+  }
+
+  private int endOfLog(int entry) {
+    return entry + LOG + 2 * ring.ints[entry + CHANGES];
   }
 
   /// Where an entry's changes through a snapshot end.
   private int endOfLog(int entry, int snapshot) {
     int[] ints = ring.ints;
-    int end = entry + LOG + 2 * ints[entry + CHANGES];
+    int end = endOfLog(entry);
     // Most snapshots that are read are among the newest.
     while (end > entry + LOG && ints[end - 2] > snapshot) {
       end -= 2;
@@ -217,7 +229,7 @@ final class PairCache {
   /// Moves entries' bases to the newest snapshot, and drops the changes that are no longer recent.
   private void rebase(IntArrayList majors) {
     var minors = new PairBuffer();
-    var patch = new Longs();
+    var patch = new Patch();
     int limit = capacity.getAsInt();
     long stamp = lock.writeLock();
     try {
@@ -296,9 +308,9 @@ final class PairCache {
     int[] ints = ring.ints;
     ints[entry + LENGTH] = length;
     ints[entry + CHANGES] = log.length / 2;
-    ints[entry + BASE] = base;
     ints[entry + OLDEST] = oldest;
     System.arraycopy(log, 0, ints, entry + LOG, log.length);
+    ints[entry + IN_BASE] = (endOfLog(entry, base) - entry - LOG) / 2;
     int start = entry + ring.sizeOf(entry) - length;
     System.arraycopy(pairs.values, pairs.starts[place], ints, start, length);
   }
