@@ -80,6 +80,15 @@ final class Buckets {
     return firstWords[bucket];
   }
 
+  /// The bucket that has a word.
+  int ofWord(int word) {
+    int bucket = 0;
+    for (int step = BUCKETS / 2; step > 0; step /= 2) {
+      bucket += firstWords[bucket + step] <= word ? step : 0;
+    }
+    return bucket;
+  }
+
   int words() {
     return firstWords[BUCKETS];
   }

@@ -1,5 +1,8 @@
 package reach.store.query;
 
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import reach.sketch.Lists;
 import reach.sketch.Sketch;
@@ -9,10 +12,11 @@ final class ColumnCollector implements Scanner.ListVisitor {
   private final int maxWeight;
   private final int[] lengths;
   private final HouseholdSet seen;
-  private final IntArrayList indexes = new IntArrayList();
 
-  /// For each piece of a list, as it came: the list's place, and the piece's length.
-  private final IntArrayList pieces = new IntArrayList();
+  /// The lists' pieces as they came, and the place of each one's list.
+  private final List<int[]> pieces = new ArrayList<>();
+
+  private final IntArrayList owners = new IntArrayList();
 
   private long pairs;
 
@@ -30,9 +34,8 @@ final class ColumnCollector implements Scanner.ListVisitor {
     pairs += to - from;
     if (pairs <= maxWeight) {
       lengths[place] += to - from;
-      indexes.addElements(indexes.size(), piece, from, to - from);
-      pieces.add(place);
-      pieces.add(to - from);
+      pieces.add(Arrays.copyOfRange(piece, from, to));
+      owners.add(place);
     }
   }
 
@@ -53,14 +56,12 @@ final class ColumnCollector implements Scanner.ListVisitor {
   Lists columns() {
     Lists columns = Lists.ofLengths(lengths);
     int[] next = columns.starts().clone();
-    for (int i = 0, from = 0; i < pieces.size(); i += 2) {
-      int place = pieces.getInt(i);
-      int length = pieces.getInt(i + 1);
-      indexes.getElements(from, columns.entries(), next[place], length);
-      next[place] += length;
-      from += length;
+    HouseholdSet.Places places = seen.places();
+    for (int i = 0; i < pieces.size(); i++) {
+      int owner = owners.getInt(i);
+      places.write(pieces.get(i), columns.entries(), next[owner]);
+      next[owner] += pieces.get(i).length;
     }
-    seen.toPlaces(columns.entries());
     return columns;
   }
 }
