@@ -15,6 +15,9 @@ public final class WireWriter {
   /// Two values this wide fit in a long beside the part of a byte that is pending.
   private static final int WIDEST_IN_PAIRS = 28;
 
+  /// Four values this wide take less than a long.
+  private static final int WIDEST_IN_EIGHTS = 15;
+
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -86,26 +89,44 @@ public final class WireWriter {
   /// Writes some of the values of [#writePacked], after their count. Every part but the last must
   /// be whole blocks.
   public void writePackedPart(int[] values, int count) {
-    for (int from = 0; from < count; from += PACKED_BLOCK) {
-      writeBlock(values, from, Math.min(count, from + PACKED_BLOCK));
+    int from = 0;
+    for (; from + PACKED_BLOCK <= count; from += PACKED_BLOCK) {
+      writeWholeBlock(values, from);
+    }
+    if (from < count) {
+      int width = widthOf(values, from, count - from);
+      int at = startBlock(count - from, width);
+      pack(values, from, count, width, buffer.array(), at);
     }
   }
 
-  private void writeBlock(int[] values, int from, int to) {
-    int any = 1;
-    for (int i = from; i < to; i++) {
-      any |= values[i];
-    }
-    int width = 32 - Integer.numberOfLeadingZeros(any);
-    int length = packedBytes(to - from, width);
-    ByteBuffer out = room(1 + length + Long.BYTES).put((byte) width);
-    int at = out.position();
-    out.position(at + length);
-    if (to - from == PACKED_BLOCK && width <= WIDEST_IN_PAIRS) {
+  private void writeWholeBlock(int[] values, int from) {
+    int width = widthOf(values, from, PACKED_BLOCK);
+    int at = startBlock(PACKED_BLOCK, width);
+    if (width <= WIDEST_IN_EIGHTS) {
+      packEights(values, from, width, buffer.array(), at);
+    } else if (width <= WIDEST_IN_PAIRS) {
       packPairs(values, from, width, buffer.array(), at);
     } else {
-      pack(values, from, to, width, buffer.array(), at);
+      pack(values, from, from + PACKED_BLOCK, width, buffer.array(), at);
     }
+  }
+
+  private static int widthOf(int[] values, int from, int count) {
+    int any = 1;
+    for (int i = 0; i < count; i++) {
+      any |= values[from + i];
+    }
+    return Integer.SIZE - Integer.numberOfLeadingZeros(any);
+  }
+
+  /// Writes a block's width and leaves room for its values. Returns where those go.
+  private int startBlock(int count, int width) {
+    int length = packedBytes(count, width);
+    ByteBuffer out = room(1 + length + 2 * Long.BYTES).put((byte) width);
+    int at = out.position();
+    out.position(at + length);
+    return at;
   }
 
   /// Every turn writes what is pending, so that no branch depends on the width.
@@ -136,9 +157,24 @@ public final class WireWriter {
     }
   }
 
+  /// The same for narrow values. Eight of them take whole bytes, so no turn waits for another.
+  private static void packEights(int[] values, int from, int width, byte[] bytes, int start) {
+    for (int i = 0; i < PACKED_BLOCK / 8; i++) {
+      long low = joinFour(values, from + 8 * i, width);
+      long high = joinFour(values, from + 8 * i + 4, width);
+      LONGS.set(bytes, start + i * width, low | high << (4 * width));
+      LONGS.set(bytes, start + i * width + Long.BYTES, high >>> (Long.SIZE - 4 * width));
+    }
+  }
+
+  private static long joinFour(int[] values, int from, int width) {
+    long high = values[from + 2] | (long) values[from + 3] << width;
+    return values[from] | (long) values[from + 1] << width | high << (2 * width);
+  }
+
   /// A block takes whole ints.
   static int packedBytes(int count, int width) {
-    return Integer.BYTES * Math.ceilDiv(count * width, Integer.SIZE);
+    return Integer.BYTES * ((count * width + Integer.SIZE - 1) >>> 5);
   }
 
   public int size() {
