@@ -1,5 +1,6 @@
 package reach.store.engine;
 
+import reach.store.ListFilter;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
@@ -272,12 +273,18 @@ final class ViewReader implements SnapshotReader {
 
   @Override
   public void readLists(int[] segments, int firstBucket, int endBucket, PairBuffer out) {
-    lists.read(segments, MinorRange.ofBuckets(firstBucket, endBucket), out);
+    lists.read(segments, MinorRange.ofBuckets(firstBucket, endBucket), null, out);
+  }
+
+  @Override
+  public void readLists(
+      int[] segments, int firstBucket, int endBucket, ListFilter filter, PairBuffer out) {
+    lists.read(segments, MinorRange.ofBuckets(firstBucket, endBucket), filter, out);
   }
 
   @Override
   public void readRows(int[] households, PairBuffer out) {
-    rows.read(households, MinorRange.WHOLE, out);
+    rows.read(households, MinorRange.WHOLE, null, out);
   }
 
   @Override
