@@ -114,8 +114,12 @@ final class Counts {
 
   /// Many counts, at a fraction of the cost of each alone.
   int[] of(int[] majors) {
+    long records = 0;
+    for (Cursor later : inMemory) {
+      records += later.records.length;
+    }
     Optional<DegreeWindow> window =
-        sizes || inMemory.isEmpty() ? Optional.empty() : DegreeWindow.over(majors);
+        sizes || inMemory.isEmpty() ? Optional.empty() : DegreeWindow.over(majors, inMemory.size(), records);
     return window.isPresent() ? byPassing(majors, window.get()) : bySearching(majors);
   }
 
@@ -124,9 +128,7 @@ final class Counts {
     int passed = 0;
     for (int first = 0; first < households.length; first += STAGE) {
       int count = Math.min(STAGE, households.length - first);
-      while (!readNewest(households, first, count, counts)) {
-        catchUp();
-      }
+      readNewest(households, first, count, counts);
       for (; passed < inMemory.size(); passed++) {
         window.add(inMemory.get(passed).records);
       }
@@ -142,8 +144,9 @@ final class Counts {
     int[] counts = new int[majors.length];
     for (int first = 0; first < majors.length; first += STAGE) {
       int count = Math.min(STAGE, majors.length - first);
-      while (!readNewest(majors, first, count, counts)) {
-        catchUp();
+      readNewest(majors, first, count, counts);
+      for (int i = 0; i < count; i++) {
+        search.wanted[i] = Records.of(majors[first + i], 0);
       }
       if (inMemory.size() > 1
           && unmerged > 0
@@ -166,15 +169,11 @@ final class Counts {
     }
   }
 
-  /// Begins a stage, and says whether no update came meanwhile.
-  private boolean readNewest(int[] majors, int first, int count, int[] counts) {
-    int signs = 0;
-    for (int i = 0; i < count; i++) {
-      counts[first + i] = tables.count(sizes, majors[first + i], seen);
-      signs |= counts[first + i];
-      search.wanted[i] = Records.of(majors[first + i], 0);
+  /// Begins a stage.
+  private void readNewest(int[] majors, int first, int count, int[] counts) {
+    while (!tables.counts(sizes, majors, first, first + count, seen, counts)) {
+      catchUp();
     }
-    return signs >= 0;
   }
 
   /// Takes some later changes out of the stage's counts.

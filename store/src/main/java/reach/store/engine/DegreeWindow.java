@@ -1,5 +1,6 @@
 package reach.store.engine;
 
+import static reach.store.HouseholdNumbers.BUCKETS;
 import static reach.store.HouseholdNumbers.bucket;
 import static reach.store.HouseholdNumbers.slot;
 
@@ -11,7 +12,13 @@ import reach.store.record.Records;
 /// each.
 final class DegreeWindow {
   /// The most cells that it may have for each household that is wanted.
-  private static final int MOST_WASTE = 8;
+  private static final int MOST_WASTE = 100;
+
+  /// A search takes as long as passing over this many records.
+  private static final int RECORDS_PER_SEARCH = 24;
+
+  /// Passing over a record takes as long as making this many cells.
+  private static final int CELLS_PER_RECORD = 4;
 
   private static final int FEWEST_HOUSEHOLDS = 64;
 
@@ -33,7 +40,10 @@ final class DegreeWindow {
   }
 
   /// Empty if the households are too few or too far apart.
-  static Optional<DegreeWindow> over(int[] households) {
+  ///
+  /// @param arrays how many arrays the later changes are in
+  /// @param records how many those have in all
+  static Optional<DegreeWindow> over(int[] households, int arrays, long records) {
     if (households.length < FEWEST_HOUSEHOLDS) {
       return Optional.empty();
     }
@@ -48,8 +58,11 @@ final class DegreeWindow {
       lastSlot = Math.max(lastSlot, slot(household));
     }
     int width = lastSlot - firstSlot + 2;
-    long cells = (bucket(highest) - bucket(lowest) + 1L) * width;
+    long buckets = bucket(highest) - bucket(lowest) + 1L;
+    long cells = buckets * width;
+    long cost = cells / CELLS_PER_RECORD + records * buckets / BUCKETS;
     return cells <= (long) MOST_WASTE * households.length
+            && cost <= (long) RECORDS_PER_SEARCH * arrays * households.length
         ? Optional.of(new DegreeWindow(lowest, highest, firstSlot, width, (int) cells))
         : Optional.empty();
   }
