@@ -1,5 +1,6 @@
 package reach.store.engine;
 
+import reach.store.HouseholdNumbers;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -15,12 +16,20 @@ final class EntryRing {
 
   private static final int SIZE = 1;
   private static final int FEWEST_CELLS = 16;
+  private static final int CELLS_A_WORD = 8;
 
   /// The entries. Adding one may replace the array.
   int[] ints = IntArrays.EMPTY_ARRAY;
 
   /// Linear probing, at most half full. A cell is a key plus one and then a start, or else 0.
   private long[] cells = new long[FEWEST_CELLS];
+
+  /// Has the [#bitOf] each key, and of some that are gone. It is an eighth the size of the cells, and
+  /// ascending keys go through it in order, so most keys that have no entry miss no cache line.
+  private long[] filter = new long[FEWEST_CELLS / CELLS_A_WORD];
+
+  /// The keys that were put in the filter.
+  private int filtered;
 
   private int entries;
 
@@ -39,6 +48,7 @@ final class EntryRing {
   void clear() {
     cells = new long[FEWEST_CELLS];
     entries = 0;
+    rebuildFilter();
     head = 0;
     tail = 0;
     lapEnd = 0;
@@ -55,6 +65,12 @@ final class EntryRing {
   int find(int key) {
     long cell = cells[cellOf(key)];
     return cell == 0 ? NONE : (int) cell;
+  }
+
+  /// 0 if a key surely has no entry, and otherwise 1.
+  int mayHave(int key) {
+    int bit = bitOf(key);
+    return (int) (filter[(bit >>> 6) & (filter.length - 1)] >>> bit) & 1;
   }
 
   /// Finds the first `count` keys with their cache misses overlapped.
@@ -99,6 +115,10 @@ final class EntryRing {
     int cell = cellOf(key);
     entries += cells[cell] == 0 ? 1 : 0;
     cells[cell] = (key + 1L) << 32 | entry;
+    addToFilter(key);
+    if (filtered > cells.length) {
+      rebuildFilter();
+    }
     return entry;
   }
 
@@ -133,6 +153,28 @@ final class EntryRing {
         cells[cellOf(keyIn(cell))] = cell;
       }
     }
+    rebuildFilter();
+  }
+
+  private void rebuildFilter() {
+    filter = new long[cells.length / CELLS_A_WORD];
+    filtered = 0;
+    for (long cell : cells) {
+      if (cell != 0) {
+        addToFilter(keyIn(cell));
+      }
+    }
+  }
+
+  private void addToFilter(int key) {
+    int bit = bitOf(key);
+    filter[(bit >>> 6) & (filter.length - 1)] |= 1L << bit;
+    filtered++;
+  }
+
+  /// Each bucket's households start at a place of their own.
+  private static int bitOf(int key) {
+    return key + (HouseholdNumbers.bucket(key) * 0x9E3779B9 >>> 7);
   }
 
   /// The key's cell, or the empty one that it would take.

@@ -360,11 +360,15 @@ final class PairCache {
     int[] ints = ring.ints;
     int[] majors = new int[4 * STAGE];
     int[] entries = new int[majors.length];
+    int[] changes = new int[majors.length];
     int[] hits = new int[majors.length];
-    for (int first = 0; first < records.length; first += majors.length) {
-      int count = Math.min(majors.length, records.length - first);
-      for (int i = 0; i < count; i++) {
-        majors[i] = Records.major(records[first + i]);
+    for (int next = 0; next < records.length; ) {
+      int count = 0;
+      for (; next < records.length && count < majors.length; next++) {
+        int major = Records.major(records[next]);
+        majors[count] = major;
+        changes[count] = (int) records[next];
+        count += ring.mayHave(major);
       }
       ring.findAll(majors, count, entries);
       int kept = 0;
@@ -384,7 +388,7 @@ final class PairCache {
         } else {
           int at = entry + LOG + 2 * ints[entry + CHANGES]++;
           ints[at] = snapshot;
-          ints[at + 1] = (int) records[first + hits[hit]];
+          ints[at + 1] = changes[hits[hit]];
         }
       }
     }
