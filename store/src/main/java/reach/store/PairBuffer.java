@@ -13,13 +13,9 @@ public final class PairBuffer {
   /// How many of the values are in use.
   public int size;
 
-  /// How many pairs a [ListFilter] has left out.
-  public long dropped;
-
   /// Makes room for this many lists or rows. Each must then be given its start and end.
   public void clear(int places) {
     size = 0;
-    dropped = 0;
     starts = IntArrays.grow(starts, places, 0);
     ends = IntArrays.grow(ends, places, 0);
   }
@@ -34,13 +30,6 @@ public final class PairBuffer {
     starts[place] = size;
     ends[place] = end;
     size = end;
-  }
-
-  /// Cuts a place's list to what a filter keeps.
-  public void filter(int place, ListFilter filter) {
-    int end = filter.keep(values, starts[place], ends[place], values, starts[place]);
-    dropped += ends[place] - end;
-    ends[place] = end;
   }
 
   public int length(int place) {

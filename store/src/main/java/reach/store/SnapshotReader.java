@@ -99,15 +99,6 @@ public interface SnapshotReader extends AutoCloseable {
   /// place in the buffer. They may come from a cache, and be added to it.
   void readLists(int[] segments, int firstBucket, int endBucket, PairBuffer out);
 
-  /// The same, with only what a filter keeps of each list.
-  default void readLists(
-      int[] segments, int firstBucket, int endBucket, ListFilter filter, PairBuffer out) {
-    readLists(segments, firstBucket, endBucket, out);
-    for (int place = 0; place < segments.length; place++) {
-      out.filter(place, filter);
-    }
-  }
-
   /// As [#readLists], for rows.
   void readRows(int[] households, PairBuffer out);
 

@@ -1,7 +1,5 @@
 package reach.store.engine;
 
-import org.jspecify.annotations.Nullable;
-import reach.store.ListFilter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import reach.base.Reason;
@@ -45,9 +43,9 @@ final class CachedReader {
   }
 
   /// @param majors distinct, in any order
-  void read(int[] majors, MinorRange range, @Nullable ListFilter filter, PairBuffer out) {
+  void read(int[] majors, MinorRange range, PairBuffer out) {
     out.clear(majors.length);
-    Found[] found = cache.read(majors, range, filter, layers.snapshot(), layers.memory(), out);
+    Found[] found = cache.read(majors, range, layers.snapshot(), layers.memory(), out);
     long[] rest = new long[majors.length];
     int count = 0;
     for (int place = 0; place < majors.length; place++) {
@@ -56,11 +54,6 @@ final class CachedReader {
     }
     if (count > 0) {
       readRest(sorted(rest, count), count, found, range, out);
-    }
-    for (int place = 0; filter != null && place < majors.length; place++) {
-      if (found[place] != Found.EXACT) {
-        out.filter(place, filter);
-      }
     }
   }
 

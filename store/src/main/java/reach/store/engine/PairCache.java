@@ -1,7 +1,5 @@
 package reach.store.engine;
 
-import org.jspecify.annotations.Nullable;
-import reach.store.ListFilter;
 import static reach.store.engine.EntryRing.NONE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -31,7 +29,7 @@ import reach.store.tree.TreeName;
 final class PairCache {
   /// What [#read] found of a list or row.
   enum Found {
-    /// It is in the buffer at the reader's snapshot, and filtered.
+    /// It is in the buffer at the reader's snapshot.
     EXACT,
     /// The log does not reach back so far, and it is in the buffer at the view's newest snapshot.
     NEWEST,
@@ -111,7 +109,7 @@ final class PairCache {
   /// Puts a range of each list or row that is kept in the buffer, at its place in `majors`.
   ///
   /// @param memory that of the reader's view
-  Found[] read(int[] majors, MinorRange range, @Nullable ListFilter filter, long snapshot, Memory memory, PairBuffer out) {
+  Found[] read(int[] majors, MinorRange range, long snapshot, Memory memory, PairBuffer out) {
     catchUp(memory);
     Found[] found = new Found[majors.length];
     IntArrayList stale = new IntArrayList();
@@ -132,7 +130,7 @@ final class PairCache {
         }
         found[i] = snapshot - origin >= ints[entry + OLDEST] ? Found.EXACT : Found.NEWEST;
         int at = (int) ((found[i] == Found.EXACT ? snapshot : memory.snapshot()) - origin);
-        if (copy(entry, at, range, found[i] == Found.EXACT ? filter : null, patch, out, i)) {
+        if (copy(entry, at, range, patch, out, i)) {
           stale.add(majors[i]);
         }
       }
@@ -181,7 +179,7 @@ final class PairCache {
 
   /// Puts an entry's range at a snapshot in a buffer, and says whether it is due for a new base.
   private boolean copy(
-      int entry, int at, MinorRange range, @Nullable ListFilter filter, Patch patch, PairBuffer out, int place) {
+      int entry, int at, MinorRange range, Patch patch, PairBuffer out, int place) {
     int[] ints = ring.ints;
     int base = endOfBase(entry);
     patch.start(ints[entry + CHANGES]);
@@ -195,12 +193,7 @@ final class PairCache {
     int length = ints[entry + LENGTH];
     int end = entry + ring.sizeOf(entry);
     int first = range.startIn(ints, end - length, end);
-    int last = range.endIn(ints, end - length, end);
-    if (filter == null) {
-      patch.apply(ints, first, last, out, place);
-    } else {
-      patch.applyFiltered(ints, first, last, filter, out, place);
-    }
+    patch.apply(ints, first, range.endIn(ints, end - length, end), out, place);
     return roomIn(entry) < slackFor(length) / 2 || redone - base > 16 + length / 16;
   }
 
@@ -245,7 +238,7 @@ final class PairCache {
         int entry = ring.find(majors.getInt(i));
         if (entry != NONE) {
           minors.clear(1);
-          boolean _ = copy(entry, newest, MinorRange.WHOLE, null, patch, minors, 0);
+          boolean _ = copy(entry, newest, MinorRange.WHOLE, patch, minors, 0);
           int oldest = (int) Math.max(ring.ints[entry + OLDEST], recent.after() - origin);
           int[] log =
               Arrays.copyOfRange(ring.ints, endOfLog(entry, oldest), endOfLog(entry, newest));

@@ -1,6 +1,5 @@
 package reach.store.engine;
 
-import reach.store.ListFilter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import reach.store.PairBuffer;
@@ -14,7 +13,6 @@ final class Patch {
   private int[] changes = new int[64];
 
   private int size;
-  private final int[] one = new int[1];
 
   /// Empties it, and makes room for this many changes.
   void start(int most) {
@@ -59,38 +57,6 @@ final class Patch {
     }
     System.arraycopy(minors, next, out, at, to - next);
     buffer.finish(place, at + to - next);
-  }
-
-  /// The same for what a filter keeps. It filters first, so fewer changes are sorted and merged.
-  void applyFiltered(
-      int[] minors, int from, int to, ListFilter filter, PairBuffer buffer, int place) {
-    buffer.dropped += filterChanges(filter);
-    buffer.reserve(to - from + size);
-    // The merge then works in place, and never overtakes what it has yet to read.
-    int start = buffer.size + size;
-    int end = filter.keep(minors, from, to, buffer.values, start);
-    buffer.dropped += (to - from) - (end - start);
-    if (size == 0) {
-      buffer.finish(place, end);
-    } else {
-      apply(buffer.values, start, end, buffer, place);
-    }
-  }
-
-  /// Returns the sum of the signs of those that it drops.
-  private int filterChanges(ListFilter filter) {
-    int kept = 0;
-    int dropped = 0;
-    for (int i = 0; i < size; i++) {
-      int change = changes[i];
-      one[0] = minorAt(i);
-      int wanted = filter.keep(one, 0, 1, one, 0);
-      changes[kept] = (one[0] << 1 | (change & (int) Records.REMOVAL)) ^ Integer.MIN_VALUE;
-      kept += wanted;
-      dropped += (1 - wanted) * Records.sign(change);
-    }
-    size = kept;
-    return dropped;
   }
 
   private int minorAt(int index) {

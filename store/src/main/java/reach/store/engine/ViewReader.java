@@ -1,6 +1,5 @@
 package reach.store.engine;
 
-import reach.store.ListFilter;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
@@ -273,18 +272,12 @@ final class ViewReader implements SnapshotReader {
 
   @Override
   public void readLists(int[] segments, int firstBucket, int endBucket, PairBuffer out) {
-    lists.read(segments, MinorRange.ofBuckets(firstBucket, endBucket), null, out);
-  }
-
-  @Override
-  public void readLists(
-      int[] segments, int firstBucket, int endBucket, ListFilter filter, PairBuffer out) {
-    lists.read(segments, MinorRange.ofBuckets(firstBucket, endBucket), filter, out);
+    lists.read(segments, MinorRange.ofBuckets(firstBucket, endBucket), out);
   }
 
   @Override
   public void readRows(int[] households, PairBuffer out) {
-    rows.read(households, MinorRange.WHOLE, null, out);
+    rows.read(households, MinorRange.WHOLE, out);
   }
 
   @Override
