@@ -119,7 +119,9 @@ final class Counts {
       records += later.records.length;
     }
     Optional<DegreeWindow> window =
-        sizes || inMemory.isEmpty() ? Optional.empty() : DegreeWindow.over(majors, inMemory.size(), records);
+        sizes || inMemory.isEmpty()
+            ? Optional.empty()
+            : DegreeWindow.over(majors, inMemory.size(), records);
     return window.isPresent() ? byPassing(majors, window.get()) : bySearching(majors);
   }
 

@@ -1,9 +1,9 @@
 package reach.store.engine;
 
-import reach.store.HouseholdNumbers;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import reach.store.HouseholdNumbers;
 
 /// Entries of ints, found by a key that is not negative. They are written round and round one
 /// array, so they give the garbage collector no work, and the oldest make way for new ones. An
@@ -24,8 +24,8 @@ final class EntryRing {
   /// Linear probing, at most half full. A cell is a key plus one and then a start, or else 0.
   private long[] cells = new long[FEWEST_CELLS];
 
-  /// Has the [#bitOf] each key, and of some that are gone. It is an eighth the size of the cells, and
-  /// ascending keys go through it in order, so most keys that have no entry miss no cache line.
+  /// Has the [#bitOf] each key, and of some that are gone. It is an eighth the size of the cells,
+  /// and ascending keys go through it in order, so most keys that have no entry miss no cache line.
   private long[] filter = new long[FEWEST_CELLS / CELLS_A_WORD];
 
   /// The keys that were put in the filter.
@@ -174,7 +174,7 @@ final class EntryRing {
 
   /// Each bucket's households start at a place of their own.
   private static int bitOf(int key) {
-    return key + (HouseholdNumbers.bucket(key) * 0x9E3779B9 >>> 7);
+    return key + ((HouseholdNumbers.bucket(key) * 0x9E3779B9) >>> 7);
   }
 
   /// The key's cell, or the empty one that it would take.

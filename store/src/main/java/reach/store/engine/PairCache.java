@@ -143,8 +143,8 @@ final class PairCache {
     return found;
   }
 
-  /// Overlaps the cache misses of several entries: first for the headers, and then for the logs
-  /// and the minors.
+  /// Overlaps the cache misses of several entries: first for the headers, and then for the logs and
+  /// the minors.
   private void warm(int[] entries, int from, int to, MinorRange range) {
     int[] ints = ring.ints;
     int sum = 0;

@@ -1,9 +1,9 @@
 package reach.store.query;
 
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import reach.sketch.Lists;
 import reach.sketch.Sketch;
 
