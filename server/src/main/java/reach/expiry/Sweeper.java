@@ -33,8 +33,17 @@ public final class Sweeper implements Loop.Step {
   /// How much longer each gateway waits than the one before it.
   private static final Duration STANDBY_STEP = Duration.ofSeconds(2);
 
-  /// The pairs that one block has each replica read, for which plans wait. See journal/expiry.md.
-  private static final int PAIRS_A_REPLICA = 250_000;
+  /// Plans wait while a replica reads a block's pairs, so blocks are as small as lets all the
+  /// sweeps end in about this many. See journal/expiry.md.
+  private static final int BLOCKS = 3_000;
+
+  private static final int FEWEST_PAIRS_A_NODE = 60_000;
+  private static final int MOST_PAIRS_A_NODE = 1_000_000;
+
+  /// It rests this many times as long as a block took, so a busy cluster is left more time.
+  private static final int REST_TO_WORK = 3;
+
+  private static final Duration LONGEST_REST = Duration.ofMillis(300);
 
   /// A scrape of the metrics waits no longer for the catalog.
   private static final Duration SCRAPE_TIMEOUT = Duration.ofMillis(250);
@@ -53,6 +62,9 @@ public final class Sweeper implements Loop.Step {
 
   /// By prefix, how many segments the next block of a sweep is likely to take.
   private final Map<String, Integer> strides = new HashMap<>();
+
+  /// How many pairs were under rules when this gateway began to sweep, or 0 while it does not.
+  private long coveredPairs;
 
   private Expiry seen = Expiry.NONE;
   private Deadline standbyEnd;
@@ -95,17 +107,18 @@ public final class Sweeper implements Loop.Step {
     }
     if (state.sweeps().isEmpty() || !(madeLastStep || standbyEnd.passed())) {
       strides.clear();
+      coveredPairs = 0;
       return IDLE_PERIOD;
     }
     madeLastStep = false;
     step(state, deadline);
     madeLastStep = true;
-    // Resting as long as a block took leaves a busy cluster more time. A restore has no plans.
+    // A cluster that is being restored has no plans to leave time for.
     Restore restore = manifest.layout().view().restore();
     long tookNanos = host.scheduler().clock().nanos() - startNanos;
     return restore != null && !restore.whole()
         ? Duration.ZERO
-        : Duration.ofNanos(Math.min(tookNanos, IDLE_PERIOD.toNanos()));
+        : Duration.ofNanos(Math.min(REST_TO_WORK * tookNanos, LONGEST_REST.toNanos()));
   }
 
   private long placeInRing() {
@@ -119,6 +132,9 @@ public final class Sweeper implements Loop.Step {
     var coverage = new Coverage(state.rules(), dictionary.names());
     RoaringBitmap left = coverage.under(sweep.prefix());
     left.remove(0L, sweep.next());
+    if (coveredPairs == 0) {
+      coveredPairs = queries.total(coverage.all(), deadline).pairs();
+    }
     long mostPairs = mostPairs();
     RoaringBitmap taken;
     SizeQuery.Total total;
@@ -141,7 +157,8 @@ public final class Sweeper implements Loop.Step {
   /// A node with many replicas reads no more in all than one with a single replica.
   private long mostPairs() {
     int nodesForEachCopy = manifest.shardNodes().size() / manifest.layout().copies(Role.SHARD);
-    return (long) PAIRS_A_REPLICA
-        * Math.clamp(nodesForEachCopy, 1, host.config().sharding().groups());
+    long shares = Math.clamp(nodesForEachCopy, 1, host.config().sharding().groups());
+    return Math.clamp(
+        coveredPairs / BLOCKS, shares * FEWEST_PAIRS_A_NODE, shares * MOST_PAIRS_A_NODE);
   }
 }

@@ -83,7 +83,7 @@ public final class DiskStores implements StoreOpener {
   }
 
   @Override
-  public Optional<Donors.GivenDays> days(Path folder, String identity, Donors.LostDays lost) {
+  public Optional<Donors.GivenDays> days(Path folder, String identity, Donors.WantedDays lost) {
     return Mender.days(folder, identity, lost);
   }
 

@@ -59,7 +59,7 @@ final class Salvage {
 
   record Logged(int group, Donors.Stretch stretch) {}
 
-  record BorrowDays(int group, Donors.LostDays lost) {}
+  record BorrowDays(int group, Donors.WantedDays lost) {}
 
   record Outline(int group, long snapshot, boolean damagedToo) {}
 
@@ -294,7 +294,7 @@ final class Salvage {
     }
 
     @Override
-    public List<GivenDays> days(LostDays lost) {
+    public List<GivenDays> days(WantedDays lost) {
       return replies(DAYS, new BorrowDays(group, lost)).stream()
           .map(reply -> Versioned.read(reply, GivenDays.class))
           .toList();

@@ -71,7 +71,7 @@ public interface StoreOpener {
   }
 
   /// The same for [Donors#days].
-  default Optional<Donors.GivenDays> days(Path folder, String identity, Donors.LostDays lost) {
+  default Optional<Donors.GivenDays> days(Path folder, String identity, Donors.WantedDays lost) {
     return Optional.empty();
   }
 

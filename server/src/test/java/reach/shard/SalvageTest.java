@@ -11,7 +11,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
+import reach.change.Change;
 import reach.change.PairBatch;
+import reach.change.SliceFormat;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.manifest.Configs;
@@ -20,6 +23,7 @@ import reach.runtime.Host;
 import reach.runtime.SystemDisk;
 import reach.runtime.SystemScheduler;
 import reach.sketch.Household;
+import reach.sketch.Households;
 import reach.store.Donors;
 import reach.store.SnapshotReader;
 import reach.store.Store;
@@ -50,6 +54,39 @@ class SalvageTest {
         SnapshotReader reader = store.read(1)) {
       store.verify();
       assertThat(IntStream.range(0, 10).map(reader::size)).containsOnly(10);
+    }
+  }
+
+  @Test
+  void lostDaysComeFromAPeer() throws IOException {
+    Member peer = config.founders().getLast();
+    ReplicaFolders own = replicaIn("own");
+    ReplicaFolders theirs = replicaIn("peer");
+    salvageOn(peer, theirs).serve(_ -> true);
+    Path folder = own.current().get(0);
+    var segment = RoaringBitmap.bitmapOf(3);
+    for (Path each : List.of(folder, theirs.current().get(0))) {
+      try (Store store = stores.open(each, identity)) {
+        // A purge has the log trimmed, so the days are then only in a run.
+        var erase = new Change.Erase(Households.of(List.of(Household.of("nobody"))));
+        store.apply(List.of(SliceFormat.write(new Change.Redate(20_000, segment), erase)));
+        do {
+          store.flush();
+        } while (store.compact(store.applied()));
+      }
+    }
+    assertThat(filesIn(folder, ".changes")).isEmpty();
+    for (Path run : filesIn(folder, ".pairs")) {
+      Files.delete(run);
+    }
+
+    assertThat(salvageOn(config.self(), own).mend(0, folder, List.of(peer))).isTrue();
+
+    try (Store store = stores.open(folder, identity)) {
+      store.apply(List.of(SliceFormat.write(new Change.Expire(20_030, 30, segment))));
+      try (SnapshotReader reader = store.read(store.applied())) {
+        assertThat(reader.sizes(new int[] {2, 3})).containsExactly(10, 0);
+      }
     }
   }
 

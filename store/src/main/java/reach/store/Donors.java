@@ -80,7 +80,7 @@ public interface Donors {
 
   /// Pairs whose days at a snapshot are wanted: a household and a segment for each.
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-  record LostDays(long era, long snapshot, Households households, int[] segments) {}
+  record WantedDays(long era, long snapshot, Households households, int[] segments) {}
 
   /// @param oldest the first snapshot that the copy can read
   /// @param days for each pair that was asked for, its [day][reach.change.Days] or [#UNKNOWN]
@@ -111,7 +111,7 @@ public interface Donors {
   List<byte[]> outlines(long snapshot, boolean damagedToo);
 
   /// From each copy of that era.
-  List<GivenDays> days(LostDays lost);
+  List<GivenDays> days(WantedDays lost);
 
   /// From each copy that can read such a snapshot.
   List<Pairs> pairs(Lost lost);

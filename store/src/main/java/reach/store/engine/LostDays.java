@@ -141,7 +141,7 @@ final class LostDays {
   private long sharedSnapshot(Index index) {
     long own = index.oldest();
     return donors
-        .days(new Donors.LostDays(index.totals().era(), own, Households.NONE, new int[0]))
+        .days(new Donors.WantedDays(index.totals().era(), own, Households.NONE, new int[0]))
         .stream()
         .mapToLong(Donors.GivenDays::oldest)
         .filter(oldest -> oldest <= index.totals().snapshot())
@@ -202,7 +202,7 @@ final class LostDays {
       int[] segments = Arrays.stream(keys).mapToInt(Records::major).toArray();
       int[] days = new int[keys.length];
       Arrays.fill(days, Donors.GivenDays.UNKNOWN);
-      for (var given : donors.days(new Donors.LostDays(era, snapshot, fingerprints, segments))) {
+      for (var given : donors.days(new Donors.WantedDays(era, snapshot, fingerprints, segments))) {
         Arrays.setAll(days, i -> Math.max(days[i], given.days()[i]));
       }
       if (Arrays.stream(days).anyMatch(day -> day == Donors.GivenDays.UNKNOWN)) {
@@ -214,7 +214,7 @@ final class LostDays {
   }
 
   /// One copy's part of [Donors#days].
-  static Optional<Donors.GivenDays> lend(Index index, Donors.LostDays lost) throws IOException {
+  static Optional<Donors.GivenDays> lend(Index index, Donors.WantedDays lost) throws IOException {
     if (index.totals().era() != lost.era()) {
       return Optional.empty();
     }
@@ -229,7 +229,7 @@ final class LostDays {
     return Optional.of(new Donors.GivenDays(index.oldest(), days));
   }
 
-  private static long[] ownKeysOf(Donors.LostDays lost, Index index) throws IOException {
+  private static long[] ownKeysOf(Donors.WantedDays lost, Index index) throws IOException {
     Households all = lost.households();
     var buckets =
         Arrays.stream(all.positions()).mapToInt(HouseholdNumbers::bucketAt).summaryStatistics();

@@ -174,7 +174,7 @@ public final class Mender {
   }
 
   /// One copy's part of [Donors#days]. It needs a sound index and sound tables.
-  public static Optional<Donors.GivenDays> days(Path dir, String identity, Donors.LostDays lost) {
+  public static Optional<Donors.GivenDays> days(Path dir, String identity, Donors.WantedDays lost) {
     try {
       var folder = new Folder(dir, identity, Environment.ofNode());
       return withIndex(folder, index -> LostDays.lend(index, lost));

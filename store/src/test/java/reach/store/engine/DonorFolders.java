@@ -51,7 +51,7 @@ record DonorFolders(List<Path> folders, boolean allAreLost) implements Donors {
   }
 
   @Override
-  public List<GivenDays> days(LostDays lost) {
+  public List<GivenDays> days(WantedDays lost) {
     return folders.stream().flatMap(at -> Mender.days(at, Stores.IDENTITY, lost).stream()).toList();
   }
 
