@@ -58,12 +58,9 @@ public record Doubt(double noise, double outside, double tolerance) {
   /// stake. It is half of what is promised.
   private static final double AIMED_LOSS = 0.025;
 
-  /// The bound from sizes is met only by segments that overlap nothing. It has no error to leave
-  /// room for, so it counts for this part of an estimate.
-  private static final double OF_SIZES = 0.5;
-
-  /// No plan adds more than is uncovered, so that bound needs no room for ties either.
-  private static final double OF_UNCOVERED = 0.4;
+  /// A bound has no error to leave room for, and is seldom met, so it counts for this part of an
+  /// estimate. With 0.4, a plan of ten picks lost 2.5%.
+  private static final double OF_A_BOUND = 0.6;
 
   public static Doubt of(Context context, Draft draft, Field field) {
     double bound = bound(context, draft, field);
@@ -74,8 +71,9 @@ public record Doubt(double noise, double outside, double tolerance) {
           case Field.Screened screened ->
               bound <= tolerance(draft) / 4 ? bound : missedBy(screened, draft, bound);
         };
-    double sure = bound(context, draft, field, OF_UNCOVERED, OF_SIZES);
-    return new Doubt(noise(draft, field), Math.min(sure, outside), tolerance(draft));
+    // Greedy may well reach every household whose row was capped.
+    double most = field instanceof Field.Rows ? bound : OF_A_BOUND * bound;
+    return new Doubt(noise(draft, field), Math.min(most, outside), tolerance(draft));
   }
 
   public static double tolerance(Draft draft) {
@@ -122,11 +120,6 @@ public record Doubt(double noise, double outside, double tolerance) {
   /// The most that unlisted segments could add: what is uncovered, or what the largest of them
   /// would in place of the weakest picks.
   public static double bound(Context context, Draft draft, Field field) {
-    return bound(context, draft, field, 1, 1);
-  }
-
-  private static double bound(
-      Context context, Draft draft, Field field, double ofUncovered, double ofSizes) {
     if (field instanceof Field.Rows) {
       return (double) draft.sample().capped() / draft.value();
     }
