@@ -25,6 +25,12 @@ final class Drafter {
 
   private static final int LISTED_BESIDES = 64;
 
+  /// If the `k` largest hold the mean household this many times, far fewer picks will reach nearly
+  /// everyone. The first list then has at most so many others.
+  private static final double SATURATED = 30;
+
+  private static final int MOST_UNPICKED = 3_000;
+
   /// Guesses from sizes leave out overlaps, and are about this much too high.
   private static final double GUESSED = 0.8;
 
@@ -89,14 +95,15 @@ final class Drafter {
     int slots = problem.slots();
     int[] ranked = pool.largest();
     double fair = sampler.households() / (double) problem.population();
-    double share =
-        -StrictMath.expm1(-sampler.guessPairs(problem.largest()) / (sampler.households() + 1));
+    double covers = sampler.guessPairs(problem.largest()) / (sampler.households() + 1);
+    double share = -StrictMath.expm1(-covers);
     double lastGain =
         GUESSED
             * pool.sizeOf(ranked[Math.min(2 * slots, ranked.length) - 1])
             * (slots == 1 ? 1 : 1 - share)
             * fair;
-    int width = LISTED_PER_PICK * problem.k() + LISTED_BESIDES;
+    int usual = LISTED_PER_PICK * problem.k() + LISTED_BESIDES;
+    int width = covers > SATURATED ? Math.min(usual, problem.k() + MOST_UNPICKED) : usual;
     Optional<int[]> all =
         pool.largerThan(lastGain)
             .filter(large -> large.length <= width + Sketcher.LISTS_IN_A_ROUND);
@@ -105,7 +112,7 @@ final class Drafter {
             .orElseGet(() -> SegmentLists.first(ranked, width));
     // A list that a screen will replace is worth less.
     double budget =
-        Math.max(all.isPresent() ? FINAL_LIST : 1, list.length / BUDGET_LISTS)
+        (all.isPresent() ? FINAL_LIST : Math.clamp(list.length / BUDGET_LISTS, 1, FINAL_LIST))
             * budgets.cheapPairs();
     double rate =
         Math.min(
