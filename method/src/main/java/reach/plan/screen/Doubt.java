@@ -129,7 +129,7 @@ public record Doubt(double noise, double outside, double tolerance) {
     for (int i = 0; i < sizes.length; i++) {
       sum += Math.max(0, sizes[i] * draft.sample().rate() - draft.gain(sizes.length - 1 - i));
     }
-    return Math.min(ofUncovered * draft.uncovered(), ofSizes * sum) / draft.value();
+    return Math.min(draft.uncovered(), sum) / draft.value();
   }
 
   /// Bounds on the sizes of the largest unlisted segments, one for each slot.
