@@ -97,8 +97,8 @@ These were measured in turn, on 200 or 300 questions. Where a row has several ch
 - **I thought a single pick needs no doubt for drift,** as it has no later step. Its quality fell to 96.5% on small data: a large gain also says that the look was poor.
 - **The first needles that I wrote passed without the odds,** probably as their first draft was so poor that drift alone forced a second screen. The trap that is kept falls to 88% without.
 
-## What is left
+## Checking the tests
 
-- **The challenge is now the largest part:** about two fifths of the solver's time on wide data. Where the likes of large picks are off the list, the whole list is read again, as sketches cannot be joined. That is up to 12M pairs.
-- **Rows first cost bytes.** On little data, some plans that read columns before now read up to five times the bytes, in fewer rounds.
-- **Flat, gentle and small data** still need two or three screens where sizes say nothing, and most of their rounds are pages.
+`WarmAnswersTest` disturbs queries in a share of their rounds. The new loop left it a quarter of its rounds, and so 103 to 124 events inside queries a case, against 316 to 619. Its rates were raised until it had as many as before.
+
+[Cheaper sketches](cheaper-sketches.md) has what came next, and what is left.
