@@ -140,7 +140,7 @@ class WorkTest {
       case GENTLE -> new Size(60, 4);
       case SPARSE, SMALL -> new Size(12, 4);
       case CLASSIC_WIDE -> new Size(10, 1);
-      case CLASSIC_DEEP -> new Size(140, 1);
+      case CLASSIC_DEEP -> new Size(180, 1);
     };
   }
 
