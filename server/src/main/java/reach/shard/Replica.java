@@ -5,6 +5,7 @@ import static reach.base.Checks.invariant;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
@@ -38,6 +39,13 @@ final class Replica {
 
   private static final Duration MERGE_RETRY = Duration.ofSeconds(3);
 
+  /// Between looks for a merge that only time makes due.
+  static final Duration MERGE_CHECK_PERIOD = Duration.ofSeconds(1);
+
+  /// The store had no merge to do after so many flushes and merges. Every group's flush wakes the
+  /// node's merging, which need not ask this store again each time.
+  private record Settled(long writes, Deadline until) {}
+
   private final ShardContext node;
   private final Scheduler scheduler;
   private final int group;
@@ -48,6 +56,8 @@ final class Replica {
   private final Loop follower;
   private final Loop flusher;
   private final Signal advanced = new Signal();
+  private final AtomicLong writes = new AtomicLong();
+  private volatile Settled settled;
   private volatile long applied;
   private volatile long flushed;
   private volatile long diskBytes;
@@ -70,6 +80,7 @@ final class Replica {
     flusher = new Loop(scheduler, "flush-" + group);
     caughtUpUntil = scheduler.after(Duration.ZERO);
     nextMerge = caughtUpUntil;
+    settled = new Settled(0, nextMerge);
     nextFlush = scheduler.after(FLUSH_AFTER);
   }
 
@@ -166,7 +177,6 @@ final class Replica {
   }
 
   private Duration flush() throws IOException {
-    diskBytes = store.use(Store::diskBytes);
     // Parts of a huge snapshot want a flush before it counts as applied.
     boolean wanted = store.use(Store::wantsFlush);
     if (flushed >= applied && !wanted) {
@@ -179,6 +189,8 @@ final class Replica {
       invariant(durable <= store.use(Store::applied), "a replica has flushed more than it holds");
       flushed = durable;
       nextFlush = scheduler.after(FLUSH_AFTER);
+      diskBytes = store.use(Store::diskBytes);
+      writes.incrementAndGet();
       node.compactionDue().run();
     }
     return POLL;
@@ -187,7 +199,9 @@ final class Replica {
   /// Does one merge if one is due, and says whether it did. One that fails is put off, so that the
   /// node's other groups get their turns.
   boolean compact() {
-    if (!nextMerge.passed()) {
+    long writesBefore = writes.get();
+    Settled last = settled;
+    if (!nextMerge.passed() || (last.writes == writesBefore && !last.until.passed())) {
       return false;
     }
     try {
@@ -195,7 +209,14 @@ final class Replica {
       // A replica that is away must later hold all that this one holds meanwhile.
       long everywhere = node.manifest().progress().truncated();
       store.run(open -> open.forgetOnlyThrough(everywhere));
-      return store.use(open -> open.compact(horizon));
+      boolean merged = store.use(open -> open.compact(horizon));
+      diskBytes = store.use(Store::diskBytes);
+      if (merged) {
+        writes.incrementAndGet();
+      } else {
+        settled = new Settled(writesBefore, scheduler.after(MERGE_CHECK_PERIOD));
+      }
+      return merged;
     } catch (IOException | RuntimeException failure) {
       nextMerge = scheduler.after(MERGE_RETRY);
       LOG.warn("a merge of {} failed and will be tried again: {}", shards, failure.toString());

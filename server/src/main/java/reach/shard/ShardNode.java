@@ -201,7 +201,7 @@ public final class ShardNode implements AutoCloseable {
     for (Replica replica : replicas.working()) {
       merged |= replica.compact();
     }
-    return merged ? Duration.ZERO : ReplicaManager.PERIOD.multipliedBy(4);
+    return merged ? Duration.ZERO : Replica.MERGE_CHECK_PERIOD;
   }
 
   private List<ScrubSchedule> scrubs() {
