@@ -31,7 +31,8 @@ final class Replica {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration FLUSH_AFTER = Duration.ofSeconds(5);
 
-  /// Polls begin this far apart for each replica on a node, which so makes 1,000 a second at most.
+  /// From a reply to the next poll, for each replica on a node. That holds the node to 1,000 polls a
+  /// second, and lets the others take their replies in time to share the next.
   private static final Duration SPACING_PER_REPLICA = Duration.ofMillis(1);
 
   /// A replica that has not caught up with the log for this long refuses rather than waits.
@@ -143,8 +144,8 @@ final class Replica {
     if (applied >= target) {
       caughtUpUntil = scheduler.after(LongPoll.HOLD.plus(FAR_BEHIND));
     }
-    Deadline nextPoll = scheduler.after(spacing());
     LogReader.Stretch next = node.log().read(group, applied);
+    Deadline nextPoll = scheduler.after(spacing());
     if (!next.slices().isEmpty()) {
       store.run(open -> apply(open, next));
     }
