@@ -28,9 +28,9 @@ public final class ThreadWatch {
 
   private static final List<Kind> KINDS =
       List.of(
-          new Kind("query", "shard-(query|overtake)"),
+          new Kind("query", "shard-(query|overtake)|read-ahead"),
           new Kind("sizes", "follow-stream|feed-|shard-backgr"),
-          new Kind("apply", "follow-|read-ahead"),
+          new Kind("apply", "follow-"),
           new Kind("merge", "flush-|compact-"),
           new Kind("network", "rpc|http"),
           new Kind("solver", "worker-"),
