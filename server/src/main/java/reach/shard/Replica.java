@@ -31,8 +31,8 @@ final class Replica {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration FLUSH_AFTER = Duration.ofSeconds(5);
 
-  /// From a reply to the next poll, for each replica on a node. That holds the node to 1,000 polls a
-  /// second, and lets the others take their replies in time to share the next.
+  /// From a reply to the next poll, for each replica on a node. That holds the node to 1,000 polls
+  /// a second, and lets the others take their replies in time to share the next.
   private static final Duration SPACING_PER_REPLICA = Duration.ofMillis(1);
 
   /// A replica that has not caught up with the log for this long refuses rather than waits.
