@@ -97,6 +97,15 @@ These were measured in turn, on 200 or 300 questions. Where a row has several ch
 - **I thought a single pick needs no doubt for drift,** as it has no later step. Its quality fell to 96.5% on small data: a large gain also says that the look was poor.
 - **The first needles that I wrote passed without the odds,** probably as their first draft was so poor that drift alone forced a second screen. The trap that is kept falls to 88% without.
 
+## The old loop's floors
+
+These were measured without score bands. The figures with `prove` were not measured again.
+
+| 200M pairs, 100 questions | proved | median floor | lowest tenth | mean CPU | with `prove`: median floor | lowest floor | mean CPU | most CPU |
+|---|---|---|---|---|---|---|---|---|
+| wide | 31 | 0.82 | under 0.47 | 0.13 s | 0.88 | 0.65 | 0.6 s | 6 s |
+| deep | 60 | 0.93 | under 0.70 | 0.09 s | 0.94 | 0.70 | 0.6 s | 5 s |
+
 ## Checking the tests
 
 `WarmAnswersTest` disturbs queries in a share of their rounds. The new loop left it a quarter of its rounds, and so 103 to 124 events inside queries a case, against 316 to 619. Its rates were raised until it had as many as before.
