@@ -73,4 +73,5 @@ Small blocks alone would take production over a day, so they grow with the pairs
 ## Checks
 
 `DaysTest` follows a plain model through 120 days, with restarts and old snapshots, and crashes inside snapshots. Its first failures were the model's, which forgot the day of a pair that a replacement kept.
-The harness with `--expiry` kept every promise through 201 days and 15 faults, with one clock always 40 days wrong.
+One seed in 20 then found that a segment which was empty when its rule ended kept its header, and so showed a day for later pairs. No pair could expire by it, since a new rule dates those anew.
+The harness with `--expiry` kept every promise through 201 days and 15 faults, with one clock always 40 days wrong, and through 104 more with backups and a restore.

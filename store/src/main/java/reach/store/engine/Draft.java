@@ -100,7 +100,9 @@ final class Draft implements AutoCloseable {
       case Change.Commit commit -> commit(commit);
       case Change.Abandon _, Change.Describe _ -> {}
       case Change.Delete(RoaringBitmap listed) -> delete(withPairs(listed));
-      case Change.Redate(int day, RoaringBitmap segments) -> redate(withPairs(segments), day);
+      case Change.Redate(int day, RoaringBitmap segments) ->
+          // A segment that is empty by now may still have a header to take away.
+          redate(day == Days.NONE ? segments.toArray() : withPairs(segments), day);
       case Change.Expire expire -> expire(expire);
     }
     expiring = NO_SEGMENTS;

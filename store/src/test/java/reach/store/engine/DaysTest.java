@@ -143,6 +143,22 @@ class DaysTest {
   }
 
   @Test
+  void aSegmentThatWasEmptyWhenItsRuleEndedDatesNoLaterPair() throws IOException {
+    var segment = RoaringBitmap.bitmapOf(0);
+    try (LsmStore store = Stores.open(dir, SMALL, 1)) {
+      store.apply(
+          List.of(
+              households(0, 3, Days.NONE),
+              SliceFormat.write(new Change.Redate(DAY, segment)),
+              SliceFormat.write(new Change.Expire(DAY + 1, 1, segment)),
+              SliceFormat.write(new Change.Redate(Days.NONE, segment)),
+              households(3, 6, Days.NONE)));
+
+      assertThat(DatedHistory.daysIn(store, 5, 0).values()).containsOnly(Days.NONE);
+    }
+  }
+
+  @Test
   void expiredPairsAndEndedRulesLeaveNoDaysOnDisk() throws IOException {
     var segment = RoaringBitmap.bitmapOf(0);
 
