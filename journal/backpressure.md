@@ -42,3 +42,20 @@ Four shard nodes share one core, a load outpaces them, and one is killed. `dead_
 |---|---|---|
 | the move ends | not within 75 s | within 31 s |
 | the log, at most | 600 MB, and growing | 114 MB |
+
+Eight planners and 100,000 live changes a second saturated 7 nodes on 4 cores, with 50M pairs. One run each:
+
+| | alone | beside `reach load` of 12M pairs |
+|---|---|---|
+| plans: p99; longest, s | 2.7; 3.0 | 3.5; 4.0 |
+| plans a second | 14.6 | 10.0 |
+| a plan's mean wait for its snapshot's sizes, ms | 11 | 86 |
+| live batches: p99, s | 0.7 | 2.3 |
+| the load, s | 12, with no planners | 26 |
+
+## Replacements and deletions are not prepared
+
+Plans still wait while one is applied, for [under a second](../docs/loading.md#what-corrections-cost) at production's sizes. Two ways round that were weighed, and neither was built:
+
+- **Let plans use the snapshot before it, and acknowledge it late.** Every later batch would have to be acknowledged late too, so the live feed would stop instead.
+- **Find its changes ahead of the commit.** They would have to be corrected for every batch in between, and the change log and tables would still be written at the commit.
