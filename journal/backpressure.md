@@ -53,6 +53,15 @@ Eight planners and 100,000 live changes a second saturated 7 nodes on 4 cores, w
 | live batches: p99, s | 0.7 | 2.3 |
 | the load, s | 12, with no planners | 26 |
 
+With no planners, the benchmark loaded 40M pairs into the same set-up. The builds are `92517563` and `eb3240bd`, which also differ in the store's days and details.
+
+| | before | after |
+|---|---|---|
+| seconds | 38.9, 44.8, 42.9 | 49.4, 51.3, 49.4, and 39.0 earlier |
+| nodes' core-seconds | 139, 165, 158 | 179, 184, 179, and 142 |
+
+The loss is not explained. The cores were as busy in both, and in the one pair that was counted no batch was sent twice. So the window does not seem to leave them idle.
+
 ## Replacements and deletions are not prepared
 
 Plans still wait while one is applied, for [under a second](../docs/loading.md#what-corrections-cost) at production's sizes. Two ways round that were weighed, and neither was built:

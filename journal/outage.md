@@ -37,3 +37,12 @@ Four planners asked small plans and two producers sent small batches, whose usua
 | it runs for a tenth of the time | 1.6 | 1.3 | |
 
 The only refusals were a gateway's 503s between `SIGTERM` and its exit. It now stops listening instead, which clients and proxies already treat as a reason to try another.
+
+## Two short fault runs
+
+Both were at `045f929b`, with `--planners 40` on 4 cores.
+
+| options | result |
+|---|---|
+| `--seed 1 --minutes 5` | Every promise was kept. It drew no single kill or pause. |
+| `--seed 124 --minutes 3 --groups 72 --faults damaged_files,rollout,pause_one` | **`SHORT_WAIT` once,** 11.7 s against 4.7. The call was one of the run's first plans, on cold JVMs, and waits stayed near 7 s for half a minute. |
