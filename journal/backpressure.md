@@ -61,6 +61,7 @@ With no planners, the benchmark loaded 40M pairs into the same set-up. The build
 | nodes' core-seconds | 139, 165, 158 | 179, 184, 179, and 142 |
 
 The loss is not explained. The cores were as busy in both, and in the one pair that was counted no batch was sent twice. So the window does not seem to leave them idle.
+Some of it may be no loss: the benchmark stops at the last acknowledgement, when the old rule could leave 128 MB unapplied.
 
 ## Replacements and deletions are not prepared
 
