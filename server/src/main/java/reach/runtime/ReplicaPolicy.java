@@ -17,15 +17,15 @@ import reach.runtime.HedgedCall.Attempt;
 ///
 /// - **refused:** no attempt is left open.
 /// - **silent:** no replica asked so far answers pings.
-/// - **slow:** they answer pings, but the wait is far over the usual one, a healthy replica has
-///   under half the load, and the budget of hedges allows it. A heavy request looks the same, hence
-///   the budget.
+/// - **slow:** they answer pings, but the wait is over twice the 95th percentile, a healthy replica
+///   has under half the load, and the budget of hedges allows it. A heavy request looks the same,
+///   hence the budget.
 /// - **stuck:** the replica has answered no call for a second, and another has under an eighth of
 ///   its load.
 final class ReplicaPolicy implements HedgePolicy {
   private static final long MIN_PING_AFTER_NANOS = Duration.ofMillis(25).toNanos();
   private static final long MAX_PING_AFTER_NANOS = Duration.ofMillis(200).toNanos();
-  private static final long MIN_SLOW_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long FIRST_P95_NANOS = Duration.ofMillis(50).toNanos();
   private static final long STUCK_NANOS = Duration.ofSeconds(1).toNanos();
 
   /// A preferred replica may have this much load, which is two new calls, beyond twice another's.
@@ -47,7 +47,7 @@ final class ReplicaPolicy implements HedgePolicy {
 
     private final HealthTable table;
     private final MeterRegistry meters;
-    private volatile double p95Nanos = MIN_SLOW_NANOS / 2.0;
+    private volatile double p95Nanos = (double) FIRST_P95_NANOS;
     private long budgetNanos = MAX_BUDGET_NANOS;
 
     Shared(HealthTable table, MeterRegistry meters) {
@@ -195,7 +195,7 @@ final class ReplicaPolicy implements HedgePolicy {
         && 8 * next.load() < latest.load()) {
       return "stuck";
     }
-    return waited > Math.max(MIN_SLOW_NANOS, (long) (2 * shared.p95Nanos)) * weight
+    return waited > 2 * shared.p95Nanos * weight
             && health == Health.GOOD
             && 2 * next.load() < latest.load()
             && shared.spend(waited)

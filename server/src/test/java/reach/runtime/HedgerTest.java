@@ -91,6 +91,26 @@ class HedgerTest {
   }
 
   @Test
+  void aCallIsSlowByHowLongOthersHaveTaken() {
+    assertThat(isHedged(/* usualMillis= */ 5, /* waitedMillis= */ 30)).isTrue();
+    assertThat(isHedged(/* usualMillis= */ 200, /* waitedMillis= */ 300)).isFalse();
+  }
+
+  private boolean isHedged(long usualMillis, long waitedMillis) {
+    var shared =
+        new ReplicaPolicy.Shared(new HealthTable(hedger.transport(), hedger.scheduler()), meters);
+    var policy = new ReplicaPolicy(shared, () -> REPLICAS, 1, 0);
+    IntStream.range(0, 1_000).forEach(_ -> policy.answered(usualMillis * 1_000_000));
+    long waited = waitedMillis * 1_000_000;
+    long now = hedger.scheduler().clock().nanos();
+    Peer first = policy.candidates().getFirst();
+    first.callStarted(now - waited);
+    var open = List.of(new HedgedCall.Attempt(first, now - waited, new CompletableFuture<>()));
+    var progress = new HedgePolicy.Progress(open, 1, now, waited, waited);
+    return policy.choose(policy.candidates().subList(1, 3), progress) != null;
+  }
+
+  @Test
   void affinityGivesWayToLoad() {
     serve((_, _) -> release.await());
 
