@@ -148,6 +148,21 @@ class SolverTest {
   }
 
   @Test
+  void aRehearsalAsksOnePlanOfSmallDataAndNoneOnceAPlannerHasCome() {
+    commit();
+    commit();
+    solver.search("", 1);
+    var rehearsal = new Rehearsal(solver);
+    assertThat(rehearsal.ready()).isFalse();
+    IntStream.range(0, 3).forEach(_ -> rehearsal.run());
+    assertThat(rehearsal.ready()).isTrue();
+    assertThat(solver.plansAsked()).isOne();
+
+    new Rehearsal(solver).run();
+    assertThat(solver.plansAsked()).isOne();
+  }
+
+  @Test
   void emptyClusterGivesAnEmptyPlan() {
     PlanAnswer answer = solver.plan(plan(5).request());
     assertThat(answer.segments()).isEmpty();

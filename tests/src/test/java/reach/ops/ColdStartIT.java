@@ -1,35 +1,31 @@
 package reach.ops;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.faults.TestPorts;
 
 /// A JVM compiles code only once it has run it, so the first plans take several times as long as
 /// later ones. The JVM's own log shows that without a clock.
 class ColdStartIT extends WithCluster {
-  private static final class Cold extends AssertionError {
-    private static final long serialVersionUID = 1;
-  }
+  private static final String GREEDY = " reach.sketch.Greedy ";
 
   @Test
-  @ExpectedToFail(
-      value = "a gateway reports ready before it has run any plan",
-      withExceptions = Cold.class)
-  void aGatewayThatIsReadyHasRunThePlanner() throws Exception {
+  void aGatewayHasRunThePlannerSoonAfterALoadAndBeforeItIsReadyAgain() throws Exception {
     Path log = upWithALogOfClasses();
+    assertThat(log).content().contains(" reach.solver.Solver ").doesNotContain(GREEDY);
     ingest("early");
-    awaitStored();
-    assertThat(get(0, "/readyz").statusCode()).isEqualTo(200);
+    await().atMost(Duration.ofMinutes(1)).until(() -> Files.readString(log).contains(GREEDY));
 
-    String loaded = Files.readString(log);
-    assertThat(loaded).contains(" reach.solver.Solver ");
-    if (!loaded.contains(" reach.sketch.Greedy ")) {
-      throw new Cold();
-    }
+    run("down").succeeded();
+    Files.delete(log);
+    up().succeeded();
+    assertThat(get(0, "/readyz").statusCode()).isEqualTo(200);
+    assertThat(log).content().contains(GREEDY);
   }
 
   private Path upWithALogOfClasses() throws Exception {
