@@ -35,3 +35,38 @@ Then over HTTPS, with 60 s of plans, in turn:
 
 A node of a 992-node cluster listens after 5 to 6 s of CPU, about the same as one of four. So the size of the member list
 is not what makes a large cluster slow to start.
+
+## A lighter optimiser, and a rehearsal
+
+These runs had 24 nodes on 32 cores, 200M wide pairs, 80 planners and 2M changes a second, with the two builds in turn.
+
+**Seven flags** cut inlining and passes over loops. The second row also had the rehearsal and [earlier hedges](hedging.md#no-floor), so it does not show the flags alone. A prototype with only the flags compiled for a fifth to a third less.
+
+| 25 to 37 s after the load | compilers, cores | plans/s | p99, s |
+|---|---|---|---|
+| before; the host was busy for the first run | 2.7, 2.5, 2.5 | 53, 62, 70 | 2.4, 2.2, 1.8 |
+| after | 1.5, 1.6, 1.3 | 72, 67, 71 | 1.9, 2.0, 1.8 |
+
+That frees a core. The plans a second are within the noise, and the load took 25 to 26 s where it had taken 23 to 24.
+
+**A gateway rehearses** until its first planner comes: one plan of the real data for each million pairs, up to 100 plans or 30 s. Made-up data in the gateway would leave the shard nodes and the calls cold, so that was not built.
+Both builds here have the flags. Other tenants took the host's cores in five of the six runs, and most in two with the rehearsal.
+
+| first 20 s after the load | core-s lost to the host | plans/s | p99, s | p99 of the next 12 s |
+|---|---|---|---|---|
+| without | 32, 112, 34 | 42, 40, 44 | 5.5, 4.9, 6.0 | 1.9, 3.4, 1.5 |
+| with | 598, 457, 1 | 12, 25, 70 | 10.5, 5.0, 2.8 | 4.0, 3.5, 1.4 |
+
+Only the last pair is comparable. There it halves the first p99, to about twice the later one. That is one run, and should be repeated.
+
+**Log nodes** now use only the quick compiler, as voters do. In the same runs their compilers fell from 0.2 cores to none, and slower code took most of that back: the four used 1.3 to 1.4 cores, against 1.3 to 1.6.
+
+**The ahead-of-time cache** was tried again on one node with 30M pairs and four busy cores.
+
+| core-s | until ready | after 24 plans |
+|---|---|---|
+| default | 14.9, 13.6 | 27.0, 28.1 |
+| the seven flags | 14.2, 10.4 | 28.3, 21.1 |
+| the cache | 10.9, 10.0 | 20.6, 19.1 |
+
+It saves a quarter. But making it took 50 core-s and 100 MB, and it fits only one build on one JDK, so a release cannot ship it. It is still not used.

@@ -103,3 +103,8 @@ They were switched on one warm cluster of 234 machines, with 36 groups and 80 pl
 
 An earlier trial, limited by its gateways, also showed no difference. Most of the 137 ms had been the queue at overloaded hubs, which spares removed. Lowering the priority of
 merges changed nothing either. A round here had 36 groups, so the tail of 200 was not tried.
+
+## No floor
+
+A call was slow at twice the 95th percentile, but never before 100 ms. A whole round now takes about 35 ms under full load, so the floor is gone. The first look at a call is still after 25 ms.
+The budget and the test of load are unchanged, so equally busy replicas get no more work than they could before. The gain beside a slowed node was not measured.

@@ -37,3 +37,16 @@ run queue, and one that is starved by its own ingest looks the same as one that 
 
 - [Earlier](cluster-runs.md#how-many-plans-run-at-once) I took idle cores for a sign of too few plans at once, and tried 16. That only caused more restarts.
 - I expected a head start to help the dearest plans. It added to the plans that share the cores, and so slowed them.
+
+## Again, with the planner of one loop
+
+Five of 32 cores were idle while plans queued, so I tried more at once. Three clusters of 24 nodes each ran all three numbers in this order, for 8 to 12 s, with 200M wide pairs, 80 planners and 2M changes a second.
+
+| plans at once | plans/s | p99, s | idle cores |
+|---|---|---|---|
+| **5** | 72, 67, 71 | 1.9, 2.0, 1.8 | 5.2, 5.0, 5.1 |
+| 9 | 74, 72, 65 | 2.1, 2.4, 2.5 | 4.1, 4.0, 3.9 |
+| 14 | 66, 71, 79 | 2.5, 2.5, 2.1 | 4.3, 4.5, 4.6 |
+
+So it stays at 5. Every stage slowed while four cores stayed idle, and I do not know why. I suspected the lock on the sizes, but 75 thread dumps of a gateway found only about two plans waiting there, against 190 waiting for shards.
+Running plans were most often in the scheduler's checkpoint, which read the thread's processor time by a system call. It now asks the clock first. Dumps favour such calls, and the gain was not measured.
