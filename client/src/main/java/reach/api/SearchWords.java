@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.base.Checks.require;
 
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 
 /// The `words` of a search or a selection: a text of up to eight, with spaces between.
 public final class SearchWords {
   public static final int MAX_WORDS = 8;
+
+  private static final Pattern SPACE = Pattern.compile("\\p{IsWhite_Space}");
 
   private SearchWords() {}
 
@@ -16,7 +18,7 @@ public final class SearchWords {
   ///
   /// @param field names the text in a refusal
   public static List<String> split(String field, String text) {
-    List<String> words = Stream.of(text.split(" ", -1)).filter(word -> !word.isEmpty()).toList();
+    List<String> words = SPACE.splitAsStream(text).filter(word -> !word.isEmpty()).toList();
     require(
         words.size() <= MAX_WORDS,
         field + " must hold at most " + MAX_WORDS + " words, got " + words.size());
