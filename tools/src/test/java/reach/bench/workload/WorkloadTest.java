@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import reach.api.PlanRequest;
+import reach.api.Selection;
 import reach.api.Target;
 import reach.bench.exact.ExactGreedy;
 import reach.bench.exact.PairIndex;
@@ -34,13 +35,20 @@ class WorkloadTest {
     Target target = asked.target();
     return Arrays.asList(
             asked.k(),
-            asked.candidates(),
-            asked.exclude(),
+            text(asked.candidates()),
+            text(asked.exclude()),
             asked.include(),
             target.allOf(),
             target.anyOf(),
             target.noneOf())
         .toString();
+  }
+
+  private static String text(Selection selection) {
+    return selection == null
+        ? null
+        : "Selection[prefixes=%s, segments=%s]%s"
+            .formatted(selection.prefixes(), selection.segments(), selection.words());
   }
 
   /// If this fails, figures are no longer comparable with earlier ones: raise `RunFile`'s version.
