@@ -52,6 +52,9 @@ arrives just after an entry waits for four snapshots to be applied instead of on
 
 Blocks under 64 KiB gain nothing, and a busy producer of such blocks takes the gain from the others. That is the price of never delaying it.
 
+On 32 cores, with 80 planners on the small shape, `7ed9ce7c` and `50cb6d29` ran in turn. Ingest alone fell from 11.3, 10.2 and 9.3 cores to 9.1, 7.3 and 7.7, by all the changes here together.
+But the acknowledgement's p99 rose from 335, 273 and 241 ms to 738, 308 and 271, and it should be under 300. So the longest wait is now 70 ms, as the prototype had four fifths of its gain at 50. That step was not timed by itself.
+
 ## Many groups on a node
 
 With 64 groups, each shard node had 48 replicas. They took 10 batches a second of 4,200 rows, since at 40 the cores were saturated either way.

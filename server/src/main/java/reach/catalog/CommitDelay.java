@@ -9,8 +9,9 @@ import java.util.LongSummaryStatistics;
 /// An entry waits only for as many commits as have lately been open at once. So a producer that
 /// sends one batch at a time never waits for itself, and several such wait only for each other.
 final class CommitDelay {
-  /// From the last entry, so an idle catalog holds nothing back.
-  static final Duration LONGEST = Duration.ofMillis(120);
+  /// From the last entry, so an idle catalog holds nothing back. With 120 ms, acknowledgements
+  /// passed 300 ms at the p99.
+  static final Duration LONGEST = Duration.ofMillis(70);
 
   /// About 4,000 rows. A smaller block is committed at once, as is any command without a block.
   static final int SMALL_BLOCK_BYTES = 64 << 10;
