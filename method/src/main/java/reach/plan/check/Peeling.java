@@ -1,6 +1,7 @@
 package reach.plan.check;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import reach.plan.Context;
@@ -32,38 +33,40 @@ final class Peeling {
   static Draft of(Context context, Shortlist list, int slots) {
     context.memory.hold(Memory.Use.SCREEN, bytesFor(list));
     int[] holders = new int[list.sample.numbered()];
-    int[] left = IntStream.range(0, list.size()).toArray();
-    Arrays.stream(left).forEach(place -> change(holders, list.column(place), 1));
+    int[] places = IntStream.range(0, list.size()).toArray();
+    Arrays.stream(places).forEach(place -> change(holders, list.column(place), 1));
     // Worths only grow, so an old one says which columns are safe.
-    double[] worths = Arrays.stream(left).mapToDouble(p -> worth(holders, list, p)).toArray();
-    var byName = list.byName;
-    int count = left.length;
-    while (count > slots) {
+    double[] worths = Arrays.stream(places).mapToDouble(p -> worth(holders, list, p)).toArray();
+    IntComparator byName = list.byName;
+    IntComparator poorestFirst =
+        (a, b) ->
+            worths[a] == worths[b] ? byName.compare(b, a) : Double.compare(worths[a], worths[b]);
+    int dropped = 0;
+    while (places.length - dropped > slots) {
       context.memory.checkpoint();
-      IntArrays.quickSort(
-          left,
-          0,
-          count,
-          (a, b) ->
-              worths[a] == worths[b] ? byName.compare(b, a) : Double.compare(worths[a], worths[b]));
-      double bar = GROWTH * worths[left[0]];
-      int spare = count - slots;
-      int kept = 0;
-      for (int i = 0; i < count; i++) {
-        int place = left[i];
-        if (spare > 0 && worths[place] <= bar) {
-          worths[place] = worth(holders, list, place);
-          if (worths[place] <= bar) {
-            change(holders, list.column(place), -1);
-            spare--;
-            continue;
-          }
-        }
-        left[kept++] = place;
+      double least = Double.POSITIVE_INFINITY;
+      for (int i = dropped; i < places.length; i++) {
+        least = Math.min(least, worths[places[i]]);
       }
-      count = kept;
+      double bar = GROWTH * least;
+      int unsafe = dropped;
+      for (int i = dropped; i < places.length; i++) {
+        if (worths[places[i]] <= bar) {
+          IntArrays.swap(places, i, unsafe++);
+        }
+      }
+      IntArrays.quickSort(places, dropped, unsafe, poorestFirst);
+      for (int i = dropped; i < unsafe && places.length - dropped > slots; i++) {
+        int place = places[i];
+        worths[place] = worth(holders, list, place);
+        if (worths[place] <= bar) {
+          change(holders, list.column(place), -1);
+          IntArrays.swap(places, i, dropped++);
+        }
+      }
     }
-    return list.only(Arrays.stream(left, 0, count).map(p -> list.segments[p]).toArray()).greedy();
+    int[] kept = Arrays.stream(places, dropped, places.length).map(p -> list.segments[p]).toArray();
+    return list.only(kept).greedy();
   }
 
   /// For a count of each household's holders, and a few numbers for each column.

@@ -102,6 +102,9 @@ final class Ties {
   /// picks then overlap, but a family could still win what that pick adds over the last one.
   boolean addDisplaced(double least) {
     int steps = lost.length;
+    if (steps <= FEW_REGIONS) {
+      return false;
+    }
     long[] displaced = new long[steps];
     int[] shared = new int[steps + 1];
     double covered = (double) draft.covered();
@@ -111,7 +114,7 @@ final class Ties {
       int[] column = draft.list().column(place);
       if (!picked.get(place) && draft.list().gain(place) > draft.lastGain()) {
         int step = mostShared(column, shared);
-        if (displaces(step, place, shared, covered)) {
+        if (displaced[step] == 0 && displaces(step, place, shared, covered)) {
           displaced[step] = (long) (draft.steps().get(step).gain() - draft.lastGain());
         }
         for (int household : column) {
@@ -142,13 +145,13 @@ final class Ties {
   }
 
   private boolean displaces(int step, int place, int[] shared, double covered) {
-    int[] rival = draft.list().column(place);
-    int length = rival.length;
+    int length = draft.list().column(place).length;
     double chance = (double) length * draft.steps().get(step).households().length / covered;
-    if (shared[step] < Math.max(MEASURED, LOCAL * chance)) {
+    if (shared[step] < Math.max(MEASURED, LOCAL * chance)
+        || draft.list().gain(place) < bars[step]) {
       return false;
     }
-    long open = Arrays.stream(rival).filter(one -> stepOf[one] >= step).count();
+    int open = length - Arrays.stream(shared, 0, step).sum();
     return (double) open * draft.list().weight(place) >= bars[step]
         && shared[step] <= COPY * (double) open;
   }
