@@ -13,6 +13,8 @@ public final class Memory {
     SAMPLE,
     /// The shortlist before it, while the new one is read.
     LAST_SAMPLE,
+    /// An earlier shortlist, which is kept for the segments that later ones drop.
+    WIDEST_SAMPLE,
     /// The list of a draft that is being challenged.
     CHALLENGED,
     /// The segments that a screen is counting or ranking, or a small target's rows.

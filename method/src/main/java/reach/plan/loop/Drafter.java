@@ -7,7 +7,6 @@ import reach.plan.Context;
 import reach.plan.Problem;
 import reach.plan.Ranking;
 import reach.plan.SegmentLists;
-import reach.plan.check.Baseline;
 import reach.plan.pick.Blocks;
 import reach.plan.pick.Draft;
 import reach.plan.pick.Sample;
@@ -66,14 +65,14 @@ final class Drafter {
 
   private boolean readEveryRow;
 
-  Drafter(Context context, SampleSize size, Baseline baseline) {
+  Drafter(Context context, SampleSize size, Sketcher sketcher) {
 
     this.context = context;
     this.size = size;
     problem = context.problem;
     pool = problem.pool();
     budgets = context.budgets;
-    sketcher = new Sketcher(context, baseline);
+    this.sketcher = sketcher;
     widener = new Widener(context, size, sketcher);
   }
 

@@ -6,7 +6,9 @@ import reach.plan.Budgets;
 import reach.plan.Candidates;
 import reach.plan.Context;
 import reach.plan.Problem;
+import reach.plan.SegmentLists;
 import reach.plan.check.Baseline;
+import reach.plan.check.Likes;
 import reach.plan.check.SampledCeiling;
 import reach.plan.pick.Draft;
 import reach.plan.pick.RowGreedy;
@@ -47,14 +49,16 @@ final class Sketcher {
   private final Candidates pool;
   private final Budgets budgets;
   private final Baseline baseline;
+  private final Likes likes;
 
   /// The last sketch, which the next may go on from.
   private @Nullable Shortlist held;
 
   private boolean drewRows;
 
-  Sketcher(Context context, Baseline baseline) {
+  Sketcher(Context context, Baseline baseline, Likes likes) {
     this.baseline = baseline;
+    this.likes = likes;
     this.context = context;
     problem = context.problem;
     pool = problem.pool();
@@ -67,10 +71,12 @@ final class Sketcher {
 
   Turn columns(Sampler sampler, int[] list, double wanted, Field field) {
     double rate = wanted > NEARLY_WHOLE ? 1 : wanted;
-    held = sampler.columns(list, rate, budgets.heldPairs(), held);
+    held =
+        sampler.columns(SegmentLists.join(list, likes.foreseen()), rate, budgets.heldPairs(), held);
     Draft draft = held.greedy();
     SampledCeiling.note(context, draft);
     baseline.observe(draft.list());
+    likes.observe(draft, /* fromRows= */ false);
     return new Turn(draft, field);
   }
 
@@ -82,6 +88,7 @@ final class Sketcher {
             sampler.rows(pool.filter(), cap, degree, rate > NEARLY_WHOLE ? 1 : rate, budget),
             baseline::observe);
     SampledCeiling.noteRows(context, draft);
+    likes.observe(draft, /* fromRows= */ true);
     // The list of a staged sample has only what each pick adds.
     held = draft.sample().staged() ? null : draft.list();
     drewRows = true;

@@ -125,7 +125,7 @@ public final class Shortlist {
     return Arrays.stream(columns).mapToLong(column -> column.length).sum();
   }
 
-  long bytes() {
+  public long bytes() {
     return Sampler.BYTES_PER_PAIR * pairs() + (long) BYTES_PER_COLUMN * size();
   }
 
