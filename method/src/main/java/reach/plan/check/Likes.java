@@ -90,13 +90,19 @@ public final class Likes {
     last = null;
     return leastSize(draft, _ -> true)
         .filter(_ -> !Guard.seemsBounded(context, draft))
-        .map(least -> shown(SHRINKS * least))
+        .map(least -> shown(SHRINKS * least).best(room()))
         .orElse(new int[0]);
   }
 
   /// Those of the large picks at some steps. It may leave out any that are on the draft's list.
   int[] of(Draft draft, IntPredicate steps) {
-    return leastSize(draft, steps).map(least -> largerThan(least, draft)).orElse(new int[0]);
+    return leastSize(draft, steps).map(least -> named(least, draft)).orElse(new int[0]);
+  }
+
+  /// All the candidates that may have so many households, unless it takes a read to name them.
+  Optional<int[]> largerThan(double least) {
+    Ranking shown = shown(least);
+    return unseen(least).map(unseen -> SegmentLists.join(shown.best(shown.size()), unseen));
   }
 
   /// The longest list that is held on a draft's sample.
@@ -122,14 +128,14 @@ public final class Likes {
         : Optional.empty();
   }
 
-  private int[] largerThan(double least, Draft draft) {
+  private int[] named(double least, Draft draft) {
     Optional<int[]> unseen = unseen(least).map(draft.list()::unlisted);
     if (unseen.isPresent() && (problem.audience().isEveryone() || unseen.get().length <= FEW)) {
-      return SegmentLists.join(shown(least), largestOf(context, unseen.get(), room()));
+      return SegmentLists.join(shown(least).best(room()), largestOf(context, unseen.get(), room()));
     }
     double households = draft.sample().households() / draft.sample().rate();
     double needed = Math.min(households, HITS * households / least);
-    SampledRows rows = new SampledRows(context, least, new int[0], needed);
+    SampledRows rows = new SampledRows(context, this, least, new int[0], needed);
     double wanted = Math.min(needed, rows.affordable());
     rows.read(problem.audience(), context.circle.atRate(wanted / households), wanted);
     return rows.shownAtLeast(LIKE * least * wanted / households).best(room());
@@ -147,19 +153,19 @@ public final class Likes {
   }
 
   /// The segments that the widest sketch shows to have about so many households, or more.
-  private int[] shown(double least) {
+  private Ranking shown(double least) {
+    Ranking ranking = context.ranking();
     if (widest == null || least * widest.sample.rate() < SHRINKS * HITS) {
-      return new int[0];
+      return ranking;
     }
     double bar = leastShown(least * widest.sample.rate());
-    Ranking ranking = context.ranking();
-    for (int place = 0; place < widest.size(); place++) {
+for (int place = 0; place < widest.size(); place++) {
       int segment = widest.segments[place];
       if (widest.gain(place) >= bar && context.sizeAtMost(segment) > least) {
         ranking.add(segment, widest.gain(place), 0);
       }
     }
-    return ranking.best(room());
+    return ranking;
   }
 
   /// How often a like must show, if so many hits are expected.

@@ -90,14 +90,14 @@ final class Probes {
 
   /// @param offered the most telling first, as there may be room for only some
   /// @param least smaller segments need not be looked at
-  Probes(Context context, List<Pick> offered, double least) {
+  Probes(Context context, Likes likes, List<Pick> offered, double least) {
     this.context = context;
     // One read samples all the picks at one rate, which must suit most of them.
     double[] rates = offered.stream().mapToDouble(Pick::rate).sorted().toArray();
     double rate = rates[rates.length / 2];
     // A third of the hits still show a family that is truly disjoint.
     double needed = rate * households(offered.subList(0, Math.min(FEWEST, offered.size()))) / 3;
-    rows = new SampledRows(context, least, segmentsOf(offered), needed);
+    rows = new SampledRows(context, likes, least, segmentsOf(offered), needed);
     picks = affordable(offered, rate, rows.affordable());
     double wanted = Math.min(rate * households(picks), rows.affordable());
     Audience target = context.problem.audience();
