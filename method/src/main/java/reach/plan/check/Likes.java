@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.plan.Candidates;
 import reach.plan.Context;
@@ -54,6 +55,9 @@ public final class Likes {
   /// The draft that the next sketch will follow.
   private @Nullable Draft last;
 
+  /// Whether a sketch has outgrown its budget. Likes would then keep the sample from growing.
+  private boolean full;
+
   public Likes(Context context) {
     this.context = context;
     problem = context.problem;
@@ -65,6 +69,7 @@ public final class Likes {
   public void observe(Draft draft, boolean fromRows) {
     Shortlist list = draft.list();
     Sample sample = list.sample;
+    full |= sample.cutShort();
     // The rows of a whole target give a list of only what each pick adds.
     if (sample.staged() || (fromRows && sample.isWhole())) {
       last = null;
@@ -83,11 +88,10 @@ public final class Likes {
   /// The likes that a challenge of the next draft will probably want. If its sketch has them, that
   /// need not be read again.
   public int[] foreseen() {
-    if (last == null) {
+    if (last == null || full) {
       return new int[0];
     }
     Draft draft = last;
-    last = null;
     return leastSize(draft, _ -> true)
         .filter(_ -> !Guard.seemsBounded(context, draft))
         .map(least -> shown(SHRINKS * least).best(room()))
@@ -105,9 +109,12 @@ public final class Likes {
     return unseen(least).map(unseen -> SegmentLists.join(shown.best(shown.size()), unseen));
   }
 
-  /// The longest list that is held on a draft's sample.
-  Shortlist listOf(Draft draft) {
-    return widest != null && widest.sample == draft.sample() ? widest : draft.list();
+  /// Some segments' columns on at least this share of the target, if they need no read.
+  Optional<Shortlist> held(Draft draft, int[] segments, double rate) {
+    return Stream.concat(Stream.of(draft.list()), Stream.ofNullable(widest))
+        .filter(list -> list.sample.rate() >= rate && list.unlisted(segments).length == 0)
+        .findFirst()
+        .map(list -> list.only(segments));
   }
 
   /// Empty if the large picks do not matter.
@@ -130,10 +137,13 @@ public final class Likes {
 
   private int[] named(double least, Draft draft) {
     Optional<int[]> unseen = unseen(least).map(draft.list()::unlisted);
-    if (unseen.isPresent() && (problem.audience().isEveryone() || unseen.get().length <= FEW)) {
-      return SegmentLists.join(shown(least).best(room()), largestOf(context, unseen.get(), room()));
+    if (unseen.isPresent() && problem.audience().isEveryone()) {
+      return largestOf(context, draft.list().unlisted(largerThan(least).orElseThrow()), room());
     }
-    double households = draft.sample().households() / draft.sample().rate();
+    if (unseen.isPresent() && unseen.get().length <= FEW) {
+      return SegmentLists.join(shown(least).best(room()), unseen.get());
+    }
+double households = draft.sample().households() / draft.sample().rate();
     double needed = Math.min(households, HITS * households / least);
     SampledRows rows = new SampledRows(context, this, least, new int[0], needed);
     double wanted = Math.min(needed, rows.affordable());
@@ -159,7 +169,7 @@ public final class Likes {
       return ranking;
     }
     double bar = leastShown(least * widest.sample.rate());
-for (int place = 0; place < widest.size(); place++) {
+    for (int place = 0; place < widest.size(); place++) {
       int segment = widest.segments[place];
       if (widest.gain(place) >= bar && context.sizeAtMost(segment) > least) {
         ranking.add(segment, widest.gain(place), 0);
