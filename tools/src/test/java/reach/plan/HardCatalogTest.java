@@ -34,6 +34,30 @@ class HardCatalogTest {
     }
   }
 
+  /// Few sizes are noted, so only the plan's sample of rows can name the crowd.
+  @Test
+  void planForATargetInAHugePoolReaches97PercentOfGreedy() throws IOException {
+    PlanRequest request =
+        HardCatalog.HALVES_IN_MANY_REGIONS.build(data).getLast().allOf("all").request();
+    data.add("all", IntStream.range(0, data.fresh(1)[0]).toArray());
+    Budgets full = Budgets.of(Ask.seeded(0));
+    Budgets budgets =
+        new Budgets(
+            full.leastCovered(),
+            full.coveredPerPick(),
+            full.leastCap(),
+            full.cheapPairs(),
+            full.heldPairs(),
+            full.maxCovered(),
+            full.pageWeight(),
+            /* leaders= */ 50,
+            /* hugePool= */ 100);
+    try (Lab lab = new Lab(data.source(), dir)) {
+      assertThat(lab.score(request, lab.plan(request, Ask.seeded(0), budgets)).quality())
+          .isGreaterThanOrEqualTo(0.97);
+    }
+  }
+
   /// Greedy covers the target with one model's bands, the smallest of which hold next to nobody.
   @Test
   void planForBandsOfUnequalSizeInASmallTargetReaches95PercentOfGreedy() throws IOException {

@@ -143,7 +143,7 @@ public final class Likes {
     if (unseen.isPresent() && unseen.get().length <= FEW) {
       return SegmentLists.join(shown(least).best(room()), unseen.get());
     }
-double households = draft.sample().households() / draft.sample().rate();
+    double households = draft.sample().households() / draft.sample().rate();
     double needed = Math.min(households, HITS * households / least);
     SampledRows rows = new SampledRows(context, this, least, new int[0], needed);
     double wanted = Math.min(needed, rows.affordable());
