@@ -164,18 +164,21 @@ final class Probes {
     for (BitSet probe : inside.subList(0, Math.min(SETS, inside.size()))) {
       context.memory.checkpoint();
       BitSet others = yardstickOf(probe);
-      int[] here = hitsIn(probe.stream());
-      int[] elsewhere = hitsIn(others.stream());
+      int[] here = rows.hitsIn(probe.stream().toArray());
+      int[] elsewhere = rows.hitsIn(others.stream().toArray());
       double ratio = (double) probe.cardinality() / Math.max(1, others.cardinality());
       Ranking ranking = context.ranking();
       long unseenByChance = 0;
       double least = usual / 2 * probe.cardinality() / Math.max(1, rows.size());
       for (int place = 0; place < here.length; place++) {
         double expected = ratio * elsewhere[place];
+        if (expected <= least) {
+          continue;
+        }
         double lack = (expected - here[place]) / Math.sqrt(expected * (1 + ratio));
         // A small pick has too few households for any lack to stand out.
         boolean unseen = here[place] == 0 && elsewhere[place] >= SHOWN;
-        if (expected > least && (lack >= LACKING || unseen) && rows.isCandidate(place)) {
+        if ((lack >= LACKING || unseen) && rows.isCandidate(place)) {
           ranking.add(rows.segment(place), lack, 0);
           unseenByChance += lack < LACKING ? 1 : 0;
         }
@@ -198,12 +201,6 @@ final class Probes {
     return near;
   }
 
-  private int[] hitsIn(IntStream some) {
-    int[] hits = new int[rows.places()];
-    some.forEach(row -> rows.forEachPlace(row, place -> hits[place]++));
-    return hits;
-  }
-
   /// Up to `count` segments that each hold much of some probe, and far too little of it together
   /// with one other. Two halves of a region are found this way, though no pick is one of them.
   int[] disjointFromEachOther(int count) {
@@ -215,7 +212,7 @@ final class Probes {
         continue;
       }
       int[] some = inside.get(probe).stream().limit(PAIR_ROWS).toArray();
-      int[] hits = hitsIn(Arrays.stream(some));
+      int[] hits = rows.hitsIn(some);
       Ranking large = context.ranking();
       for (int place = 0; place < hits.length; place++) {
         int fewer = Math.min(hits[place], some.length - hits[place]);
@@ -282,14 +279,16 @@ final class Probes {
 
   /// How often each of these picks shows, in rows that were not read for its own sake.
   private int[] hitsOf(int[] segments) {
-    int[] hits = IntStream.range(0, rows.places()).map(rows::hits).toArray();
+    return Arrays.stream(segments).map(this::hitsOf).toArray();
+  }
+
+  private int hitsOf(int segment) {
+    int place = rows.placeOf(segment);
+    int hits = place < 0 ? 0 : rows.hits(place);
     for (int probe = 0; probe < inside.size(); probe++) {
-      int place = rows.placeOf(picks.get(probe).segment);
-      if (place >= 0) {
-        hits[place] -= inside.get(probe).cardinality();
-      }
+      hits -= picks.get(probe).segment == segment ? inside.get(probe).cardinality() : 0;
     }
-    return Arrays.stream(segments).map(rows::placeOf).map(p -> p < 0 ? 0 : hits[p]).toArray();
+    return hits;
   }
 
   /// The median hits of those of these picks that show at all.
