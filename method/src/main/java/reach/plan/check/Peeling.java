@@ -3,6 +3,7 @@ package reach.plan.check;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import reach.plan.Context;
 import reach.plan.Memory;
@@ -30,7 +31,8 @@ final class Peeling {
 
   private Peeling() {}
 
-  static Draft of(Context context, Shortlist list, int slots) {
+  /// The columns that are left, in greedy's order, if their value is over `toBeat`.
+  static Optional<Draft> of(Context context, Shortlist list, int slots, double toBeat) {
     context.memory.hold(Memory.Use.SCREEN, bytesFor(list));
     int[] holders = new int[list.sample.numbered()];
     int[] places = IntStream.range(0, list.size()).toArray();
@@ -66,12 +68,33 @@ final class Peeling {
       }
     }
     int[] kept = Arrays.stream(places, dropped, places.length).map(p -> list.segments[p]).toArray();
-    return list.only(kept).greedy();
+    return Optional.of(list.only(kept))
+        .filter(left -> mostValue(left) > toBeat)
+        .map(Shortlist::greedy)
+        .filter(draft -> draft.value() > toBeat);
   }
 
-  /// For a count of each household's holders, and a few numbers for each column.
+  /// In any order, a household counts for no more than the weightiest column that holds it. That
+  /// takes one pass, where greedy must also settle ties by name.
+  private static double mostValue(Shortlist list) {
+    float[] most = new float[list.sample.numbered()];
+    for (int place = 0; place < list.size(); place++) {
+      float weight = list.weight(place);
+      for (int household : list.column(place)) {
+        most[household] = Math.max(most[household], weight);
+      }
+    }
+    double sum = (double) list.sample.fixedCovered();
+    for (float weight : most) {
+      sum += weight;
+    }
+    // Rounding depends on the households' order, and must not decide.
+    return (1 + 1e-6) * sum;
+  }
+
+  /// For each household's holders and weight, and a few numbers for each column.
   static long bytesFor(Shortlist list) {
-    return (long) Integer.BYTES * list.sample.numbered() + 4L * Double.BYTES * list.size();
+    return 2L * Integer.BYTES * list.sample.numbered() + 4L * Double.BYTES * list.size();
   }
 
   private static double worth(int[] holders, Shortlist list, int place) {
