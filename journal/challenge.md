@@ -104,6 +104,49 @@ It ran with races off, but for three catalogs whose challengers were under 95%, 
 
 Plans over hundreds of regions needed [a sample of the regions](bugs/many-regions-outlast-the-guard.md#sampling-the-regions) as well.
 
+## Making it cheaper
+
+Under [the one loop](one-loop.md), the challenge took a third of the solver's CPU on wide data with bands, and its reads made the dearest plans. It read rows to name the likes of large picks,
+read the whole list again to add them, and read rows once more to name the crowd. The plan's first sketch had usually shown all of those segments already. That sketch is now kept.
+
+Each row adds one change. These are 300 standard questions on 200M wide pairs with bands, in one process with 20 groups. The worst quality was 98.3% throughout.
+
+| change | rounds: mean, p99 | M pairs: mean, p99 | lists looked up | MB |
+|---|---|---|---|---|
+| before | 2.9, 6 | 2.43, 14.0 | 1,682 | 1.70 |
+| Name the likes from the kept sketch | 2.8, 6 | 2.40, 13.6 | 1,638 | 1.68 |
+| Read them with the next planned sketch | 2.6, 5 | 2.14, 10.7 | 1,479 | 1.62 |
+| Name the crowd from it, and cut probes' rows to the crowd | 2.6, 5 | 2.07, 11.1 | 1,453 | 1.53 |
+
+The last change halved the probes, and the challenge's share of the solver's profile went from 30% to 20% in all. The solver's mean went from 39 to 38 ms, which is within a busy machine's noise.
+Other shapes gain less. Cells are before and after, on 200 questions, and no worst quality moved.
+
+| shape | mean rounds | M pairs | p99 of pairs | lists looked up | worst quality, % |
+|---|---|---|---|---|---|
+| sparse | 3.0, 2.7 | 2.47, 2.16 | 13.8, 10.1 | 1,429, 1,031 | 98.9 |
+| small, with bands | 2.9, 2.6 | 5.78, 5.56 | 107, 107 | 1,599, 1,341 | 98.5 |
+| gentle, with bands | 3.8, 3.7 | 5.79, 5.74 | 41, 42 | 3,806, 3,501 | 98.2 |
+| flat | 4.2, 4.1 | 8.32, 8.16 | 45, 45 | 5,354, 5,212 | 98.0 |
+| deep, with bands | 3.0, 3.0 | 2.25, 2.25 | 8.7, 8.7 | 2,222, 2,198 | 99.1 |
+
+The kept sketch raised the largest reservation by 1 to 9 MiB. A plan that turns out to need no challenge has read its likes for nothing, which raised a few figures of the test of work by up to 2%.
+
+Three changes alter no answer. Their figures are shares of the solver's samples in single profiles, the last two over all shapes of the test of work.
+
+| change | share |
+|---|---|
+| A peeling sorts only the columns under its bar | The challenge on wide data: 30% to 29%, which is within the noise. |
+| A probe's segments are numbered by a radix sort, not a hash table | Searching the crowd: 15% to 8%. |
+| A peeled list is put in greedy's order only if a bound lets it win | Peeling: 8.9% to 7.7%. |
+
+- **Likes on every sketch** made one plan fail. Under a small budget they filled each sketch, so its sample never grew. They are now left off once a sketch has been cut short.
+- **I took a peeling's sort, and then its last greedy, for most of its cost.** Removing them gained little, and the passes over the pairs remain.
+- **Peeling on the kept sketch itself** was not built. With few picks it has about a thousand rows, where a lead of 1.5% is under one deviation.
+
+The hard catalogs seldom start from rows. So all 17 were also run inside a target, with only 50 sizes noted and two seeds each. The worst plan went from 95.8% to 98.2%, and that case is now a test.
+
+On flat data three plans in ten are still probed, in long rows that no earlier sketch shows. Over all shapes the challenge is still 29% of the solver's samples: 10% probes, 8% thinning and 8% peeling.
+
 ## Untested
 
 Real nodes, bursts, and over 200M pairs. At production size most races would pass their allowance, and the challenger would stand unproved. Alone, it got as little as 81% on the regional
