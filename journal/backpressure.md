@@ -63,6 +63,21 @@ With no planners, the benchmark loaded 40M pairs into the same set-up. The build
 The loss is not explained. The cores were as busy in both, and in the one pair that was counted no batch was sent twice. So the window does not seem to leave them idle.
 Some of it may be no loss: the benchmark stops at the last acknowledgement, when the old rule could leave 128 MB unapplied.
 
+## Where held batches wait
+
+Held bulk batches at first kept their memory in the queue of all batches. In `HeldBatchesTest` they filled it, and a live batch got 429 although its own window was open.
+Now one that must wait moves to a queue of its own, in the same pool. The price is that a batch which finds that queue full is refused after it was read. Two other ways were not built:
+
+- **Choose the queue by the body's length.** That only guesses the rows, and a gzipped or chunked body does not tell it.
+- **Refuse held batches when others wait for room.** Those others are mostly bulk too, so they would push each other out.
+
+With four shard nodes on one core, 16M pairs went through one gateway beside live batches of 1,000 rows. One run each, and none without the change:
+
+| the load | its 429s | live batches, none refused | their median; longest, s |
+|---|---|---|---|
+| `--parallel 16` | 0 | 138 | 0.10; 0.94 |
+| 0.6.0's, which does not slow down, with `--parallel 64` | 101 | 87 | 0.12; 0.51 |
+
 ## Replacements and deletions are not prepared
 
 Plans still wait while one is applied, for [under a second](../docs/loading.md#what-corrections-cost) at production's sizes. Two ways round that were weighed, and neither was built:

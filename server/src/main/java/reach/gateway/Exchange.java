@@ -62,7 +62,7 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   private final BooleanSupplier cutOff;
   private final long arrivalNanos;
   private final ClientLag lag = new ClientLag();
-  private final AdmissionQueue.Reservation reservation;
+  private AdmissionQueue.Reservation reservation;
   private Duration timeout = Duration.ofMillis(Limits.TIMEOUT_MS);
   private byte @Nullable [] readEarly;
   private boolean reading;
@@ -126,6 +126,14 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
 
   AdmissionQueue.Reservation reservation() {
     return reservation;
+  }
+
+  /// Trades its place and memory for the same in another queue. That queue's overloads do not
+  /// shorten its deadline.
+  void moveTo(AdmissionQueue other) {
+    AdmissionQueue.Reservation moved = other.reserve(this, reservation.bytes());
+    reservation.close();
+    reservation = moved;
   }
 
   @Override

@@ -127,7 +127,7 @@ public final class Gateway implements AutoCloseable {
         "/v1/batches",
         PRODUCE,
         queues.batches(),
-        new Ingest(config, backend, cluster, meters)::accept);
+        new Ingest(config, backend, cluster, queues.heldBatches(), meters)::accept);
 
     var loads = new LoadRoutes(backend, config.sharding(), ChangeIds.ofLoads(cluster));
     router.add(POST, "/v1/loads", PRODUCE, queues.control(), loads::open);

@@ -76,6 +76,7 @@ final class Ingest {
   private final Backend backend;
   private final SendWindow live;
   private final SendWindow bulk;
+  private final AdmissionQueue heldBatches;
   private final Sharding sharding;
   private final ChangeIds loads;
   private final ClusterName cluster;
@@ -92,9 +93,15 @@ final class Ingest {
 
   record Receipt(long snapshot, int pairs, long expired) {}
 
-  Ingest(NodeConfig config, Backend backend, ClusterName cluster, MeterRegistry meters) {
+  Ingest(
+      NodeConfig config,
+      Backend backend,
+      ClusterName cluster,
+      AdmissionQueue heldBatches,
+      MeterRegistry meters) {
     this.backend = backend;
     this.cluster = cluster;
+    this.heldBatches = heldBatches;
     live = new SendWindow(backend.manifest(), SendWindow.Traffic.LIVE, Role.GATEWAY);
     bulk = new SendWindow(backend.manifest(), SendWindow.Traffic.BULK, Role.GATEWAY);
     sharding = config.sharding();
@@ -170,13 +177,23 @@ final class Ingest {
     }
   }
 
-  /// A batch that was overtaken has waited already, and other changes now wait for it.
   private SendWindow.Permit awaitReplicas(Sliced batch, Exchange exchange, Deadline deadline) {
     ChangeRequest request = batch.request();
-    SendWindow window = batch.rows() > MOST_LIVE_ROWS || request.effect() != null ? bulk : live;
-    return request.fence() != null && request.fence().overtaken() > 0
-        ? window.acquireNow(batch.parts().bytes())
-        : window.acquire(batch.parts().bytes(), exchange::senderHasGone, deadline);
+    long bytes = batch.parts().bytes();
+    boolean isBulk = batch.rows() > MOST_LIVE_ROWS || request.effect() != null;
+    if (request.fence() != null && request.fence().overtaken() > 0) {
+      // It has waited already, and other changes now wait for it.
+      return (isBulk ? bulk : live).acquireNow(bytes);
+    }
+    if (!isBulk) {
+      return live.acquire(bytes, exchange::senderHasGone, deadline);
+    }
+    return bulk.tryAcquire(bytes)
+        .orElseGet(
+            () -> {
+              exchange.moveTo(heldBatches);
+              return bulk.acquire(bytes, exchange::senderHasGone, deadline);
+            });
   }
 
   private Reply save(

@@ -11,12 +11,15 @@ import reach.admission.MemoryPool;
 /// the requests themselves and of their answers. The solver reserves what it works with.
 ///
 /// @param longQueries for those with long lists, so that short ones never queue behind them
+/// @param heldBatches for bulk batches that wait for the replicas, so that live ones never queue
+///   behind them. None may wait to enter it, since it would keep its room in `batches` meanwhile.
 /// @param control for small requests that only the catalog answers
 record Queues(
     AdmissionQueue queries,
     AdmissionQueue longQueries,
     AdmissionQueue searches,
     AdmissionQueue batches,
+    AdmissionQueue heldBatches,
     AdmissionQueue control) {
 
   /// The classes seldom peak together, and their pool bounds them when they do.
@@ -27,6 +30,7 @@ record Queues(
         new AdmissionQueue("long queries", 512, 128, heapBytes / 8, pool),
         new AdmissionQueue("searches", 256, 256, 0, pool),
         new AdmissionQueue("batches", 256, 256, heapBytes / 16 * 3, pool),
+        new AdmissionQueue("held batches", 256, 0, heapBytes / 16 * 3, pool),
         new AdmissionQueue("control requests", 256, 256, 0, pool));
   }
 
@@ -35,7 +39,8 @@ record Queues(
   }
 
   void report(MeterRegistry meters) {
-    for (AdmissionQueue queue : List.of(queries, longQueries, searches, batches, control)) {
+    for (AdmissionQueue queue :
+        List.of(queries, longQueries, searches, batches, heldBatches, control)) {
       queue.report(meters, "reach.http", "lane");
     }
   }

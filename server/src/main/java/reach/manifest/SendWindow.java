@@ -87,6 +87,12 @@ public final class SendWindow {
     }
   }
 
+  /// Empty if the batch would have to wait.
+  public Optional<Permit> tryAcquire(long bytes) {
+    var permit = new Permit(bytes);
+    return tryAdmit(permit) ? Optional.of(permit) : Optional.empty();
+  }
+
   /// Counts a batch that has waited once already.
   public synchronized Permit acquireNow(long bytes) {
     var permit = new Permit(bytes);

@@ -28,7 +28,13 @@ class TimeoutTest extends WithGateway {
     Queues usual = Queues.forHeap(TestGateway.HEAP_BYTES);
     var narrow = new AdmissionQueue("queries", 1, 8, 1 << 20, HeapShares.REQUESTS);
     var queues =
-        new Queues(narrow, usual.longQueries(), usual.searches(), usual.batches(), usual.control());
+        new Queues(
+            narrow,
+            usual.longQueries(),
+            usual.searches(),
+            usual.batches(),
+            usual.heldBatches(),
+            usual.control());
     return new TestGateway(dir, queues, false);
   }
 
