@@ -2,7 +2,6 @@ package reach.plan.pick;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import reach.plan.Memory;
@@ -13,6 +12,9 @@ import reach.sketch.Marked;
 ///
 /// There may be 100M segments, so pairs are kept in buckets by the high bits of their segment. One
 /// bucket's counts then fit the processor's cache.
+///
+/// A plan makes one pile or none, so each pass over pairs is a small method of its own. Those are
+/// called often enough to be optimised within the first plans.
 public final class RowPile {
   /// A pair is in a bucket, and in the columns while those grow.
   private static final int BYTES_PER_PAIR = 12;
@@ -27,6 +29,7 @@ public final class RowPile {
   record Turned(int[] segments, Lists columns) {}
 
   private final Memory memory;
+  private final int rows;
 
   /// An entry is a row's number, and then this many low bits of a segment.
   private final int lowBits;
@@ -35,22 +38,11 @@ public final class RowPile {
 
   RowPile(Memory memory, List<Marked> parts) {
     this.memory = memory;
-    int rows = parts.stream().mapToInt(part -> part.marks().length).sum();
+    rows = parts.stream().mapToInt(part -> part.marks().length).sum();
     lowBits = Math.min(MAX_LOW_BITS, Integer.numberOfLeadingZeros(rows) - 1);
-    int any = 0;
-    for (Marked part : parts) {
-      for (int segment : part.lists().entries()) {
-        any |= segment;
-      }
-    }
-    // A row's neighbours share a bucket, so each has four counters and none waits for the last.
+    int any = parts.stream().mapToInt(part -> anyBits(part.lists().entries())).max().orElse(0);
     int[] fours = new int[4 * (any >>> lowBits) + 4];
-    for (Marked part : parts) {
-      int[] segments = part.lists().entries();
-      for (int i = 0; i < segments.length; i++) {
-        fours[4 * (segments[i] >>> lowBits) + (i & 3)]++;
-      }
-    }
+    parts.forEach(part -> countByBucket(part.lists().entries(), fours));
     int[] lengths = new int[fours.length / 4];
     Arrays.setAll(
         lengths, b -> fours[4 * b] + fours[4 * b + 1] + fours[4 * b + 2] + fours[4 * b + 3]);
@@ -62,6 +54,21 @@ public final class RowPile {
       for (int row = 0; row < part.marks().length; row++) {
         scatter(part.lists(), row, number++ << lowBits, next);
       }
+    }
+  }
+
+  private static int anyBits(int[] segments) {
+    int any = 0;
+    for (int segment : segments) {
+      any |= segment;
+    }
+    return any;
+  }
+
+  /// A row's neighbours share a bucket, so each has four counters and none waits for the last.
+  private void countByBucket(int[] segments, int[] fours) {
+    for (int i = 0; i < segments.length; i++) {
+      fours[4 * (segments[i] >>> lowBits) + (i & 3)]++;
     }
   }
 
@@ -82,57 +89,63 @@ public final class RowPile {
   public int rowsInAny(int[] segments) {
     int[] ascending = segments.clone();
     Arrays.sort(ascending);
-    int mask = (1 << lowBits) - 1;
-    int[] entries = buckets.entries();
-    BitSet rows = new BitSet();
+    byte[] lows = new byte[1 << lowBits];
+    byte[] found = new byte[rows];
     for (int next = 0; next < ascending.length && ascending[next] >>> lowBits < buckets.size(); ) {
       int bucket = ascending[next] >>> lowBits;
-      BitSet lows = new BitSet(mask + 1);
+      Arrays.fill(lows, (byte) 0);
       for (; next < ascending.length && ascending[next] >>> lowBits == bucket; next++) {
-        lows.set(ascending[next] & mask);
+        lows[ascending[next] & (lows.length - 1)] = 1;
       }
-      for (int i = buckets.start(bucket), end = buckets.end(bucket); i < end; i++) {
-        if (lows.get(entries[i] & mask)) {
-          rows.set(entries[i] >>> lowBits);
-        }
-      }
+      markRows(bucket, lows, found);
     }
-    return rows.cardinality();
+    int count = 0;
+    for (byte mark : found) {
+      count += mark;
+    }
+    return count;
+  }
+
+  /// Marks the rows that have any of a bucket's marked segments.
+  private void markRows(int bucket, byte[] lows, byte[] found) {
+    int[] entries = buckets.entries();
+    for (int i = buckets.start(bucket), end = buckets.end(bucket); i < end; i++) {
+      found[entries[i] >>> lowBits] |= lows[entries[i] & (lows.length - 1)];
+    }
   }
 
   /// Forgets the rows that are marked with a 1.
-  void drop(byte[] rows) {
-    int[] entries = buckets.entries();
-    int kept = 0;
-    for (int bucket = 0, i = 0; bucket < buckets.size(); bucket++) {
-      for (int end = buckets.end(bucket); i < end; i++) {
-        int entry = entries[i];
-        entries[kept] = entry;
-        kept += 1 - rows[entry >>> lowBits];
-      }
-      buckets.starts()[bucket + 1] = kept;
+  void drop(byte[] dropped) {
+    int[] starts = buckets.starts();
+    for (int bucket = 0, from = 0; bucket < buckets.size(); bucket++) {
+      int to = starts[bucket + 1];
+      starts[bucket + 1] = moveOthers(dropped, from, to, starts[bucket]);
+      from = to;
     }
+  }
+
+  /// Moves a stretch of entries back to a place, but for the dropped rows. Returns their new end.
+  private int moveOthers(byte[] dropped, int from, int to, int place) {
+    int[] entries = buckets.entries();
+    int end = place;
+    for (int i = from; i < to; i++) {
+      int entry = entries[i];
+      entries[end] = entry;
+      end += 1 - dropped[entry >>> lowBits];
+    }
+    return end;
   }
 
   /// The wanted segments that are in at least so many rows.
   Turned turned(int least, IntPredicate wanted) {
-    int mask = (1 << lowBits) - 1;
-    int[] entries = buckets.entries();
-    int[] counts = new int[mask + 1];
-    int[] lows = new int[mask + 2];
+    int[] counts = new int[1 << lowBits];
+    int[] lows = new int[counts.length + 1];
     // Place 0 takes the pairs of the other segments, which spares a branch.
     int[] columns = new int[1];
     IntArrayList segments = new IntArrayList();
     IntArrayList starts = IntArrayList.of(1);
     for (int bucket = 0; bucket < buckets.size(); bucket++) {
-      int from = buckets.start(bucket);
-      int to = buckets.end(bucket);
-      int found = 0;
-      for (int i = from; i < to; i++) {
-        int low = entries[i] & mask;
-        lows[found] = low;
-        found += ++counts[low] == least ? 1 : 0;
-      }
+      int found = count(bucket, counts, least, lows);
       int kept = 0;
       int first = segments.size();
       for (int i = 0; i < found; i++) {
@@ -142,12 +155,11 @@ public final class RowPile {
           lows[kept++] = lows[i];
         }
       }
-      for (int i = from; i < to; i++) {
-        counts[entries[i] & mask] = 0;
-      }
+      clear(bucket, counts);
       memory.hold(
           Memory.Use.SCREEN,
-          (long) BYTES_PER_PAIR * entries.length + (long) BYTES_PER_COLUMN * segments.size());
+          (long) BYTES_PER_PAIR * buckets.entries().length
+              + (long) BYTES_PER_COLUMN * segments.size());
       if (starts.topInt() > columns.length) {
         columns = Arrays.copyOf(columns, Math.min(pairs() + 1, 2 * starts.topInt()));
       }
@@ -155,15 +167,44 @@ public final class RowPile {
       for (int i = 0; i < kept; i++) {
         counts[lows[i]] = starts.getInt(first + i);
       }
-      for (int i = from; i < to && kept > 0; i++) {
-        int at = counts[entries[i] & mask];
-        columns[at] = entries[i] >>> lowBits;
-        counts[entries[i] & mask] = at + (-at >>> 31);
+      if (kept > 0) {
+        fill(bucket, counts, columns);
       }
       for (int i = 0; i < kept; i++) {
         counts[lows[i]] = 0;
       }
     }
     return new Turned(segments.toIntArray(), new Lists(starts.toIntArray(), columns));
+  }
+
+  /// Counts the rows of a bucket's segments. Lists those that reach `least`, and says how many.
+  private int count(int bucket, int[] counts, int least, int[] lows) {
+    int[] entries = buckets.entries();
+    int found = 0;
+    for (int i = buckets.start(bucket), end = buckets.end(bucket); i < end; i++) {
+      int low = entries[i] & (counts.length - 1);
+      lows[found] = low;
+      // It adds 1 if they are equal. A comparison would become a branch that is hard to predict.
+      found += ((++counts[low] ^ least) - 1) >>> 31;
+    }
+    return found;
+  }
+
+  private void clear(int bucket, int[] counts) {
+    int[] entries = buckets.entries();
+    for (int i = buckets.start(bucket), end = buckets.end(bucket); i < end; i++) {
+      counts[entries[i] & (counts.length - 1)] = 0;
+    }
+  }
+
+  /// @param next where each segment's column goes on; a 0 stays 0
+  private void fill(int bucket, int[] next, int[] columns) {
+    int[] entries = buckets.entries();
+    for (int i = buckets.start(bucket), end = buckets.end(bucket); i < end; i++) {
+      int entry = entries[i];
+      int at = next[entry & (next.length - 1)];
+      columns[at] = entry >>> lowBits;
+      next[entry & (next.length - 1)] = at + (-at >>> 31);
+    }
   }
 }
