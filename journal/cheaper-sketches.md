@@ -57,6 +57,26 @@ Quality is over all 500, and the rest over the 450. Deep data's first 500 found 
 
 The solver took 40 to 48 ms on wide and deep data, on the busy machine. No plan reserved over 216 MiB.
 
+## The solver's own time
+
+These changes alter no request and no answer. I recorded the groups' replies to 280 questions on wide data (200M pairs) and 280 on deep (100M), both with bands, and replayed them to the solver alone. Every build sent the same bytes and gave the same answers.
+The replay had a node's compiler settings and its store of names. One build's time varied by a quarter between runs, so the builds took turns on each question in one JVM. The ranges are over three or four passes, and 3% is within the noise.
+
+| change, each after the one before | less CPU, wide | less CPU, deep | MB allocated, wide (28.9 before) | kept |
+|---|---|---|---|---|
+| Each of `RowPile`'s passes is a small method, and counts without a branch | 6% to 7% | 1% to 2% | 28.9 | yes |
+| Greedy's columns wait in bands of like gain, none is tested twice after one pick, and a pick with no tie builds no tables | 5% to 7% | 4% to 5% | 27.7 | yes |
+| A query keeps the last 1,024 names that it compared | -1% to 4% | 1% to 3% | 27.1 | no |
+| A search without branches for a leader's size, and a survey that sizes its lists at once | 1% to 3% | -2% to -1% | 25.8 | no |
+| A shortlist keeps its count of pairs, and follows picks in one scratch array | -2% to 0% | -2% to 2% | 24.7 | no |
+
+In a second run, the two that were kept took 10% to 16% off wide plans (32.0 to 28.2 ms in the last pass), and 1% to 5% off deep ones (24.7 to 23.9 ms). Neither was timed on a cluster.
+
+- **I expected less allocation to save time.** A tenth less saved none that I could measure.
+- **Comparing names takes 7% of a wide plan and 12% of a deep one.** A study compares their numbers, so its figures leave that out. The cache gained little, so it is probably each name's first read that costs.
+- **The profiler gave `Memory.hold` a tenth of the time,** which belonged to its callers' loops.
+- **The goal of 20 ms is missed.** These runs came before the challenge was made cheaper. It took a third of a wide plan, greedy and turning rows about an eighth each, and decoding and the survey 8% each.
+
 ## What is left
 
 - **The goals of 1.5M pairs and 6 rounds at the p99 are missed.** A target's columns are scanned for all households on the arc, so a 3% target reads many times its sample.

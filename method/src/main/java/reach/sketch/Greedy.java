@@ -16,19 +16,32 @@ public final class Greedy {
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
   public record Pick(int column, float gain, int[] households) {}
 
+  /// A gain's *band* is its float without these low bits, so each doubling has four.
+  private static final int BAND_SHIFT = 21;
+
+  private static final int BANDS = 1 << (Float.SIZE - 1 - BAND_SHIFT);
+  private static final int NONE = -1;
+
   private final int[] starts;
   private final int[] ends;
   private final int[] open;
   private final float[] weights;
   private final IntComparator tieOrder;
   private final byte[] covered;
+
+  /// How many picks there were when each column was last tested.
+  private final int[] testedAfter;
+
+  /// The columns whose last gains are in the highest band.
   private final LongHeapPriorityQueue byGain = new LongHeapPriorityQueue();
 
-  /// The columns that are not queued yet, and the highest of their last gains. Most columns are
-  /// covered before their turn, and one pass drops them for far less than the queue would.
-  private final IntArrayList waiting = new IntArrayList();
+  private int queuedBand = BANDS;
 
-  private float bestWaiting;
+  /// The others wait in a linked list for each band. Most are covered before their turn, and a list
+  /// moves them for far less than the queue would.
+  private final int[] firstWaiting = new int[BANDS];
+
+  private final int[] nextWaiting;
   private final List<Pick> picks = new ArrayList<>();
 
   private Greedy(Lists columns, float[] weights, int households, IntComparator tieOrder) {
@@ -38,10 +51,11 @@ public final class Greedy {
     this.weights = weights;
     this.tieOrder = tieOrder;
     covered = new byte[households];
-    waiting.size(columns.size());
+    testedAfter = new int[columns.size()];
+    nextWaiting = new int[columns.size()];
+    Arrays.fill(firstWaiting, NONE);
     for (int column = 0; column < columns.size(); column++) {
-      waiting.set(column, column);
-      bestWaiting = Math.max(bestWaiting, gain(column));
+      file(column);
     }
   }
 
@@ -53,40 +67,58 @@ public final class Greedy {
   public static List<Pick> pick(
       Lists columns, float[] weights, int households, int k, IntComparator tieOrder) {
     Greedy greedy = new Greedy(columns, weights, households, tieOrder);
-    while (greedy.picks.size() < k && Math.max(greedy.bestBound(), greedy.bestWaiting) > 0) {
-      if (greedy.bestBound() > greedy.bestWaiting) {
-        greedy.takeBest(k);
-      } else {
-        greedy.queueAbove(greedy.bestWaiting / 2);
-      }
+    while (greedy.picks.size() < k && greedy.fillQueue()) {
+      greedy.takeBest(k);
     }
     return greedy.picks;
   }
 
-  private void queueAbove(float floor) {
-    int[] columns = waiting.elements();
-    int kept = 0;
-    bestWaiting = 0;
-    for (int i = 0; i < waiting.size(); i++) {
-      int column = columns[i];
-      if (gain(column) > floor && !picks.isEmpty()) {
+  /// Tests the next bands until some column is queued, and says whether one is.
+  private boolean fillQueue() {
+    while (byGain.isEmpty() && queuedBand > 0) {
+      for (int column = firstWaiting[--queuedBand]; column != NONE; ) {
+        int next = nextWaiting[column];
         dropCovered(column);
-      }
-      float gain = gain(column);
-      if (gain > floor) {
-        byGain.enqueue(key(column));
-      } else if (gain > 0) {
-        columns[kept++] = column;
-        bestWaiting = Math.max(bestWaiting, gain);
+        file(column);
+        column = next;
       }
     }
-    waiting.size(kept);
+    return !byGain.isEmpty();
   }
 
-  /// Takes columns for as long as one has the highest gain that any may have.
+  /// Puts a column where its last gain belongs, unless it adds nothing.
+  private void file(int column) {
+    int bits = Float.floatToRawIntBits(gain(column));
+    if (bits == 0) {
+      return;
+    }
+    int band = bits >>> BAND_SHIFT;
+    if (band == queuedBand) {
+      // Lower for a higher gain. The bits of non-negative floats sort as the floats do.
+      byGain.enqueue((long) ~bits << 32 | column);
+    } else {
+      nextWaiting[column] = firstWaiting[band];
+      firstWaiting[band] = column;
+    }
+  }
+
+  /// Tests the column that may have the highest gain, and takes it if it has and none ties.
   private void takeBest(int k) {
     float best = bestBound();
-    IntArrayList tied = new IntArrayList();
+    int first = (int) byGain.dequeueLong();
+    if (!stillGains(first, best)) {
+      return;
+    }
+    if (bestBound() == best) {
+      takeTied(first, best, k);
+    } else {
+      take(first);
+    }
+  }
+
+  /// Takes those that keep their gain, of one column and the queued ones that tie with it.
+  private void takeTied(int first, float best, int k) {
+    IntArrayList tied = IntArrayList.of(first);
     while (bestBound() == best) {
       tied.add((int) byGain.dequeueLong());
     }
@@ -124,16 +156,20 @@ public final class Greedy {
     tied.addAll(firsts.values());
   }
 
-  /// Tests a column, and queues it again if its gain has fallen.
+  /// Tests a column, and files it again if its gain has fallen.
   private boolean stillGains(int column, float gain) {
     dropCovered(column);
-    if (gain(column) < gain && gain(column) > 0) {
-      byGain.enqueue(key(column));
+    if (gain(column) < gain) {
+      file(column);
     }
     return gain(column) == gain;
   }
 
   private void dropCovered(int column) {
+    if (testedAfter[column] == picks.size()) {
+      return;
+    }
+    testedAfter[column] = picks.size();
     int kept = starts[column];
     for (int i = kept, end = ends[column]; i < end; i++) {
       int household = open[i];
@@ -157,10 +193,5 @@ public final class Greedy {
 
   private float bestBound() {
     return byGain.isEmpty() ? 0 : Float.intBitsToFloat(~(int) (byGain.firstLong() >> 32));
-  }
-
-  /// Lower for a higher gain. The bits of non-negative floats sort as the floats do.
-  private long key(int column) {
-    return (long) ~Float.floatToRawIntBits(gain(column)) << 32 | column;
   }
 }
