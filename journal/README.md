@@ -14,7 +14,7 @@ then. [The manual](../README.md#documentation) describes it as it is. [Bugs](#bu
 | Interfaces | [loading](loading.md), [stray lines](stray-lines.md), [folders and formats](folders-and-formats.md), [the Kafka consumer](kafka-consumer.md), [reading batches](csv-parsing.md), [unmatched names](unmatched-and-cluster-names.md), [running nodes](running-nodes.md) |
 | Testing | [fault tests](fault-tests.md), [simulation](simulation.md), [the workload](workload.md), [the test of work](test-of-work.md), [bands](bands-in-the-benchmark.md) |
 | The code | [the server's size](server-size.md) |
-| Past figures | [the baseline](00-baseline.md), [going up in size](scale.md), [0.3.0](figures-0.3.0.md), [0.5.0 and 0.6.0](figures-0.5.0-and-0.6.0.md) |
+| Past figures | [the baseline](00-baseline.md), [going up in size](scale.md), [0.3.0](figures-0.3.0.md), [0.5.0 and 0.6.0](figures-0.5.0-and-0.6.0.md), [on the way to 0.7.0](figures-0.7.0.md) |
 
 Older entries use words that the code has since dropped:
 

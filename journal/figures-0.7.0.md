@@ -1,0 +1,38 @@
+# Figures on the way to 0.7.0
+
+## The challenge and one order of arrival
+
+These are without bands. "0.7.0" is a build from before the one loop.
+
+One virtual machine with 32 cores of an AMD EPYC and 128 GB ran 24 nodes, the load generator, 80 planners who ask back to back, and 2M changes a second. It ran 0.6.0 and 0.7.0 in turn,
+three times each, on 200M pairs loaded afresh. Each cell gives the three runs in order.
+
+```sh
+./reach bench --checkout CHECKOUT --dir /tmp/b --nodes 24 --shards 600 --shape wide --pairs 200M --seed 9130 \
+  --warmup 40 --seconds 25 --ingest-alone 5 --check-answers 100 --check-seconds 0
+# deep: seed 9128, and 200 answers. gentle: seed 9129, a warm-up of 30 s and a window of 20 s.
+```
+
+| data | release | p99 wait, s | median, s | longest from the end of the load, s | plans a second | core-ms a plan, with ingest | refusals | worst quality |
+|---|---|---|---|---|---|---|---|---|
+| wide | 0.6.0 | 8.2, 6.4, 6.2 | 2.5, 2.6, 2.6 | 11.7, 13.5, 9.2 | 30, 28, 29 | 846, 904, 876 | 0 | 98.5% |
+| | 0.7.0 | **2.9, 2.8, 2.6** | 1.6, 1.6, 1.6 | 8.0, 7.1, 7.4 | 47, 48, 50 | 538, 530, 509 | 0 | 98.8% |
+| deep | 0.6.0 | 53, 24, 7.3 | 15.6, 5.8, 2.6 | 54, 59, 12.6 | 5, 13, 28 | 3,842, 1,812, 892 | 9, 2, 0 | 98.9% |
+| | 0.7.0 | **5.6, 9.3, 3.0** | 2.2, 6.0, 1.8 | 8.3, 16.8, 6.6 | 35, 13, 43 | 683, 1,647, 580 | 0 | 99.0% |
+| gentle | 0.6.0 | 65, 64, 65 | 3.0, 2.6, 2.2 | 90, 90, 106 | 19, 20, 23 | 1,373, 1,306, 1,140 | 35, 32, 38 | 99.1% |
+| | 0.7.0 | **4.7, 4.2, 4.2** | 2.1, 1.8, 1.9 | 14.6, 12.3, 12.0 | 36, 42, 41 | 694, 602, 615 | 0 | 98.9% |
+
+No run broke a promise. The host was busy during the first two pairs of runs on deep data. 0.7.0's acknowledgements had a p99 of about 0.2 s, or up to 0.7 s on the busy host, and no node passed 3.2 GiB.
+
+## The one loop, with cheaper reads and ingest
+
+The same set-up, with bands, which make plans dearer. The builds ran in turn. The host was busy during the runs on small data.
+
+| data | build | p99 wait, s | longest, s | plans a second | cores for ingest alone | acknowledgement p99, ms | longest pinned repeat, s |
+|---|---|---|---|---|---|---|---|
+| wide, seed 9154 | `7ed9ce7c` | 3.3, 2.7, 2.7 | 7.8, 7.2, 6.5 | 42, 51, 51 | 10.7, 8.6, 10.3 | 210, 198, 171 | 6.1, 7.2, 6.2 |
+| | `d1030254` | 1.5, 1.4, 1.6 | 3.3, 3.3, 2.9 | 91, 96, 83 | 8.5, 8.5, 9.5 | 229, 208, 228 | 4.0, 4.0, 3.8 |
+| small, seed 9151 | `7ed9ce7c` | 6.7, 4.3, 4.8 | 25, 15, 23 | 27, 31, 40 | 11.3, 10.2, 9.3 | 335, 273, 241 | 9.1, 8.5, 8.3 |
+| | `50cb6d29` | 2.4, 1.9, 1.6 | 9.2, 8.9, 6.9 | 62, 76, 88 | 9.1, 7.3, 7.7 | 738, 308, 271 | 5.3, 4.5, 2.9 |
+
+On wide data the gain in ingest is within the noise. Both builds left 5.2 to 5.4 cores idle while plans queued. One untested guess is the kernel, which stops searching for an idle core at about 85% load.
