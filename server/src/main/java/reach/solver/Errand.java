@@ -30,7 +30,17 @@ final class Errand {
     /// too large to hold from all groups at once.
     SUMS,
     /// Sums for a long job. Shards count them apart from other queries.
-    BACKGROUND_SUMS
+    BACKGROUND_SUMS,
+    /// Whole answers for a long job, which shards also work on apart.
+    BACKGROUND_ANSWERS;
+
+    boolean isSummed() {
+      return this == SUMS || this == BACKGROUND_SUMS;
+    }
+
+    boolean isBackground() {
+      return this == BACKGROUND_SUMS || this == BACKGROUND_ANSWERS;
+    }
   }
 
   static final int BULK_WINDOW = Shards.TALLIES_AT_ONCE;
@@ -75,7 +85,7 @@ final class Errand {
       List<Section> sections,
       Function<Section, CompletableFuture<byte[]>> start,
       BiConsumer<Section, CompletableFuture<byte[]>> finish) {
-    int window = kind == Kind.ANSWERS ? sections.size() : BULK_WINDOW;
+    int window = kind.isSummed() ? BULK_WINDOW : sections.size();
     Deque<CompletableFuture<byte[]>> calls = new ArrayDeque<>();
     try {
       int started = 0;

@@ -56,7 +56,7 @@ public final class Hub {
     Route.Receiver keep = (_, reply) -> replies.add(reply);
     routes
         .asHub(section, kind)
-        .deliver(errand, kind == Errand.Kind.ANSWERS ? keep : summing(section, errand, keep));
+        .deliver(errand, kind.isSummed() ? summing(section, errand, keep) : keep);
     WireWriter out = new WireWriter(replies.stream().mapToInt(reply -> reply.length + 10).sum());
     replies.forEach(out::writeBytes);
     return out.toBytes();

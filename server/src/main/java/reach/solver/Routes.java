@@ -162,7 +162,7 @@ public final class Routes {
 
   private Gather.Caller groupCaller(Errand.Kind kind, IntFunction<List<Address>> replicas) {
     return (group, request, deadline) -> {
-      byte[] message = new GroupCall(group, kind == Errand.Kind.BACKGROUND_SUMS, request).toBytes();
+      byte[] message = new GroupCall(group, kind.isBackground(), request).toBytes();
       return hedger.callReplica(
           () -> replicas.apply(group),
           GroupCall.METHOD,
@@ -181,7 +181,7 @@ public final class Routes {
     return switch (kind) {
       case ANSWERS -> 1;
       case SUMS -> BULK_WEIGHT;
-      case BACKGROUND_SUMS -> BACKGROUND_WEIGHT;
+      case BACKGROUND_SUMS, BACKGROUND_ANSWERS -> BACKGROUND_WEIGHT;
     };
   }
 

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import reach.base.Deadline;
+import reach.question.Question;
 import reach.question.Step;
+import reach.question.Tally;
 import reach.sketch.Households;
 import reach.store.details.DetailReader;
 
@@ -98,6 +100,16 @@ public interface Store extends AutoCloseable {
   /// `SNAPSHOT_EXPIRED`, if that is before the horizon.
   default DetailReader details(long snapshot) throws IOException {
     throw new UnsupportedOperationException("this kind of store keeps no details");
+  }
+
+  /// Answers a [Question.PastPairs] that is asked at a snapshot.
+  default byte[] pastPairs(Question.PastPairs asked, long snapshot) {
+    throw new UnsupportedOperationException("this kind of store gives no past pairs");
+  }
+
+  /// Answers a [Question.Turnover]. The snapshot before must still be readable.
+  default Tally turnover(long snapshot) {
+    throw new UnsupportedOperationException("this kind of store counts no changes");
   }
 
   /// The net changes of the snapshots that follow `after`, one step for each, in order. There are

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import reach.question.Question;
 import reach.question.Tally;
 import reach.store.HouseholdNumbers;
 import reach.store.PairBuffer;
@@ -170,10 +171,7 @@ final class ViewReader implements SnapshotReader {
   }
 
   private static Tally sumsOf(List<? extends Layer> layers, Runnable checkpoint) {
-    RecordSource source =
-        Merge.SUM.of(
-            layers.stream().map(Layer::scanLists).toList(),
-            layers.stream().mapToLong(Layer::records).toArray());
+    RecordSource source = netLists(layers);
     var tally = new Tally.Builder();
     for (int segments = 0; source.has(1); segments++) {
       if (segments % (1 << SizeTable.PAGE_BITS) == 0) {
@@ -187,6 +185,29 @@ final class ViewReader implements SnapshotReader {
       tally.addEvenIfZero(segment, sum);
     }
     return tally.build(gainedIn(layers));
+  }
+
+  /// How many pairs the layers add, and how many they remove, leaving out changes that cancel.
+  static Tally turnoverOf(List<? extends Layer> layers) {
+    int added = 0;
+    int removed = 0;
+    for (RecordSource source = netLists(layers); source.has(1); source.at++) {
+      if (Records.sign(source.records[source.at]) > 0) {
+        added++;
+      } else {
+        removed++;
+      }
+    }
+    var tally = new Tally.Builder();
+    tally.add(Question.Turnover.ADDED, added);
+    tally.add(Question.Turnover.REMOVED, removed);
+    return tally.build();
+  }
+
+  private static RecordSource netLists(List<? extends Layer> layers) {
+    return Merge.SUM.of(
+        layers.stream().map(Layer::scanLists).toList(),
+        layers.stream().mapToLong(Layer::records).toArray());
   }
 
   private static long gainedIn(List<? extends Layer> layers) {
