@@ -7,6 +7,8 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /// A plan: its segments in pick order, and their reach with 99.9% bounds.
 ///
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// @param unmatched the request's prefixes and excluded IDs that match no segment of the snapshot
 /// @param poolExhausted whether every candidate was picked
 /// @param cluster what `snapshot` is a snapshot of, as in [When]
+/// @param question its request, for [When#NOW]. Older gateways do not send it.
 public record PlanAnswer(
     long snapshot,
     long reach,
@@ -28,7 +31,11 @@ public record PlanAnswer(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Comparison comparison,
     List<String> unmatched,
     @JsonSetter(nulls = Nulls.AS_EMPTY) boolean poolExhausted,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cluster) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cluster,
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+        @JsonSerialize(converter = QuestionJson.Writer.class)
+        @JsonDeserialize(converter = QuestionJson.Reader.class)
+        @Nullable PlanRequest question) {
 
   public PlanAnswer {
     // An older gateway does not send the list.
@@ -58,19 +65,28 @@ public record PlanAnswer(
         comparison,
         List.of(),
         false,
-        null);
+        /* cluster= */ null,
+        /* question= */ null);
   }
 
   public PlanAnswer withCluster(String cluster) {
-    return with(segments, sketch, cluster);
+    return with(segments, sketch, cluster, question);
+  }
+
+  public PlanAnswer withQuestion(PlanRequest question) {
+    return with(segments, sketch, cluster, question);
   }
 
   /// With the picks told in more detail, and what that took in all.
   public PlanAnswer withSegments(List<Pick> segments, Effort sketch) {
-    return with(segments, sketch, cluster);
+    return with(segments, sketch, cluster, question);
   }
 
-  private PlanAnswer with(List<Pick> segments, Effort sketch, @Nullable String cluster) {
+  private PlanAnswer with(
+      List<Pick> segments,
+      Effort sketch,
+      @Nullable String cluster,
+      @Nullable PlanRequest question) {
     return new PlanAnswer(
         snapshot,
         reach,
@@ -84,7 +100,8 @@ public record PlanAnswer(
         comparison,
         unmatched,
         poolExhausted,
-        cluster);
+        cluster,
+        question);
   }
 
   /// @param gain the target households that it adds to the picks before it

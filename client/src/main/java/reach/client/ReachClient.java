@@ -27,6 +27,7 @@ import reach.api.LoadSize;
 import reach.api.OpenLoad;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
+import reach.api.QuestionJson;
 import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
 import reach.api.SearchRequest;
@@ -382,7 +383,7 @@ public final class ReachClient implements AutoCloseable {
   private byte[] ask(String path, Object question, When when) {
     Duration timeout = Duration.ofMillis(Math.max(0, when.timeoutMs())).plus(GRACE);
     return failover.repeatable(
-        new Call("POST", path, Call.JSON, WireForm.question(question), timeout));
+        new Call("POST", path, Call.JSON, WireForm.write(QuestionJson.of(question)), timeout));
   }
 
   /// Abandons any calls in flight.

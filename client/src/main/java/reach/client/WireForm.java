@@ -11,8 +11,6 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /// The JSON that requests, answers and problem documents take over HTTP.
 final class WireForm {
@@ -26,17 +24,6 @@ final class WireForm {
 
   static byte[] write(Object body) {
     return Json.write(body);
-  }
-
-  /// A plan or reach request, with the fields of its `When` at the top level, its target's lists of
-  /// alternatives inside `all_of`, and no nulls.
-  static byte[] question(Object request) {
-    ObjectNode json = Json.MAPPER.valueToTree(request);
-    json.setAll((ObjectNode) json.remove("when"));
-    ObjectNode target = json.withObjectProperty("target");
-    target.remove("all_of_any").forEach(target.withArrayProperty("all_of")::add);
-    json.removeIf(JsonNode::isNull);
-    return Json.write(json);
   }
 
   /// Skips unknown fields, which a newer gateway may add.

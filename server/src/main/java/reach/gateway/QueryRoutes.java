@@ -30,7 +30,8 @@ record QueryRoutes(Queries queries, ClusterName cluster) {
                 request.when(),
                 deadline -> queries.plan(request, exchange.tokenName(), deadline),
                 PlanAnswer::snapshot)
-            .withCluster(cluster.get()));
+            .withCluster(cluster.get())
+            .withQuestion(request));
   }
 
   Reply reach(Exchange exchange) {

@@ -14,10 +14,12 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reach.api.PlanAnswer;
 import reach.api.ReachRequest;
 import reach.api.SearchRequest;
 import reach.api.Target;
 import reach.api.When;
+import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Role;
@@ -52,6 +54,26 @@ class RoutesTest extends WithGateway {
             new SearchRequest("é/+", "", 5),
             new SearchRequest("", "", 20),
             new SearchRequest("", "É car", 20, "", 3L, null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"k\": 1}",
+        """
+        {"k": 3, "candidates": {"prefixes": [""], "words": "a b"}, "exclude": {"segments": ["x"]},
+         "include": ["i"], "target": {"all_of": ["a", ["b", "c"]], "none_of": ["d"]},
+         "exact": true, "compare": true, "prove": true}"""
+      })
+  void aPlanQuotesItsQuestionWithoutItsPin(String question) {
+    String pinned = "{\"snapshot\": 3, \"timeout_ms\": 60000, " + question.substring(1);
+    JsonNode answer = json(server.post("/v1/plans", pinned), 200);
+    json(server.post("/v1/plans", question), 200);
+
+    assertThat(answer.get("question")).isEqualTo(Json.MAPPER.readTree(question));
+    assertThat(server.asked)
+        .last()
+        .isEqualTo(Json.MAPPER.treeToValue(answer, PlanAnswer.class).question());
   }
 
   @ParameterizedTest

@@ -88,7 +88,7 @@ class JudgeTest {
     var plan =
         new PlanAnswer(
             SNAPSHOT, reach, reach, reach, true, floor, proved, picks, effort, null, List.of(),
-            false, null);
+            false, null, null);
     var answer = Exchange.Answer.of(plan, data);
     return judge
         .judge(new Exchange(Mix.STANDARD, question.number(), question.kind(), 0, 0, answer))

@@ -1,0 +1,76 @@
+package reach.api;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.List;
+import reach.base.Json;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.StdConverter;
+
+/// The body that a plan or a count has over HTTP. The fields of its [When] are at the top level,
+/// and its target's lists of alternatives are inside `all_of`.
+public final class QuestionJson {
+  private QuestionJson() {}
+
+  /// The body of a [PlanRequest] or a [ReachRequest].
+  public static ObjectNode of(Object request) {
+    ObjectNode json = untimed(request);
+    json.setAll((ObjectNode) json.remove("when"));
+    return json.removeIf(JsonNode::isNull);
+  }
+
+  /// With `when` still an object of its own.
+  private static ObjectNode untimed(Object request) {
+    ObjectNode json = Json.MAPPER.valueToTree(request);
+    ObjectNode target = json.withObjectProperty("target");
+    target.remove("all_of_any").forEach(target.withArrayProperty("all_of")::add);
+    return json;
+  }
+
+  /// Writes a [PlanAnswer#question]: the body without its [When], and without what is empty or
+  /// false.
+  static final class Writer extends StdConverter<PlanRequest, ObjectNode> {
+    @Override
+    public ObjectNode convert(PlanRequest request) {
+      return withoutDefaults(untimed(request).without("when"));
+    }
+
+    private static ObjectNode withoutDefaults(ObjectNode json) {
+      return json.removeIf(
+          value ->
+              value instanceof ObjectNode inner
+                  ? withoutDefaults(inner).isEmpty()
+                  : value.isNull()
+                      || (value.isArray() && value.isEmpty())
+                      || (value.isBoolean() && !value.booleanValue()));
+    }
+  }
+
+  /// Reads what the [Writer] wrote. It skips unknown fields, which a newer gateway may add.
+  static final class Reader extends StdConverter<ObjectNode, PlanRequest> {
+    private static final JsonMapper WITH_DEFAULTS =
+        Json.MAPPER
+            .rebuild()
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .withConfigOverride(
+                List.class,
+                lists -> lists.setNullHandling(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY)))
+            .build();
+
+    @Override
+    public PlanRequest convert(ObjectNode json) {
+      ObjectNode target = json.withObjectProperty("target");
+      ArrayNode allOf = target.withArrayProperty("all_of");
+      target.putArray("all_of_any").addAll(allOf.valueStream().filter(JsonNode::isArray).toList());
+      allOf.removeIf(JsonNode::isArray);
+      json.withObjectProperty("exclude");
+      json.set("when", Json.MAPPER.valueToTree(When.NOW));
+      return WITH_DEFAULTS.treeToValue(json, PlanRequest.class);
+    }
+  }
+}
