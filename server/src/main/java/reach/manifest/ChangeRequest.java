@@ -58,8 +58,8 @@ public record ChangeRequest(
   public enum Kind {
     ADDS,
     REMOVES,
-    /// Changes the spec, a token, a drain, the case of digests, a rule of expiry or segments'
-    /// details.
+    /// Changes the spec, a token, a drain, the case of digests, a rule of expiry, the pin period or
+    /// segments' details.
     SETS;
 
     Kind undoes() {
@@ -107,13 +107,27 @@ public record ChangeRequest(
   public sealed interface Effect {}
 
   /// Opens a load, whose number is the block's snapshot.
-  public record OpenLoad() implements Effect {}
+  ///
+  /// @param prefix of all its segments, if its commit is to empty the others that have it
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record OpenLoad(@Nullable String prefix) implements Effect {
+    public OpenLoad() {
+      this(null);
+    }
+  }
 
   /// Adds a batch to an open load.
   public record Stage(long load, LoadContents batch) implements Effect {}
 
   /// Ends an open load.
-  public record CloseLoad(long load, Fate fate) implements Effect {}
+  ///
+  /// @param figure is kept beside the request's key, as by [Command.NoteFigure]
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record CloseLoad(long load, Fate fate, @Nullable Long figure) implements Effect {
+    public CloseLoad(long load, Fate fate) {
+      this(load, fate, null);
+    }
+  }
 
   /// Erases households, whose pairs must then be purged.
   public record Erase() implements Effect {}
@@ -132,6 +146,9 @@ public record ChangeRequest(
 
   /// Takes a sweep on to a later segment, or to its end.
   public record Swept(Expiry.Sweep sweep, int next) implements Effect {}
+
+  /// Sets how long a snapshot can be pinned, in place of what the nodes were configured with.
+  public record SetPinPeriod(int seconds) implements Effect {}
 
   /// How a load ends.
   public enum Fate {

@@ -83,6 +83,9 @@ public sealed interface Command {
   /// Gives the restore under way its backup's rules of expiry, and has them all swept.
   record RestoreExpiry(long origin, List<ExpiryRule> rules) implements Command {}
 
+  /// Changes nothing. The outcome's number is the pin period in seconds, or 0 if none has been set.
+  record ReadPinPeriod() implements Command {}
+
   /// Changes nothing. The outcome has the settings of digests.
   record ReadDigests() implements Command {}
 
@@ -113,6 +116,8 @@ public sealed interface Command {
 
   /// Moves the catalog's time on, if it still is `fromMillis`. The sender measured the step on its
   /// monotonic clock, starting after it saw `fromMillis`. This expires pins and bars old blocks.
+  ///
+  /// @param pinSeconds the sender's own pin period, which holds until one is set for the cluster
   record Tick(long fromMillis, long toMillis, int pinSeconds) implements Command {}
 
   /// Voids all that a node has claimed so far, and gives it a new boot number for later claims. A

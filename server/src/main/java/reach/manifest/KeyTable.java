@@ -1,5 +1,6 @@
 package reach.manifest;
 
+import static java.util.stream.Collectors.joining;
 import static reach.base.Checks.invariant;
 
 import it.unimi.dsi.fastutil.Hash;
@@ -39,7 +40,13 @@ final class KeyTable {
 
   /// The refusals that may depend on the moment at which a copy is judged. The order is stored.
   static final List<Reason> REMEMBERED =
-      List.of(Reason.MALFORMED, Reason.NOT_FOUND, Reason.CONFLICT, Reason.TOO_LARGE);
+      List.of(
+          Reason.MALFORMED,
+          Reason.NOT_FOUND,
+          Reason.CONFLICT,
+          Reason.TOO_LARGE,
+          Reason.SNAPSHOT_EXPIRED,
+          Reason.FUTURE_SNAPSHOT);
 
   /// When a request ended.
   ///

@@ -2,6 +2,7 @@ package reach.manifest;
 
 import static reach.base.Checks.require;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,17 @@ import reach.change.DistinctPairs;
 ///
 /// @param segments a RoaringBitmap in its portable format
 /// @param distinct the bytes of its [DistinctPairs], or null if a release before 0.7.0 took a batch
+/// @param prefix see [ChangeRequest.OpenLoad]. A batch has none.
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-public record LoadContents(long rows, byte[] segments, byte @Nullable [] distinct) {
+public record LoadContents(
+    long rows,
+    byte[] segments,
+    byte @Nullable [] distinct,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String prefix) {
+  public LoadContents(long rows, byte[] segments, byte @Nullable [] distinct) {
+    this(rows, segments, distinct, null);
+  }
+
   public static LoadContents of(long rows, RoaringBitmap segments) {
     return of(rows, segments, null);
   }
@@ -26,6 +36,10 @@ public record LoadContents(long rows, byte[] segments, byte @Nullable [] distinc
     var bytes = ByteBuffer.allocate(segments.serializedSizeInBytes());
     segments.serialize(bytes);
     return new LoadContents(rows, bytes.array(), distinct == null ? null : distinct.toBytes());
+  }
+
+  LoadContents under(@Nullable String loadPrefix) {
+    return new LoadContents(rows, segments, distinct, loadPrefix);
   }
 
   LoadContents without(int droppedRows) {

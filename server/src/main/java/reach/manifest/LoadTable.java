@@ -35,6 +35,7 @@ final class LoadTable {
 
   private static final class Open {
     private RoaringBitmap segments;
+    private @Nullable String prefix;
     private long rows;
     private long lastUsedMillis;
 
@@ -46,7 +47,7 @@ final class LoadTable {
     }
 
     LoadContents contents() {
-      return LoadContents.of(rows, segments, distinct);
+      return LoadContents.of(rows, segments, distinct).under(prefix);
     }
   }
 
@@ -123,8 +124,9 @@ final class LoadTable {
     };
   }
 
-  void open(long number, long nowMillis) {
+  void open(long number, @Nullable String prefix, long nowMillis) {
     var load = new Open(new RoaringBitmap());
+    load.prefix = prefix;
     load.lastUsedMillis = nowMillis;
     open.put(number, load);
   }
@@ -170,6 +172,17 @@ final class LoadTable {
 
   private static boolean isIdle(Open load, long nowMillis) {
     return nowMillis - load.lastUsedMillis > IDLE_MILLIS;
+  }
+
+  /// By load, for those that have one. A checkpoint keeps them among its fields.
+  TreeMap<Long, String> prefixes() {
+    var prefixes = new TreeMap<Long, String>();
+    open.forEach((number, load) -> prefixes.compute(number, (_, _) -> load.prefix));
+    return prefixes;
+  }
+
+  void restorePrefixes(Map<Long, String> prefixes) {
+    prefixes.forEach((number, prefix) -> requireNonNull(open.get(number)).prefix = prefix);
   }
 
   void write(WireWriter out) {

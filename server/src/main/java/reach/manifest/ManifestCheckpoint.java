@@ -44,7 +44,9 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<String> backupFolders,
       DigestTable.@Nullable Stored digests,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long describedAt,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Expiry expiry) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Expiry expiry,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable TreeMap<Long, String> loadPrefixes,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer pinSeconds) {}
 
   /// Returns what encodes the log and the tables as they are now, whatever changes meanwhile.
   Supplier<byte[]> capture() {

@@ -84,6 +84,7 @@ public final class ManifestMachine implements StateMachine {
   private long unusedThrough;
   private long describedAt;
   private Expiry expiry = Expiry.NONE;
+  private @Nullable Integer pinSeconds;
   private TreeSet<Long> backedUp = new TreeSet<>();
 
   /// The one that was noted last comes last.
@@ -115,6 +116,7 @@ public final class ManifestMachine implements StateMachine {
     return (envelope.command() instanceof Command.Read
             || envelope.command() instanceof Command.ReadDigests
             || envelope.command() instanceof Command.ReadExpiry
+            || envelope.command() instanceof Command.ReadPinPeriod
             || envelope.command() instanceof Command.FindSlot)
         && envelope.request() == null;
   }
@@ -304,6 +306,9 @@ public final class ManifestMachine implements StateMachine {
         var _ = restoreAt(origin);
         expiry = expiry.under(rules).on(expiry.today(), timeline.timeMillis());
       }
+      case Command.ReadPinPeriod() -> {
+        return Result.of(Objects.requireNonNullElse(pinSeconds, 0));
+      }
       case Command.ReadDigests() -> {
         return new Result(0, List.of(), null, requests.digests().settings(), null);
       }
@@ -331,9 +336,10 @@ public final class ManifestMachine implements StateMachine {
       case Command.ActivateSpec(int number, SketchSpec spec) -> {
         return Result.of(activate(number, spec, strict));
       }
-      case Command.Tick(long from, long to, int pinSeconds) -> {
+      case Command.Tick(long from, long to, int configured) -> {
         if (from == timeline.timeMillis() && to > from) {
-          timeline = timeline.tick(to, log.snapshot(), pinSeconds);
+          timeline =
+              timeline.tick(to, log.snapshot(), Objects.requireNonNullElse(pinSeconds, configured));
           log.advanceTime(to);
           requests.advanceTime(to);
         }
@@ -442,6 +448,11 @@ public final class ManifestMachine implements StateMachine {
     long snapshot = log.commit(block, strict ? era : 0);
     asked.forEach(request -> requests.add(request, snapshot, now));
     asked.forEach(request -> expiry = expiry.after(request, now));
+    for (ChangeRequest request : asked) {
+      if (request.effect() instanceof ChangeRequest.SetPinPeriod(int seconds)) {
+        pinSeconds = seconds;
+      }
+    }
     describedAt = asked.stream().anyMatch(ChangeRequest::changesDetails) ? snapshot : describedAt;
     return Result.of(snapshot);
   }
@@ -643,7 +654,9 @@ public final class ManifestMachine implements StateMachine {
             List.copyOf(backupFolders),
             requests.digests().stored(),
             describedAt == 0 ? null : describedAt,
-            expiry.equals(Expiry.NONE) ? null : expiry);
+            expiry.equals(Expiry.NONE) ? null : expiry,
+            requests.loads().prefixes(),
+            pinSeconds);
     return new ManifestCheckpoint(fields, log, requests).capture();
   }
 
@@ -658,6 +671,10 @@ public final class ManifestMachine implements StateMachine {
         .putAll(Objects.requireNonNullElse(saved.fields().guessedCases(), Map.of()));
     layout = layout.with(saved.fields().view());
     timeline = saved.fields().timeline();
+    pinSeconds = saved.fields().pinSeconds();
+    requests
+        .loads()
+        .restorePrefixes(Objects.requireNonNullElse(saved.fields().loadPrefixes(), Map.of()));
     epoch = saved.fields().epoch();
     boots = saved.fields().boots();
     grantedBoots = Objects.requireNonNullElseGet(saved.fields().grantedBoots(), TreeMap::new);

@@ -116,7 +116,8 @@ record RequestTables(
       case null -> Verdict.NEW;
       case ChangeRequest.Erase _, ChangeRequest.Restored _, ChangeRequest.Describe _ -> Verdict.NEW;
       case ChangeRequest.SetRule _, ChangeRequest.Swept _ -> Verdict.NEW;
-      case ChangeRequest.OpenLoad() -> loads.judgeOpening();
+      case ChangeRequest.SetPinPeriod _ -> Verdict.NEW;
+      case ChangeRequest.OpenLoad _ -> loads.judgeOpening();
       case Stage stage -> loads.judge(stage);
       case ChangeRequest.CloseLoad closing -> loads.judge(closing, nowMillis);
     };
@@ -136,15 +137,21 @@ record RequestTables(
     switch (request.effect()) {
       case null -> {}
       case ChangeRequest.Restored _, ChangeRequest.SetRule _, ChangeRequest.Swept _ -> {}
-      case ChangeRequest.Describe(int knownSegments) -> {
-        if (request.key() != null) {
-          long _ = keys.note(request.key(), knownSegments);
-        }
-      }
+      case ChangeRequest.SetPinPeriod _ -> {}
+      case ChangeRequest.Describe(int knownSegments) -> note(request, (long) knownSegments);
       case ChangeRequest.Erase() -> erasures.add(snapshot, nowMillis);
-      case ChangeRequest.OpenLoad() -> loads.open(snapshot, nowMillis);
+      case ChangeRequest.OpenLoad opening -> loads.open(snapshot, opening.prefix(), nowMillis);
       case Stage stage -> loads.stage(stage, nowMillis);
-      case ChangeRequest.CloseLoad closing -> loads.close(closing, snapshot);
+      case ChangeRequest.CloseLoad closing -> {
+        loads.close(closing, snapshot);
+        note(request, closing.figure());
+      }
+    }
+  }
+
+  private void note(ChangeRequest request, @Nullable Long figure) {
+    if (request.key() != null && figure != null) {
+      long _ = keys.note(request.key(), figure);
     }
   }
 
