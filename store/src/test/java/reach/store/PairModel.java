@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reach.change.PairBatch;
 import reach.question.Audience;
+import reach.question.Charges;
 import reach.question.Guide;
 import reach.question.Question;
 import reach.question.Reply;
@@ -218,6 +219,16 @@ public final class PairModel {
         int step = row.stream().reduce(draft.length, Math::min);
         row.forEach(place -> tally.merge(step * racers.length + place, 1, Integer::sum));
       }
+    } else if (question instanceof Question.Bill bill) {
+      Charges charges = new Charges(bill);
+      var sampled = sampled(bill.audience(), bill.arc(), snapshot);
+      for (var row : rows(sampled, new Segments.Ranked(bill.segments()), snapshot).values()) {
+        int payer = -1;
+        for (int step : row) {
+          payer = charges.add(step, payer);
+        }
+      }
+      charges.toTally().forEach(tally::put);
     } else if (question instanceof Question.Count count) {
       IntUnaryOperator labelOf = labelling(count.segments());
       for (Map.Entry<Household, Set<Integer>> entry : rowsAt(snapshot).entrySet()) {

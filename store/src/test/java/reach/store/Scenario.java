@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
+import reach.api.Billing;
 import reach.change.Change;
 import reach.change.PairBatch;
 import reach.change.SliceFormat;
@@ -224,8 +225,15 @@ public final class Scenario {
       new Question.Count(audience.without(picks), new Segments.All(), counted),
       shares(audience, picks, others, counted),
       shares(audience.without(Arrays.copyOf(picks, picks.length / 2)), picks, others, following),
-      shares(audience.without(picks), new int[0], others, counted)
+      shares(audience.without(picks), new int[0], others, counted),
+      bill(audience, picks, Billing.HIGHEST, counted),
+      bill(audience, others, Billing.LOWEST, inside)
     };
+  }
+
+  private static Question bill(Audience audience, int[] segments, Billing billing, Arc arc) {
+    int[] prices = IntStream.of(segments).map(segment -> segment % 11 * 100_000).toArray();
+    return new Question.Bill(audience, segments, prices, billing, arc);
   }
 
   private static Question shares(Audience audience, int[] draft, int[] others, Arc arc) {

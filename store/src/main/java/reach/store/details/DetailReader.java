@@ -49,8 +49,13 @@ public final class DetailReader implements Closeable {
 
   /// Visits every segment that has a value, in ascending order.
   public void forEach(Detail detail, Visitor visitor) {
-    var merged = new MergedVersions(files.versionsWith(unflushed), Versions.keyOf(detail, 0));
-    long last = Versions.keyOf(detail, Integer.MAX_VALUE);
+    forEach(detail, 0, Integer.MAX_VALUE, visitor);
+  }
+
+  /// The same for the segments from one number through another.
+  public void forEach(Detail detail, int from, int through, Visitor visitor) {
+    var merged = new MergedVersions(files.versionsWith(unflushed), Versions.keyOf(detail, from));
+    long last = Versions.keyOf(detail, through);
     long settled = -1;
     for (Versions at; (at = merged.next()) != null && at.key <= last; ) {
       if (at.key != settled && at.snapshot <= snapshot) {

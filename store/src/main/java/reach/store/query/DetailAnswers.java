@@ -8,6 +8,7 @@ import org.roaringbitmap.RoaringBitmap;
 import reach.change.Detail;
 import reach.change.DetailColumn;
 import reach.question.Question;
+import reach.question.Tally;
 import reach.question.WordSieve;
 import reach.store.Store;
 import reach.store.details.DetailReader;
@@ -33,6 +34,23 @@ final class DetailAnswers {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  static Tally prices(Question.PricesIn question, Store store, long snapshot) {
+    var tally = new Tally.Builder();
+    try (DetailReader details = store.details(snapshot)) {
+      details.forEach(
+          Detail.CPM,
+          question.from(),
+          question.to() - 1,
+          (segment, bytes, offset, length) ->
+              tally.add(
+                  segment,
+                  1 + Detail.thousandthsIn(Arrays.copyOfRange(bytes, offset, offset + length))));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return tally.build();
   }
 
   static List<RoaringBitmap> match(
