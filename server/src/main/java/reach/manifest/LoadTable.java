@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -175,7 +176,7 @@ final class LoadTable {
   }
 
   /// By load, for those that have one. A checkpoint keeps them among its fields.
-  TreeMap<Long, String> prefixes() {
+  SortedMap<Long, String> prefixes() {
     var prefixes = new TreeMap<Long, String>();
     open.forEach((number, load) -> prefixes.compute(number, (_, _) -> load.prefix));
     return prefixes;

@@ -3,6 +3,7 @@ package reach.manifest;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -45,7 +46,7 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
       DigestTable.@Nullable Stored digests,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long describedAt,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Expiry expiry,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable TreeMap<Long, String> loadPrefixes,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable SortedMap<Long, String> loadPrefixes,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer pinSeconds) {}
 
   /// Returns what encodes the log and the tables as they are now, whatever changes meanwhile.
