@@ -39,4 +39,9 @@ public record Budgets(
         30_000,
         200_000);
   }
+
+  /// The sampled households that `k` picks should cover.
+  public double aim(int k) {
+    return Math.min(Math.max(coveredPerPick * k, leastCovered), maxCovered);
+  }
 }

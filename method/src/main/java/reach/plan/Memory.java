@@ -19,6 +19,8 @@ public final class Memory {
     CHALLENGED,
     /// The segments that a screen is counting or ranking, or a small target's rows.
     SCREEN,
+    /// The shortlist of a plan with a budget, and its rows. It outlasts an ordinary plan.
+    PRICED,
     /// The bitmaps of one race.
     RACE
   }
@@ -67,9 +69,11 @@ public final class Memory {
     return held[use.ordinal()];
   }
 
-  /// Gives back all but the pool's sets.
+  /// Gives back all but the pool's sets and a priced shortlist.
   public void dropSamples() {
-    Arrays.stream(Use.values()).filter(use -> use != Use.POOL).forEach(use -> hold(use, 0));
+    Arrays.stream(Use.values())
+        .filter(use -> use != Use.POOL && use != Use.PRICED)
+        .forEach(use -> hold(use, 0));
   }
 
   /// Replaces what is held for one purpose. It may end a query that is no longer wanted.

@@ -51,8 +51,7 @@ final class SampleSize {
 
   SampleSize(Context context) {
     budgets = context.budgets;
-    double wanted = budgets.coveredPerPick() * context.problem.k();
-    aim = Math.min(Math.max(wanted, budgets.leastCovered()), budgets.maxCovered());
+    aim = budgets.aim(context.problem.k());
   }
 
   /// When little is left uncovered, little can be lost.

@@ -26,7 +26,7 @@ public final class RowPile {
 
   /// Segments in no order, and their rows' numbers.
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-  record Turned(int[] segments, Lists columns) {}
+  public record Turned(int[] segments, Lists columns) {}
 
   private final Memory memory;
   private final int rows;
@@ -36,7 +36,7 @@ public final class RowPile {
 
   private final Lists buckets;
 
-  RowPile(Memory memory, List<Marked> parts) {
+  public RowPile(Memory memory, List<Marked> parts) {
     this.memory = memory;
     rows = parts.stream().mapToInt(part -> part.marks().length).sum();
     lowBits = Math.min(MAX_LOW_BITS, Integer.numberOfLeadingZeros(rows) - 1);
@@ -81,7 +81,7 @@ public final class RowPile {
     }
   }
 
-  int pairs() {
+  public int pairs() {
     return buckets.start(buckets.size());
   }
 
@@ -137,7 +137,7 @@ public final class RowPile {
   }
 
   /// The wanted segments that are in at least so many rows.
-  Turned turned(int least, IntPredicate wanted) {
+  public Turned turned(int least, IntPredicate wanted) {
     int[] counts = new int[1 << lowBits];
     int[] lows = new int[counts.length + 1];
     // Place 0 takes the pairs of the other segments, which spares a branch.
