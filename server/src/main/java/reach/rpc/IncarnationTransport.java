@@ -19,7 +19,7 @@ public interface IncarnationTransport extends Transport {
     return call(to, method, null, request, deadline);
   }
 
-  void serve(String method, IncarnationHandler handler);
+  void serve(String method, Dispatcher dispatcher, IncarnationHandler handler);
 
   /// A [Handler] that is told the caller's incarnation.
   @FunctionalInterface

@@ -148,13 +148,13 @@ public final class NettyTransport implements IncarnationTransport, AutoCloseable
   }
 
   @Override
-  public void serve(String method, Handler handler) {
-    handlers.serve(method, handler);
+  public void serve(String method, Dispatcher dispatcher, Handler handler) {
+    handlers.serve(method, dispatcher, handler);
   }
 
   @Override
-  public void serve(String method, IncarnationHandler handler) {
-    handlers.serve(method, handler);
+  public void serve(String method, Dispatcher dispatcher, IncarnationHandler handler) {
+    handlers.serve(method, dispatcher, handler);
   }
 
   /// The bytes of the messages that are being received, handled or sent.

@@ -27,10 +27,27 @@ public interface Transport {
   }
 
   /// Registers the one handler of a method. Until then, calls to it are refused as `UNAVAILABLE`.
-  void serve(String method, Handler handler);
+  /// Each request gets a virtual thread of its own.
+  default void serve(String method, Handler handler) {
+    serve(method, Dispatcher.VIRTUAL_THREADS, handler);
+  }
 
-  /// Answers one request on a virtual thread of its own, so it may block. Long computation belongs
-  /// on a bounded pool of platform threads. The deadline passes early if the caller cancels.
+  /// The same for a handler that computes, and so belongs on a bounded pool of platform threads.
+  /// Going there through a virtual thread would double the threads that a call wakes.
+  void serve(String method, Dispatcher dispatcher, Handler handler);
+
+  /// Chooses when and on which thread a request is handled. It runs on an I/O thread, so it must
+  /// not block.
+  @FunctionalInterface
+  interface Dispatcher {
+    Dispatcher VIRTUAL_THREADS =
+        (_, _, handling) -> CompletableFuture.completedFuture(Thread.startVirtualThread(handling));
+
+    /// Has `handling` run once, or else refuses the request by throwing or by failing the future.
+    CompletableFuture<?> dispatch(byte[] request, Deadline deadline, Runnable handling);
+  }
+
+  /// Answers one request, and may block. The deadline passes early if the caller cancels.
   @FunctionalInterface
   interface Handler {
     byte[] handle(byte[] request, Deadline deadline) throws Exception;

@@ -59,6 +59,11 @@ public final class Workers {
     return true;
   }
 
+  /// How many tasks run or wait.
+  public int tasks() {
+    return tasks.get();
+  }
+
   /// Runs a task here and now, unless its deadline has passed.
   public static <T> void complete(
       CompletableFuture<T> result, Callable<T> task, Deadline deadline, String subject) {

@@ -59,6 +59,10 @@ final class GuardedStore {
     return store.applied();
   }
 
+  long snapshotOf(byte[] request) {
+    return store.snapshotOf(request);
+  }
+
   long households() {
     return store.households();
   }

@@ -1,9 +1,7 @@
 package reach.shard;
 
 import java.time.Duration;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import reach.base.Deadline;
 import reach.runtime.Scheduler;
@@ -27,6 +25,7 @@ final class QueryLanes {
   private static final int MAX_QUEUED = 4_096;
 
   private final Scheduler scheduler;
+  private final int threads;
   private final Workers first;
   private final Workers second;
   private final Workers background;
@@ -35,6 +34,7 @@ final class QueryLanes {
 
   QueryLanes(Scheduler scheduler, int threads) {
     this.scheduler = scheduler;
+    this.threads = threads;
     first = new Workers(scheduler, "shard-query", threads, MAX_QUEUED);
     // A node with few cores still needs several queries under way while they wait for its disk.
     second = new Workers(scheduler, "shard-overtake", OVERTAKERS, MAX_QUEUED);
@@ -52,40 +52,47 @@ final class QueryLanes {
     }
   }
 
-  byte[] run(Callable<byte[]> query, Deadline deadline) {
-    var taken = new AtomicBoolean();
-    var answer = new CompletableFuture<byte[]>();
+  /// Queues a query, or refuses if too many wait. It does not block.
+  void run(Runnable query, Deadline deadline) {
+    var taken = new CompletableFuture<Void>();
     Runnable once =
         () -> {
-          if (!taken.getAndSet(true)) {
-            Workers.complete(answer, query, deadline, "a shard's answer");
+          if (taken.complete(null)) {
+            query.run();
           }
         };
     first.execute(once);
-    if (!scheduler.await(answer, OVERTAKE_AFTER) && !taken.get()) {
-      second.tryExecute(
+    if (first.tasks() > threads) {
+      Runnable overtake =
           () -> {
-            awaitApplying(answer, deadline);
-            once.run();
-          });
+            if (!taken.isDone()) {
+              awaitApplying(deadline);
+              once.run();
+            }
+          };
+      var timer = scheduler.schedule(OVERTAKE_AFTER, () -> second.tryExecute(overtake));
+      var _ = taken.thenRun(timer::cancel);
     }
-    return scheduler.get(answer, deadline, "a shard's answer");
   }
 
-  byte[] runInBackground(Callable<byte[]> query, Deadline deadline) {
-    var answer = new CompletableFuture<byte[]>();
+  /// The same for a round of a long job.
+  void runInBackground(Runnable query, Deadline deadline) {
     background.execute(
         () -> {
-          awaitApplying(answer, deadline);
-          Workers.complete(answer, query, deadline, "a shard's answer");
+          awaitApplying(deadline);
+          query.run();
         });
-    return scheduler.get(answer, deadline, "a shard's answer");
+  }
+
+  /// Whether queries leave no core idle. Those of long jobs do not count.
+  boolean takeEveryCore() {
+    return first.tasks() + second.tasks() >= threads;
   }
 
   /// Waits until some replica ends the applying that is under way.
-  private void awaitApplying(CompletableFuture<?> answer, Deadline deadline) {
+  private void awaitApplying(Deadline deadline) {
     var next = applied.next();
-    if (applying.get() > 0 && !answer.isDone()) {
+    if (applying.get() > 0) {
       scheduler.await(next, deadline.remaining());
     }
   }

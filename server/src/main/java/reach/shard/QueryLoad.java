@@ -1,14 +1,13 @@
 package reach.shard;
 
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import reach.base.Deadline;
 import reach.runtime.Retry;
 import reach.runtime.Scheduler;
 
-/// Counts a node's queries, so that copies and backups can give way to them. Those keep a third of
-/// the time, and so end under constant planning too.
+/// Lets copies and backups give way to a node's queries. They keep a third of the time, and so end
+/// under constant planning too.
 final class QueryLoad {
   private static final int REST_TO_WORK = 2;
 
@@ -16,22 +15,12 @@ final class QueryLoad {
   private static final Duration LONGEST_REST = Duration.ofMillis(500);
 
   private final Scheduler scheduler;
-  private final int threads;
-  private final AtomicInteger queries = new AtomicInteger();
+  private final BooleanSupplier busy;
 
-  /// @param threads how many queries leave no core idle
-  QueryLoad(Scheduler scheduler, int threads) {
+  /// @param busy whether queries leave no core idle
+  QueryLoad(Scheduler scheduler, BooleanSupplier busy) {
     this.scheduler = scheduler;
-    this.threads = threads;
-  }
-
-  <T> T count(Supplier<T> query) {
-    queries.incrementAndGet();
-    try {
-      return query.get();
-    } finally {
-      queries.decrementAndGet();
-    }
+    this.busy = busy;
   }
 
   /// For one job to call between its steps. It waits while queries take every core.
@@ -43,7 +32,7 @@ final class QueryLoad {
       public void run() {
         Duration worked = Duration.ofNanos(scheduler.clock().nanos() - resumedAtNanos);
         Deadline latest = scheduler.after(worked.multipliedBy(REST_TO_WORK)).atMost(LONGEST_REST);
-        while (queries.get() >= threads && !latest.passed()) {
+        while (busy.getAsBoolean() && !latest.passed()) {
           scheduler.pause(latest.atMost(Retry.SOON).remaining());
         }
         resumedAtNanos = scheduler.clock().nanos();

@@ -112,18 +112,47 @@ final class Replica {
     return advanced.next();
   }
 
-  /// Returns once the snapshot can be read, or refuses if this replica is retired or far behind.
-  void awaitApplied(long snapshot, Deadline deadline) {
-    for (var next = advanced.next(); applied < snapshot; next = advanced.next()) {
-      node.manifest().newest().raise(snapshot);
-      if (store.isRetired() || caughtUpUntil.passed() || deadline.passed()) {
-        throw new Refusal(
-            Reason.UNAVAILABLE,
-            "the replica of %s on %s has snapshot %d, not yet %d"
-                .formatted(shards, node.host().name(), applied, snapshot));
-      }
-      scheduler.await(next, deadline.atMost(POLL).remaining());
+  /// Completes once the snapshot can be read, or refuses if this replica is retired or far behind.
+  /// Its callbacks must not block.
+  CompletableFuture<Void> whenApplied(long snapshot, Deadline deadline) {
+    var ready = new CompletableFuture<Void>();
+    completeOnceApplied(ready, snapshot, deadline);
+    return ready;
+  }
+
+  private void completeOnceApplied(
+      CompletableFuture<Void> ready, long snapshot, Deadline deadline) {
+    var next = advanced.next();
+    if (applied >= snapshot) {
+      ready.complete(null);
+      return;
     }
+    node.manifest().newest().raise(snapshot);
+    if (store.isRetired() || caughtUpUntil.passed() || deadline.passed()) {
+      ready.completeExceptionally(lacking(snapshot));
+      return;
+    }
+    var due = next.copy();
+    var timer = scheduler.schedule(deadline.atMost(POLL).remaining(), () -> due.complete(null));
+    var _ =
+        due.thenRun(
+            () -> {
+              timer.cancel();
+              completeOnceApplied(ready, snapshot, deadline);
+            });
+  }
+
+  void requireApplied(long snapshot) {
+    if (applied < snapshot) {
+      throw lacking(snapshot);
+    }
+  }
+
+  private Refusal lacking(long snapshot) {
+    return new Refusal(
+        Reason.UNAVAILABLE,
+        "the replica of %s on %s has snapshot %d, not yet %d"
+            .formatted(shards, node.host().name(), applied, snapshot));
   }
 
   private Duration follow() throws IOException {

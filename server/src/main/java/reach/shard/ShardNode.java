@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -67,7 +67,7 @@ public final class ShardNode implements AutoCloseable {
     source = new ReplicaSource(host, replicas);
     int cores = NodeHeap.usableCoresOf(host.scheduler().cores());
     lanes = new QueryLanes(host.scheduler(), Math.min(cores, MAX_QUERY_THREADS));
-    queries = new QueryLoad(host.scheduler(), Math.min(cores, MAX_QUERY_THREADS));
+    queries = new QueryLoad(host.scheduler(), lanes::takeEveryCore);
     var routes =
         new StreamRoutes(host.config().sharding().groups(), manifest, host.hedger(), host.name());
     stream = StepServer.start(routes, new StreamedReplicas(replicas, manifest.newest()));
@@ -94,7 +94,7 @@ public final class ShardNode implements AutoCloseable {
     node.run(new Loop(host.scheduler(), "leases"), node::expireLeases);
     node.source.serve();
     node.manager.serve();
-    host.transport().serve(GroupCall.METHOD, node::query);
+    host.transport().serve(GroupCall.METHOD, node::dispatch, node::query);
     Gauge.builder("reach.shard.lag", node, ShardNode::lag)
         .description("Snapshots by which this node's slowest replica is behind")
         .register(host.meters());
@@ -150,19 +150,34 @@ public final class ShardNode implements AutoCloseable {
     loop.start(step);
   }
 
-  private byte[] query(byte[] message, Deadline deadline) throws IOException {
+  /// Queues a query once its replica has the snapshot, so that no thread waits for that.
+  private CompletableFuture<?> dispatch(byte[] message, Deadline deadline, Runnable query) {
     GroupCall call = GroupCall.read(message);
     int group = call.group();
-    require(group >= 0 && group < host.config().sharding().groups(), "no group " + group);
-    byte[] request = call.request();
+    require(group >= 0 && group < host.config().sharding().groups(), "no such group");
     Replica replica = replicas.require(group);
+    boolean background = call.background();
     long start = host.scheduler().clock().nanos();
-    replica.awaitApplied(replica.store().use(store -> store.snapshotOf(request)), deadline);
-    catchUp.record(host.scheduler().clock().nanos() - start, TimeUnit.NANOSECONDS);
-    Callable<byte[]> query = () -> replica.store().use(store -> store.answer(request, deadline));
-    return call.background()
-        ? lanes.runInBackground(query, deadline)
-        : queries.count(() -> lanes.run(query, deadline));
+    return replica
+        .whenApplied(replica.store().snapshotOf(call.request()), deadline)
+        .thenRun(
+            () -> {
+              catchUp.record(host.scheduler().clock().nanos() - start, TimeUnit.NANOSECONDS);
+              if (background) {
+                lanes.runInBackground(query, deadline);
+              } else {
+                lanes.run(query, deadline);
+              }
+            });
+  }
+
+  private byte[] query(byte[] message, Deadline deadline) throws IOException {
+    deadline.check("a shard's answer");
+    GroupCall call = GroupCall.read(message);
+    // The replica may have been replaced while the query was queued.
+    Replica replica = replicas.require(call.group());
+    replica.requireApplied(replica.store().snapshotOf(call.request()));
+    return replica.store().use(store -> store.answer(call.request(), deadline));
   }
 
   /// For one long job to call between its steps, so that queries come first.
@@ -177,7 +192,7 @@ public final class ShardNode implements AutoCloseable {
   /// Flushes a replica past a snapshot, and links its files until the checkpoint is closed.
   public Pinned pin(int group, long snapshot, Deadline deadline) throws IOException {
     Replica replica = replicas.require(group);
-    replica.awaitApplied(snapshot, deadline);
+    host.scheduler().get(replica.whenApplied(snapshot, deadline), deadline, "snapshot " + snapshot);
     return replica
         .store()
         .use(

@@ -102,13 +102,13 @@ public final class LocalNetwork {
     }
 
     @Override
-    public void serve(String method, Handler handler) {
-      handlers.serve(method, handler);
+    public void serve(String method, Dispatcher dispatcher, Handler handler) {
+      handlers.serve(method, dispatcher, handler);
     }
 
     @Override
-    public void serve(String method, IncarnationHandler handler) {
-      handlers.serve(method, handler);
+    public void serve(String method, Dispatcher dispatcher, IncarnationHandler handler) {
+      handlers.serve(method, dispatcher, handler);
     }
 
     private void arrive(

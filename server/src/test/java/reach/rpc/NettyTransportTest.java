@@ -105,6 +105,41 @@ class NettyTransportTest {
   }
 
   @Test
+  void aRequestThatWaitsForItsTurnIsReleasedAndSkippedOnceItsCallerGivesUp() {
+    var turn = new CompletableFuture<Runnable>();
+    server.serve(
+        "queued",
+        (_, _, handling) -> CompletableFuture.completedFuture(turn.complete(handling)),
+        (_, _) -> new byte[echoed.incrementAndGet()]);
+    CompletableFuture<byte[]> reply = call(caller, "queued", HELLO);
+    Runnable handling = turn.join();
+    assertThat(server.heldBytes()).isEqualTo(HELLO.length);
+
+    reply.cancel(false);
+
+    awaitNothingHeld();
+    handling.run();
+    assertThat(echoed).hasValue(0);
+  }
+
+  @Test
+  void aDispatcherCanRefuseAtOnceOrLater() {
+    var full = new Refusal(Reason.OVERLOADED, "full");
+    server.serve(
+        "later", (_, _, _) -> CompletableFuture.failedFuture(full), (request, _) -> request);
+    server.serve(
+        "now",
+        (_, _, _) -> {
+          throw full;
+        },
+        (request, _) -> request);
+
+    assertThat(refusalOf(call(caller, "later", HELLO))).hasMessage("full");
+    assertThat(refusalOf(call(caller, "now", HELLO))).hasMessage("full");
+    awaitNothingHeld();
+  }
+
+  @Test
   void refusalKeepsItsReasonDetailAndSegments() {
     server.serve(
         "refuse",

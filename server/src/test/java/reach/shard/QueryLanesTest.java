@@ -1,104 +1,108 @@
 package reach.shard;
 
-import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
-import java.util.concurrent.Callable;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import reach.base.Deadline;
 import reach.base.Refusal;
+import reach.cluster.Address;
+import reach.rpc.LocalNetwork;
+import reach.rpc.Transport;
 import reach.runtime.SystemScheduler;
 
 class QueryLanesTest {
-  private final QueryLanes lanes = new QueryLanes(new SystemScheduler(), 1);
-  private final Deadline generous = Deadline.after(Duration.ofMinutes(1));
-  private final AtomicInteger runs = new AtomicInteger();
+  private static final Address NODE = new Address("shard", 1);
+  private static final byte[] LIGHT = {0};
+  private static final byte[] HEAVY = {1};
+  private static final Duration GENEROUS = Duration.ofMinutes(1);
+  private static final Duration BRIEF = Duration.ofMillis(100);
 
-  private byte[] light() {
-    return new byte[] {(byte) runs.incrementAndGet()};
+  private final QueryLanes lanes = new QueryLanes(new SystemScheduler(), 1);
+  private final Transport transport = new LocalNetwork().join(NODE);
+  private final AtomicInteger lightRuns = new AtomicInteger();
+  private final AtomicInteger heavyRuns = new AtomicInteger();
+  private final CompletableFuture<Void> heavyStarted = new CompletableFuture<>();
+  private final CompletableFuture<byte[]> heavyAnswer = new CompletableFuture<>();
+
+  @BeforeEach
+  void serve() {
+    serve("query", lanes::run);
+    serve("background", lanes::runInBackground);
+  }
+
+  private void serve(String method, BiConsumer<Runnable, Deadline> lane) {
+    transport.serve(
+        method,
+        (_, deadline, query) ->
+            CompletableFuture.runAsync(() -> lane.accept(query, deadline), Runnable::run),
+        (request, deadline) -> {
+          deadline.check("a query");
+          if (Arrays.equals(request, LIGHT)) {
+            return new byte[] {(byte) lightRuns.incrementAndGet()};
+          }
+          heavyRuns.incrementAndGet();
+          heavyStarted.complete(null);
+          return heavyAnswer.join();
+        });
+  }
+
+  @AfterEach
+  void endHeavyQueries() {
+    heavyAnswer.complete(new byte[0]);
+  }
+
+  private CompletableFuture<byte[]> call(String method, byte[] request, Duration timeout) {
+    return transport.call(NODE, method, request, Deadline.after(timeout));
   }
 
   @Test
   void aLightQueryOvertakesAHeavyOneAndRunsOnce() {
-    var started = new CompletableFuture<Void>();
-    var finish = new CompletableFuture<byte[]>();
-    var heavy =
-        CompletableFuture.supplyAsync(
-            () ->
-                lanes.run(
-                    () -> {
-                      started.complete(null);
-                      return finish.join();
-                    },
-                    generous),
-            Thread::startVirtualThread);
-    started.join();
-    assertThat(lanes.run(this::light, generous)).containsExactly(1);
-    finish.complete(new byte[0]);
+    var heavy = call("query", HEAVY, GENEROUS);
+    heavyStarted.join();
+    assertThat(call("query", LIGHT, GENEROUS).join()).containsExactly(1);
+    endHeavyQueries();
     assertThat(heavy.join()).isEmpty();
-    assertThat(lanes.run(this::light, generous)).containsExactly(2);
+    assertThat(call("query", LIGHT, GENEROUS).join()).containsExactly(2);
   }
 
   @Test
   void nothingOvertakesWhileAReplicaIsApplying() {
-    var started = new CompletableFuture<Void>();
-    var finish = new CompletableFuture<byte[]>();
-    Thread.startVirtualThread(
-        () ->
-            lanes.run(
-                () -> {
-                  started.complete(null);
-                  return finish.join();
-                },
-                generous));
-    started.join();
+    var _ = call("query", HEAVY, GENEROUS);
+    heavyStarted.join();
     lanes.apply(
         () ->
-            assertThatThrownBy(() -> lanes.run(this::light, Deadline.after(Duration.ofMillis(100))))
-                .isInstanceOf(Refusal.class));
-    assertThat(lanes.run(this::light, generous)).containsExactly(1);
-    finish.complete(new byte[0]);
+            assertThatThrownBy(call("query", LIGHT, BRIEF)::join)
+                .hasCauseInstanceOf(Refusal.class));
+    assertThat(call("query", LIGHT, GENEROUS).join()).containsExactly(1);
   }
 
   @Test
   void backgroundQueriesTakeTurnsAndLeaveEveryOtherThreadFree() {
-    var started = new CompletableFuture<Void>();
-    var finish = new CompletableFuture<byte[]>();
-    var begun = new AtomicInteger();
-    Callable<byte[]> heavy =
-        () -> {
-          begun.incrementAndGet();
-          started.complete(null);
-          return finish.join();
-        };
-    Executor threads = Thread::startVirtualThread;
-    var answers =
-        IntStream.range(0, 8)
-            .mapToObj(_ -> supplyAsync(() -> lanes.runInBackground(heavy, generous), threads))
-            .toList();
-    started.join();
-    Deadline soon = Deadline.after(Duration.ofMillis(100));
-    assertThatThrownBy(() -> lanes.runInBackground(this::light, soon)).isInstanceOf(Refusal.class);
+    var answers = IntStream.range(0, 8).mapToObj(_ -> call("background", HEAVY, GENEROUS)).toList();
+    heavyStarted.join();
+    assertThatThrownBy(call("background", LIGHT, BRIEF)::join).hasCauseInstanceOf(Refusal.class);
 
-    assertThat(lanes.run(this::light, generous)).containsExactly(1);
-    assertThat(begun).hasValue(1);
+    assertThat(call("query", LIGHT, GENEROUS).join()).containsExactly(1);
+    assertThat(heavyRuns).hasValue(1);
 
-    finish.complete(new byte[0]);
+    endHeavyQueries();
     answers.forEach(CompletableFuture::join);
     // The query whose caller gave up was skipped.
-    assertThat(lanes.runInBackground(this::light, generous)).containsExactly(2);
+    assertThat(call("background", LIGHT, GENEROUS).join()).containsExactly(2);
   }
 
   @Test
   void aQueryPastItsDeadlineIsSkipped() {
-    assertThatThrownBy(() -> lanes.run(this::light, Deadline.after(Duration.ZERO)))
-        .isInstanceOf(Refusal.class);
-    assertThat(lanes.run(this::light, generous)).containsExactly(1);
+    assertThatThrownBy(call("query", LIGHT, Duration.ZERO)::join).hasCauseInstanceOf(Refusal.class);
+    assertThat(call("query", LIGHT, GENEROUS).join()).containsExactly(1);
   }
 }

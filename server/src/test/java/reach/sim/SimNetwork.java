@@ -15,6 +15,7 @@ import reach.base.Refusal;
 import reach.cluster.Address;
 import reach.rpc.Refusals;
 import reach.rpc.Transport;
+import reach.runtime.Workers;
 
 /// Delays, reorders, repeats and drops messages, and cuts links one way or both. A node's host name
 /// is its name.
@@ -104,6 +105,21 @@ final class SimNetwork {
     @Override
     public void serve(String method, Handler handler) {
       handlers.put(method, handler);
+    }
+
+    @Override
+    public void serve(String method, Dispatcher dispatcher, Handler handler) {
+      serve(
+          method,
+          (request, deadline) -> {
+            var reply = new CompletableFuture<byte[]>();
+            Runnable handling =
+                () ->
+                    Workers.complete(
+                        reply, () -> handler.handle(request, deadline), deadline, method);
+            var dispatched = dispatcher.dispatch(request, deadline, handling);
+            return process.get(dispatched.thenCompose(_ -> reply), deadline, method);
+          });
     }
 
     @Override

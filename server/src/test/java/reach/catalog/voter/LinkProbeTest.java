@@ -63,8 +63,8 @@ class LinkProbeTest {
   /// Answers calls, and can make none.
   private record Mute(Transport inner) implements Transport {
     @Override
-    public void serve(String method, Handler handler) {
-      inner.serve(method, handler);
+    public void serve(String method, Dispatcher dispatcher, Handler handler) {
+      inner.serve(method, dispatcher, handler);
     }
 
     @Override

@@ -60,9 +60,10 @@ record FencedTransport(
   }
 
   @Override
-  public void serve(String method, Handler handler) {
+  public void serve(String method, Dispatcher dispatcher, Handler handler) {
     network.serve(
         method,
+        dispatcher,
         (caller, request, deadline) -> {
           requireSameIncarnation(caller);
           byte[] reply = handler.handle(request, deadline);
