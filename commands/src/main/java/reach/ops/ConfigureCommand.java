@@ -58,6 +58,14 @@ public final class ConfigureCommand implements Callable<Integer> {
   private boolean dense;
 
   @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description =
+          "How many gateways the list should have, where roles are chosen for you. Default: a"
+              + " quarter of the hosts, from 2 to 24.")
+  private @Nullable Integer gateways;
+
+  @Option(
       names = "--plain-http",
       description = "Serve HTTP beyond loopback too, such as behind a proxy that ends TLS.")
   private boolean plainHttp;
@@ -84,6 +92,10 @@ public final class ConfigureCommand implements Callable<Integer> {
         reissueDays == null || (reissueDays >= 1 && reissueDays <= maxDays),
         "--reissue-days must be 1 to " + maxDays);
     List<Member> listed = HostList.read(hosts, port);
+    require(
+        gateways == null || (gateways >= RoleCounts.MIN_GATEWAYS && gateways <= listed.size()),
+        "--gateways must be at least %d, and at most the list's %d hosts"
+            .formatted(RoleCounts.MIN_GATEWAYS, listed.size()));
     ClusterFolder folder = ClusterFolder.at(dir);
     try (var _ = folder.lock()) {
       boolean https = !plainHttp && !listed.stream().allMatch(Blueprint::isLoopback);
@@ -92,7 +104,9 @@ public final class ConfigureCommand implements Callable<Integer> {
           existed
               ? grown(folder.blueprint(), listed, https)
               : options.found(
-                  SuggestedRoles.fill(listed, List.of(), dense), /* local= */ false, https);
+                  SuggestedRoles.fill(listed, List.of(), dense, gateways),
+                  /* local= */ false,
+                  https);
       folder.build(blueprint);
       if (newAuthority) {
         folder.replaceAuthority(blueprint);
@@ -120,7 +134,7 @@ public final class ConfigureCommand implements Callable<Integer> {
         !existing.https() || !plainHttp,
         "this cluster serves HTTPS, which cannot change; leave --plain-http out, or use a new --dir");
     requireVoters(existing, lines);
-    List<Member> listed = SuggestedRoles.fill(lines, existing.members(), dense);
+    List<Member> listed = SuggestedRoles.fill(lines, existing.members(), dense, gateways);
     Map<String, Member> known =
         existing.members().stream().collect(Collectors.toMap(Member::name, member -> member));
     for (Member member : listed) {

@@ -1,24 +1,29 @@
 package reach.ops;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import reach.cluster.Member;
 import reach.cluster.Role;
 
 /// Chooses roles for the hosts whose lines give none, in the shares that `docs/scale.md` measures.
 final class SuggestedRoles {
-  /// Up to this many nodes, a tenth are log nodes and a quarter gateways.
+  /// Up to this many nodes, a tenth are log nodes.
   private static final int SMALL_CLUSTER = 100;
 
-  /// Every gateway follows every change, and every log node follows the catalog. So both roles get
-  /// a smaller share of further nodes.
+  /// Every log node follows the catalog, so that role gets a smaller share of further nodes.
   private static final int FURTHER_NODES_PER_LOG = 16;
 
-  private static final int FURTHER_NODES_PER_GATEWAY = 9;
+  /// Every plan calls every group, so one-core replicas answer a few hundred plans a second however
+  /// many they are. This many gateways can ask that much. Each further one would follow every
+  /// change too, and leave all with fewer plans to warm up on. See journal/many-groups.md.
+  private static final int MOST_USUAL_GATEWAYS = 24;
 
   /// The most nodes that hold both the log and shards, as each follows the catalog.
   private static final int MOST_SHARED_LOGS = 80;
@@ -30,7 +35,9 @@ final class SuggestedRoles {
   ///
   /// @param existing the cluster's members, or none if the list founds it
   /// @param dense whether to favour shard nodes, which then hold the log too
-  static List<Member> fill(List<Member> listed, List<Member> existing, boolean dense) {
+  /// @param gateways how many the whole list should have, or null for the usual number
+  static List<Member> fill(
+      List<Member> listed, List<Member> existing, boolean dense, @Nullable Integer gateways) {
     Map<String, List<Role>> roles =
         existing.stream()
             .collect(Collectors.toMap(Member::name, Member::roles, (a, _) -> a, HashMap::new));
@@ -40,7 +47,9 @@ final class SuggestedRoles {
     List<Member> open =
         acrossDomains(listed.stream().filter(m -> !roles.containsKey(m.name())).toList());
 
-    RoleCounts all = dense ? denseCountsFor(listed.size()) : countsFor(listed.size());
+    int nodes = listed.size();
+    int gatewayCount = requireNonNullElse(gateways, usualGateways(nodes, dense));
+    RoleCounts all = dense ? denseCountsFor(nodes, gatewayCount) : countsFor(nodes, gatewayCount);
     boolean votersChosen = !existing.isEmpty() || taken.contains(Role.CATALOG);
     RoleCounts wanted = (votersChosen ? all.withoutCatalog() : all).less(taken);
     List<List<Role>> dealt =
@@ -57,24 +66,24 @@ final class SuggestedRoles {
     return listed.stream().map(m -> m.withRoles(roles.getOrDefault(m.name(), m.roles()))).toList();
   }
 
-  private static RoleCounts countsFor(int nodes) {
+  private static int usualGateways(int nodes, boolean dense) {
+    int gateways = Math.min(MOST_USUAL_GATEWAYS, Math.min(nodes / 4, (nodes - 11) / 2));
+    return dense ? Math.ceilDiv(gateways * 3, 5) : gateways;
+  }
+
+  private static RoleCounts countsFor(int nodes, int gateways) {
     int first = Math.min(nodes, SMALL_CLUSTER);
-    int further = nodes - first;
-    int gateways = Math.min(first / 4, (first - 11) / 2);
-    return RoleCounts.of(
-        nodes,
-        Math.round(first / 10f) + further / FURTHER_NODES_PER_LOG,
-        gateways + further / FURTHER_NODES_PER_GATEWAY);
+    int logs = Math.round(first / 10f) + (nodes - first) / FURTHER_NODES_PER_LOG;
+    return RoleCounts.of(nodes, logs, gateways);
   }
 
   /// Each replica then has fewer pairs to cache, and fewer changes to look up in them. See
   /// journal/dense-replicas.md.
-  private static RoleCounts denseCountsFor(int nodes) {
-    RoleCounts usual = countsFor(nodes);
-    int gateways = Math.max(RoleCounts.MIN_GATEWAYS, usual.gateway() * 3 / 5);
-    int shards = Math.max(usual.shard(), nodes - usual.catalog() - gateways);
+  private static RoleCounts denseCountsFor(int nodes, int gateways) {
+    RoleCounts usual = countsFor(nodes, gateways);
+    int shards = Math.max(usual.shard(), nodes - usual.catalog() - usual.gateway());
     int logs = Math.max(usual.log(), Math.min(shards, MOST_SHARED_LOGS));
-    return new RoleCounts(usual.catalog(), logs, gateways, shards);
+    return new RoleCounts(usual.catalog(), logs, usual.gateway(), shards);
   }
 
   /// One host from each failure domain in turn, which spreads each role if they are alike in size.

@@ -16,9 +16,10 @@ import reach.cluster.Role;
 
 class SuggestedRolesTest {
   @ParameterizedTest
-  @CsvSource({"98, 10, 24, 59, 17", "297, 22, 46, 224, 56", "996, 66, 124, 801, 200"})
-  void theMeasuredLayoutsAreSuggested(int hosts, int logs, int gateways, int shards, int groups) {
-    List<Member> members = SuggestedRoles.fill(hosts(hosts, 1), List.of(), false);
+  @CsvSource({"98, 10, 24, 59, 17", "297, 22, 24, 246, 61", "996, 66, 24, 901, 200"})
+  void aLargeClusterGetsTwoDozenGateways(
+      int hosts, int logs, int gateways, int shards, int groups) {
+    List<Member> members = suggest(hosts(hosts, 1), false);
 
     assertThat(Blueprint.count(members, Role.LOG)).isEqualTo(logs);
     assertThat(Blueprint.count(members, Role.GATEWAY)).isEqualTo(gateways);
@@ -27,9 +28,19 @@ class SuggestedRolesTest {
         .isEqualTo(groups);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 12, 73", "false, 40, 45", "true, 12, 83"})
+  void shardNodesTakeTheHostsThatAGivenNumberOfGatewaysLeaves(
+      boolean dense, int gateways, int shards) {
+    List<Member> members = SuggestedRoles.fill(hosts(100, 1), List.of(), dense, gateways);
+
+    assertThat(Blueprint.count(members, Role.GATEWAY)).isEqualTo(gateways);
+    assertThat(Blueprint.count(members, Role.SHARD)).isEqualTo(shards);
+  }
+
   @Test
   void denseLayoutPutsTheLogOnEveryShardNode() {
-    List<Member> members = SuggestedRoles.fill(hosts(100, 1), List.of(), true);
+    List<Member> members = suggest(hosts(100, 1), true);
 
     assertThat(Blueprint.count(members, Role.GATEWAY)).isEqualTo(15);
     assertThat(members.stream().filter(m -> m.has(Role.SHARD) && m.has(Role.LOG))).hasSize(80);
@@ -39,8 +50,8 @@ class SuggestedRolesTest {
   @Test
   void denseLayoutOfAnySizeLosesNoStorageAndKeepsTwoGateways() {
     for (int hosts = 1; hosts <= 300; hosts++) {
-      List<Member> usual = SuggestedRoles.fill(hosts(hosts, 1), List.of(), false);
-      List<Member> dense = SuggestedRoles.fill(hosts(hosts, 1), List.of(), true);
+      List<Member> usual = suggest(hosts(hosts, 1), false);
+      List<Member> dense = suggest(hosts(hosts, 1), true);
 
       for (Role role : List.of(Role.CATALOG, Role.LOG, Role.SHARD)) {
         assertThat(Blueprint.count(dense, role))
@@ -53,14 +64,13 @@ class SuggestedRolesTest {
   @Test
   void fromFifteenHostsUpEachHasOneRole() {
     for (int hosts = 15; hosts <= 200; hosts++) {
-      assertThat(SuggestedRoles.fill(hosts(hosts, 1), List.of(), false))
-          .allMatch(member -> member.roles().size() == 1);
+      assertThat(suggest(hosts(hosts, 1), false)).allMatch(member -> member.roles().size() == 1);
     }
   }
 
   @Test
   void everyRoleIsSpreadOverRacksThatAreListedOneAfterAnother() {
-    List<Member> members = SuggestedRoles.fill(hosts(40, 10), List.of(), false);
+    List<Member> members = suggest(hosts(40, 10), false);
 
     for (Role role : Role.values()) {
       assertThat(members.stream().filter(m -> m.has(role)).map(Member::domain).distinct())
@@ -73,7 +83,7 @@ class SuggestedRolesTest {
     for (boolean dense : List.of(false, true)) {
       for (int large = 2; large <= 40; large++) {
         for (int small = 2; small <= large; small++) {
-          List<Member> members = SuggestedRoles.fill(racks(small, large, small), List.of(), dense);
+          List<Member> members = suggest(racks(small, large, small), dense);
 
           assertThat(perRack(members, Role.SHARD)).hasSize(3);
           assertThat(perRack(members, Role.LOG)).hasSize(3);
@@ -89,11 +99,10 @@ class SuggestedRolesTest {
   @Test
   void theLossOfOneRackStopsNeitherTheCatalogNorIngestWhereThatCanBeHad() {
     for (List<Member> hosts : List.of(racks(3, 3, 3, 3), racks(4, 4, 4, 4), racks(9, 3, 3, 3))) {
-      assertThat(perRack(SuggestedRoles.fill(hosts, List.of(), false), Role.LOG)).containsOnly(1L);
+      assertThat(perRack(suggest(hosts, false), Role.LOG)).containsOnly(1L);
     }
     for (List<Member> hosts : List.of(racks(3, 3, 2), racks(1, 3, 3), racks(1, 1, 1, 3))) {
-      assertThat(perRack(SuggestedRoles.fill(hosts, List.of(), false), Role.CATALOG))
-          .allMatch(voters -> voters <= 2);
+      assertThat(perRack(suggest(hosts, false), Role.CATALOG)).allMatch(voters -> voters <= 2);
     }
   }
 
@@ -106,7 +115,7 @@ class SuggestedRolesTest {
         continue;
       }
       for (boolean dense : List.of(false, true)) {
-        List<Member> members = SuggestedRoles.fill(racks(sizes), List.of(), dense);
+        List<Member> members = suggest(racks(sizes), dense);
         long voters = Blueprint.count(members, Role.CATALOG);
         assertThat(voters).isEqualTo(hosts < 5 ? 3 : 5);
         for (int rack = 0; rack < sizes.length; rack++) {
@@ -125,7 +134,7 @@ class SuggestedRolesTest {
   @Test
   void aThousandHostsInUnevenRacksAreSpread() {
     int[] sizes = IntStream.range(0, 40).map(rack -> rack == 0 ? 415 : 15).toArray();
-    List<Member> members = SuggestedRoles.fill(racks(sizes), List.of(), false);
+    List<Member> members = suggest(racks(sizes), false);
 
     assertThat(perRack(members, Role.SHARD)).hasSize(40);
     assertThat(perRack(members, Role.CATALOG)).hasSizeGreaterThan(2);
@@ -133,7 +142,7 @@ class SuggestedRolesTest {
 
   @Test
   void shardsTakeWhatIsLeftOfSmallRacks() {
-    List<Member> members = SuggestedRoles.fill(racks(12, 6, 6), List.of(), false);
+    List<Member> members = suggest(racks(12, 6, 6), false);
 
     assertThat(perRack(members, Role.SHARD)).allMatch(nodes -> nodes >= 2);
   }
@@ -162,7 +171,7 @@ class SuggestedRolesTest {
     Member given = new Member("big", List.of(Role.CATALOG, Role.LOG), "big", "big", 7400);
     listed.add(given);
 
-    List<Member> members = SuggestedRoles.fill(listed, List.of(), false);
+    List<Member> members = suggest(listed, false);
 
     assertThat(members).contains(given).noneMatch(member -> member.roles().isEmpty());
     assertThat(Blueprint.count(members, Role.CATALOG)).isEqualTo(1);
@@ -173,5 +182,9 @@ class SuggestedRolesTest {
     return IntStream.range(0, count)
         .mapToObj(i -> new Member("h" + i, List.of(), "rack" + i / perRack, "h" + i, 7400))
         .toList();
+  }
+
+  private static List<Member> suggest(List<Member> hosts, boolean dense) {
+    return SuggestedRoles.fill(hosts, List.of(), dense, /* gateways= */ null);
   }
 }
