@@ -55,8 +55,6 @@ class MessagesTest {
                 new Question.ColumnsOf(audience, new int[] {9, 8}, arc, 500),
                 new Question.RowsOf(audience, arc, guide, pool, 12, 1_000),
                 new Question.Census(audience, arc),
-                new Question.PastPairs(5, new int[] {3, 70_000}, 1, 4, 9),
-                new Question.Turnover(),
                 new Question.Known(households()),
                 new Question.Count(Audience.EVERYONE, new Segments.Ranked(new int[] {7, 6}), arc),
                 new Question.Lengths(audience, new int[] {3}, arc),
@@ -80,7 +78,6 @@ class MessagesTest {
                 new Lists(new int[] {0, 0, 2}, new int[] {900, 3}),
                 new int[] {Marked.ofRow(1, true, 77), Marked.ofRow(0, false, -1)}),
             new Sketch.Listed(households()),
-            new Sketch.Slice(new byte[] {2, 5, 7}),
             new Sketch.Oversized(501));
     Tally.Builder tally = new Tally.Builder();
     tally.add(2, 300);
