@@ -19,6 +19,7 @@ import reach.question.Audience;
 import reach.question.Charges;
 import reach.question.Guide;
 import reach.question.Question;
+import reach.question.Question.Overlaps;
 import reach.question.Reply;
 import reach.question.Request;
 import reach.question.Segments;
@@ -229,6 +230,17 @@ public final class PairModel {
         }
       }
       charges.toTally().forEach(tally::put);
+    } else if (question instanceof Overlaps(Audience audience, int[] segments, Arc arc)) {
+      var rows = rows(sampled(audience, arc, snapshot), new Segments.Ranked(segments), snapshot);
+      for (var row : rows.values()) {
+        row.forEach(place -> tally.merge(Overlaps.held(place), 1, Integer::sum));
+        tally.merge(Overlaps.first(row.getFirst()), 1, Integer::sum);
+        if (row.size() == 1) {
+          tally.merge(Overlaps.alone(row.getFirst()), 1, Integer::sum);
+        }
+        IntStream.rangeClosed(1, Math.min(row.size(), Overlaps.MAX_DEPTH))
+            .forEach(depth -> tally.merge(Overlaps.atLeast(depth), 1, Integer::sum));
+      }
     } else if (question instanceof Question.Count count) {
       IntUnaryOperator labelOf = labelling(count.segments());
       for (Map.Entry<Household, Set<Integer>> entry : rowsAt(snapshot).entrySet()) {

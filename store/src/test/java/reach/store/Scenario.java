@@ -222,6 +222,8 @@ public final class Scenario {
       new Question.Census(audience, counted),
       columns,
       new Question.Lengths(audience, others, inside),
+      new Question.Overlaps(
+          audience, Arrays.stream(others).limit(Question.Overlaps.MAX_SEGMENTS).toArray(), counted),
       new Question.Count(audience.without(picks), new Segments.All(), counted),
       shares(audience, picks, others, counted),
       shares(audience.without(Arrays.copyOf(picks, picks.length / 2)), picks, others, following),
