@@ -106,8 +106,20 @@ class Reach:
 
     def plan(self, **question):
         """Takes the fields of a plan. With prove=True, give it a long timeout_ms."""
+        return self.ask("/v1/plans", question)
+
+    def count(self, segments, **question):
+        """Takes the other fields of a count, such as target, skip_unknown and breakdown."""
+        return self.ask("/v1/reach", {"segments": segments, **question})
+
+    def recount(self, plan, **question):
+        """Counts a saved plan's picks and target on the newest data, without picks that are gone."""
+        saved = {"target": plan["question"].get("target"), "skip_unknown": True}
+        return self.count([pick["id"] for pick in plan["segments"]], **{**saved, **question})
+
+    def ask(self, path, question):
         timeout = question.get("timeout_ms", 30_000) / 1000 + 35
-        return self.call("/v1/plans", json.dumps(question).encode(), {}, timeout=timeout)
+        return self.call(path, json.dumps(question).encode(), {}, timeout=timeout)
 
     def post(self, path, body, headers, retry_seconds=120):
         return self.call(path, body.encode(), headers, retry_seconds)
@@ -144,3 +156,5 @@ if __name__ == "__main__":
     for pick in plan["segments"]:
         print(pick["id"], "adds", pick["gain"])
     print(plan["reach"], "households in all")
+    for part in reach.recount(plan, breakdown=True)["segments"]:
+        print("dropping", part["id"], "would lose", part["unique"])

@@ -77,6 +77,13 @@ public record PlanAnswer(
     return with(segments, sketch, cluster, question);
   }
 
+  /// A count of its picks and target on the newest data, which skips picks that have been retired.
+  public ReachRequest recount() {
+    Target target = Objects.requireNonNull(question, "the plan has no question").target();
+    List<String> picks = segments.stream().map(Pick::id).toList();
+    return new ReachRequest(picks, target, /* exact= */ false, When.NOW).skippingUnknown();
+  }
+
   /// With the picks told in more detail, and what that took in all.
   public PlanAnswer withSegments(List<Pick> segments, Effort sketch) {
     return with(segments, sketch, cluster, question);

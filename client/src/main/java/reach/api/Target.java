@@ -13,6 +13,19 @@ public record Target(
     this(allOf, anyOf, noneOf, List.of());
   }
 
+  /// The households that are in this target and in another.
+  public Target and(Target other) {
+    return new Target(
+        joined(allOf, other.allOf),
+        List.of(),
+        joined(noneOf, other.noneOf),
+        joined(alternatives(), other.alternatives()));
+  }
+
+  private static <T> List<T> joined(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).distinct().toList();
+  }
+
   /// Every list of which a household must be in some segment, `anyOf` included.
   public List<List<String>> alternatives() {
     return anyOf.isEmpty() ? allOfAny : Stream.concat(Stream.of(anyOf), allOfAny.stream()).toList();

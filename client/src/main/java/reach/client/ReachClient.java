@@ -2,13 +2,17 @@ package reach.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.UUID;
@@ -25,6 +29,7 @@ import reach.api.Erasure;
 import reach.api.ExpiryRule;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
+import reach.api.Overlap;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.QuestionJson;
@@ -33,6 +38,7 @@ import reach.api.ReachRequest;
 import reach.api.SearchRequest;
 import reach.api.SegmentList;
 import reach.api.Selection;
+import reach.api.Target;
 import reach.api.Waiver;
 import reach.api.When;
 import reach.base.Pools;
@@ -115,6 +121,34 @@ public final class ReachClient implements AutoCloseable {
   /// The answer to a reach count, exactly as the gateway sent it.
   public byte[] reachJson(ReachRequest request) {
     return ask("/v1/reach", request, request.when());
+  }
+
+  /// Reads a plan that was saved from [#planJson], `reach plan --json` or the page. It refuses
+  /// anything else as `MALFORMED`.
+  public static PlanAnswer readPlan(InputStream json) throws IOException {
+    return WireForm.savedPlan(json);
+  }
+
+  /// Makes two counts, such as two plans' [recounts][PlanAnswer#recount], and finds the households
+  /// that they share. Each keeps its own target, and all is counted on the first one's snapshot.
+  public Overlap overlap(ReachRequest first, ReachRequest second) {
+    ReachAnswer one = reach(first);
+    var pin = new When(one.snapshot(), null, first.when().timeoutMs(), one.cluster());
+    ReachAnswer two = reach(second.at(pin));
+    long both = Math.min(one.reach(), two.reach());
+    boolean exact = one.exact() && two.exact();
+    if (both > 0) {
+      Set<String> skipped = new HashSet<>(Objects.requireNonNullElse(two.unmatched(), List.of()));
+      List<String> counted =
+          second.segments().stream().filter(id -> !skipped.contains(id)).toList();
+      Target inSecond = second.target().and(new Target(List.of(), counted, List.of()));
+      ReachAnswer shared =
+          reach(
+              new ReachRequest(first.segments(), first.target().and(inSecond), exact, pin)
+                  .skippingUnknown());
+      both = Math.min(both, shared.reach());
+    }
+    return new Overlap(one, two, both, one.reach() - both, two.reach() - both, exact);
   }
 
   /// Saves CSV with the header `segment,household` or `segment,household,op`, whole or not at all.

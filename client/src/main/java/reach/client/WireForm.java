@@ -1,16 +1,23 @@
 package reach.client;
 
+import static reach.base.Checks.require;
+
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.http.HttpResponse;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import reach.api.PlanAnswer;
 import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 
 /// The JSON that requests, answers and problem documents take over HTTP.
 final class WireForm {
@@ -27,15 +34,30 @@ final class WireForm {
   }
 
   /// Skips unknown fields, which a newer gateway may add.
+  private static ObjectReader readerFor(Class<?> type) {
+    return Json.MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+  }
+
+  static PlanAnswer savedPlan(InputStream json) throws IOException {
+    try {
+      PlanAnswer plan = readerFor(PlanAnswer.class).readValue(json);
+      require(
+          plan != null && plan.question() != null && plan.segments() != null,
+          "it is not a saved plan, which has a question and segments");
+      return plan;
+    } catch (JacksonIOException e) {
+      throw e.getCause();
+    } catch (JacksonException e) {
+      throw new Refusal(Reason.MALFORMED, "it is not a saved plan, or is cut short");
+    }
+  }
+
   static <T> T read(byte[] json, Class<T> type) {
     if (type == byte[].class) {
       return type.cast(json);
     }
     try {
-      return Json.MAPPER
-          .readerFor(type)
-          .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .readValue(json);
+      return readerFor(type).readValue(json);
     } catch (JacksonException e) {
       throw new Refusal(
           Reason.MISMATCH,

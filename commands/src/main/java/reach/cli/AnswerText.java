@@ -68,18 +68,20 @@ public final class AnswerText {
     return lines;
   }
 
-  /// Each text is in quotes, so that a stray blank shows.
   static Optional<String> unmatched(PlanAnswer plan) {
-    List<String> unmatched = plan.unmatched();
-    if (unmatched.isEmpty()) {
-      return Optional.empty();
-    }
-    String shown = unmatched.stream().limit(UNMATCHED_SHOWN).collect(joining("\", \"", "\"", "\""));
-    int more = unmatched.size() - UNMATCHED_SHOWN;
-    return Optional.of(
-        "Unmatched: no segment matches %s%s. Check the spelling, capitals and spaces."
-            .formatted(
-                shown, more > 0 ? " or " + grouped(more) + " more, which --json lists" : ""));
+    return Optional.of(plan.unmatched())
+        .filter(texts -> !texts.isEmpty())
+        .map(AnswerText::someOf)
+        .map(
+            "Unmatched: no segment matches %s. Check the spelling, capitals and spaces."
+                ::formatted);
+  }
+
+  /// The first few texts. Each is in quotes, so that a stray blank shows.
+  static String someOf(List<String> texts) {
+    String shown = texts.stream().limit(UNMATCHED_SHOWN).collect(joining("\", \"", "\"", "\""));
+    int more = texts.size() - UNMATCHED_SHOWN;
+    return shown + (more > 0 ? " or " + grouped(more) + " more, which --json lists" : "");
   }
 
   static List<String> csv(PlanAnswer plan) {
@@ -131,6 +133,14 @@ public final class AnswerText {
         .formatted(count(answer.reach(), "household"), bounds, answer.snapshot());
   }
 
+  static String shareOfTarget(long reach, long target, boolean exact) {
+    return String.format(
+        Locale.ROOT,
+        "That is %.1f%% of the target's %s.",
+        100.0 * reach / target,
+        (exact ? "" : "estimated ") + grouped(target));
+  }
+
   static String count(long count, String noun) {
     return grouped(count) + " " + noun + (count == 1 ? "" : "s");
   }
@@ -159,18 +169,15 @@ public final class AnswerText {
                 plan.snapshot(), plan.reach(), plan.reachLow(), plan.reachHigh(), plan.exact())));
     PlanAnswer.Comparison comparison = plan.comparison();
     if (comparison != null && comparison.targetHouseholds() > 0) {
-      double percent = 100.0 * plan.reach() / comparison.targetHouseholds();
       lines.add(
-          String.format(
-              Locale.ROOT,
-              "That is %.1f%% of the target's %s. Buying the %s largest would reach %s%s.",
-              percent,
-              (plan.exact() ? "" : "estimated ") + grouped(comparison.targetHouseholds()),
-              grouped(k),
-              (plan.exact() ? "" : "about ") + grouped(comparison.largestReach()),
-              isTooClose(plan, comparison.largestReach())
-                  ? ", which is too close to tell from the plan"
-                  : ""));
+          "%s Buying the %s largest would reach %s%s."
+              .formatted(
+                  shareOfTarget(plan.reach(), comparison.targetHouseholds(), plan.exact()),
+                  grouped(k),
+                  (plan.exact() ? "" : "about ") + grouped(comparison.largestReach()),
+                  isTooClose(plan, comparison.largestReach())
+                      ? ", which is too close to tell from the plan"
+                      : ""));
     }
     quality(plan).ifPresent(lines::add);
     if (plan.cluster() != null && picked > 0) {

@@ -17,6 +17,11 @@ public final class Columns {
     return lines(rows, 1);
   }
 
+  /// Aligns every column to the right.
+  static List<String> ofNumbers(List<List<String>> rows) {
+    return lines(rows, 0);
+  }
+
   private static List<String> lines(List<List<String>> rows, int leftAligned) {
     int[] widths = new int[rows.getFirst().size()];
     for (List<String> row : rows) {

@@ -1,13 +1,22 @@
 package reach.cli;
 
+import static picocli.CommandLine.Help.Visibility.NEVER;
 import static reach.base.Checks.require;
 
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import reach.api.Overlap;
+import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
+import reach.api.Target;
+import reach.base.Json;
+import reach.cli.OutputOptions.Form;
 import reach.client.ReachClient;
 
 @Command(
@@ -20,10 +29,27 @@ public final class CountCommand implements Callable<Integer> {
 
   @Mixin private SegmentOptions segments;
 
+  @Option(
+      names = "--plan",
+      paramLabel = "FILE",
+      description =
+          "Count the picks and target of a plan saved with `plan --json`. Give two to compare them.",
+      showDefaultValue = NEVER)
+  private List<Path> planFiles = new ArrayList<>();
+
   @Mixin private QuestionOptions question;
 
-  @Option(names = "--json", description = "Print the HTTP answer.")
-  private boolean json;
+  @Option(
+      names = "--skip-unknown",
+      description = "Count without the segments that have no household, and list them.")
+  private boolean skipUnknown;
+
+  @Option(
+      names = "--breakdown",
+      description = "Show what each of up to 1,000 segments adds. --csv implies it.")
+  private boolean breakdown;
+
+  @Mixin private OutputOptions output;
 
   @Override
   public Integer call() {
@@ -31,16 +57,70 @@ public final class CountCommand implements Callable<Integer> {
   }
 
   private int count() {
+    Form form = output.form();
     List<String> ids = segments.ids();
-    require(!ids.isEmpty(), "name the segments to count, or give --segment-file");
-    var request = new ReachRequest(ids, question.target(), question.exact(), question.when());
+    require(
+        !ids.isEmpty() || !planFiles.isEmpty(),
+        "name the segments to count, or give --segment-file or --plan");
+    require(planFiles.size() <= 2, "give --plan once, or twice to compare two plans");
+    require(planFiles.size() < 2 || form != Form.CSV, "--csv takes one plan at a time");
+    List<SavedPlan> plans = planFiles.stream().map(SavedPlan::read).toList();
     try (ReachClient client = connection.open()) {
-      if (json) {
-        Terminal.json(client.reachJson(request));
-      } else {
-        Terminal.result(AnswerText.reach(client.reach(request)));
+      if (plans.size() == 2) {
+        compare(client, plans.getFirst(), plans.getLast(), ids);
+        return 0;
+      }
+      ReachRequest request =
+          plans.isEmpty() ? request(ids, question.target()) : request(plans.getFirst(), ids);
+      switch (form) {
+        case JSON -> Terminal.json(client.reachJson(request));
+        case CSV -> {
+          ReachAnswer answer = client.reach(request);
+          CountText.skipped(answer).ifPresent(Terminal::note);
+          CountText.csv(answer).forEach(Terminal::result);
+        }
+        case TABLE -> {
+          ReachAnswer answer = client.reach(request);
+          plans.forEach(plan -> Terminal.result(plan.heading()));
+          CountText.table(answer).forEach(Terminal::result);
+        }
       }
     }
     return 0;
+  }
+
+  private void compare(ReachClient client, SavedPlan first, SavedPlan second, List<String> ids) {
+    Overlap overlap = client.overlap(request(first, ids), request(second, ids));
+    if (output.form() == Form.JSON) {
+      Terminal.json(Json.write(overlap));
+      return;
+    }
+    Stream.of(
+            List.of(first.heading()),
+            CountText.table(overlap.first()),
+            List.of("", second.heading()),
+            CountText.table(overlap.second()),
+            List.of(""),
+            CountText.overlap(overlap, first.file(), second.file()))
+        .flatMap(List::stream)
+        .forEach(Terminal::result);
+  }
+
+  /// Segments on the command line follow a plan's picks, and a target there narrows its own.
+  private ReachRequest request(SavedPlan plan, List<String> more) {
+    ReachRequest saved = plan.answer().recount();
+    return request(
+        Stream.concat(saved.segments().stream(), more.stream()).toList(),
+        saved.target().and(question.target()));
+  }
+
+  private ReachRequest request(List<String> ids, Target target) {
+    return new ReachRequest(
+        ids,
+        target,
+        question.exact(),
+        skipUnknown || !planFiles.isEmpty(),
+        breakdown || output.form() == Form.CSV,
+        question.when());
   }
 }

@@ -17,6 +17,15 @@ final class DetailText {
 
   private DetailText() {}
 
+  /// A table with some columns of figures first. Their first row is the headings.
+  static List<String> after(List<List<String>> figures, List<SegmentList.Entry> segments) {
+    List<String> left = Columns.ofNumbers(figures);
+    List<String> right = lines(segments);
+    return IntStream.range(0, left.size())
+        .mapToObj(i -> left.get(i) + "  " + right.get(i))
+        .toList();
+  }
+
   /// A heading, and then each segment's price, ID and name. A detail that none has gets no column.
   static List<String> lines(List<SegmentList.Entry> segments) {
     List<String> prices =

@@ -16,6 +16,7 @@ import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.SearchWords;
 import reach.api.Selection;
+import reach.cli.OutputOptions.Form;
 import reach.client.ReachClient;
 
 @Command(
@@ -117,11 +118,7 @@ public final class PlanCommand implements Callable<Integer> {
       description = "Work until the plan is proved to have 95%% of exact greedy's reach.")
   private boolean prove;
 
-  @Option(names = "--json", description = "Print the HTTP answer.")
-  private boolean json;
-
-  @Option(names = "--csv", description = "Print CSV that is safe to open in a spreadsheet.")
-  private boolean csv;
+  @Mixin private OutputOptions output;
 
   @Override
   public Integer call() {
@@ -129,13 +126,13 @@ public final class PlanCommand implements Callable<Integer> {
   }
 
   private int plan() {
-    require(!(json && csv), "choose --json or --csv, not both");
+    Form form = output.form();
     PlanRequest asked = request();
     try (ReachClient client = connection.open()) {
       PlanRequest request = withBareExclusions(asked, client);
-      if (json) {
+      if (form == Form.JSON) {
         Terminal.json(client.planJson(request));
-      } else if (csv) {
+      } else if (form == Form.CSV) {
         PlanAnswer answer = client.plan(request);
         AnswerText.unmatched(answer).ifPresent(Terminal::note);
         AnswerText.csv(answer).forEach(Terminal::result);

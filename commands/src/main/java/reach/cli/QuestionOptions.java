@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import reach.api.Target;
 import reach.api.When;
@@ -62,20 +63,13 @@ final class QuestionOptions {
       showDefaultValue = NEVER)
   private List<Path> noneOfFiles = new ArrayList<>();
 
-  @Option(names = "--snapshot", paramLabel = "N", description = "Answer on exactly this snapshot.")
-  private @Nullable Long snapshot;
+  @Mixin private PinOptions pin;
 
   @Option(
       names = "--min-snapshot",
       paramLabel = "N",
       description = "Answer on this snapshot or a later one.")
   private @Nullable Long minSnapshot;
-
-  @Option(
-      names = "--cluster",
-      paramLabel = "NAME",
-      description = "Answer only if the cluster has this name, which an earlier answer gave.")
-  private @Nullable String cluster;
 
   @Option(names = "--exact", description = "Count the reach exactly instead of estimating it.")
   private boolean exact;
@@ -98,7 +92,7 @@ final class QuestionOptions {
   }
 
   When when() {
-    return new When(snapshot, minSnapshot, timeoutMs, cluster);
+    return new When(pin.snapshot, minSnapshot, timeoutMs, pin.cluster);
   }
 
   boolean exact() {

@@ -2,7 +2,6 @@ package reach.cli;
 
 import static java.util.Objects.requireNonNullElse;
 import static picocli.CommandLine.Help.Visibility.NEVER;
-import static reach.base.Checks.require;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import picocli.CommandLine.Parameters;
 import reach.api.SearchRequest;
 import reach.api.SegmentList;
 import reach.base.Words;
+import reach.cli.OutputOptions.Form;
 import reach.client.ReachClient;
 
 @Command(
@@ -56,20 +56,9 @@ public final class SegmentsCommand implements Callable<Integer> {
       description = "List in the order of IDs, from after this one. '' starts the list.")
   private @Nullable String after;
 
-  @Option(names = "--snapshot", paramLabel = "N", description = "Answer on exactly this snapshot.")
-  private @Nullable Long snapshot;
+  @Mixin private PinOptions pin;
 
-  @Option(
-      names = "--cluster",
-      paramLabel = "NAME",
-      description = "Answer only if the cluster has this name, which an earlier answer gave.")
-  private @Nullable String cluster;
-
-  @Option(names = "--json", description = "Print the HTTP answer.")
-  private boolean json;
-
-  @Option(names = "--csv", description = "Print CSV that is safe to open in a spreadsheet.")
-  private boolean csv;
+  @Mixin private OutputOptions output;
 
   @Override
   public Integer call() {
@@ -77,21 +66,21 @@ public final class SegmentsCommand implements Callable<Integer> {
   }
 
   private int search() {
-    require(!(json && csv), "choose --json or --csv, not both");
+    Form form = output.form();
     var _ = IdLists.decoded(List.of(prefix, requireNonNullElse(after, "")));
-    boolean all = csv && limit == null;
+    boolean all = form == Form.CSV && limit == null;
     var request =
         new SearchRequest(
             prefix,
             String.join(" ", IdLists.decoded(words)),
             requireNonNullElse(limit, all ? LARGEST_PAGE : USUAL_LIMIT),
             all ? requireNonNullElse(after, "") : after,
-            snapshot,
-            cluster);
+            pin.snapshot,
+            pin.cluster);
     try (ReachClient client = connection.open()) {
-      if (json) {
+      if (form == Form.JSON) {
         Terminal.json(client.segmentsJson(request));
-      } else if (csv) {
+      } else if (form == Form.CSV) {
         printCsv(client, request, all);
       } else {
         printTable(client.segments(request));
@@ -123,16 +112,9 @@ public final class SegmentsCommand implements Callable<Integer> {
   private void printTable(SegmentList list) {
     List<SegmentList.Entry> shown = list.segments();
     if (!shown.isEmpty()) {
-      int width =
-          shown.stream()
-              .mapToInt(each -> Words.grouped(each.size()).length())
-              .reduce("size".length(), Math::max);
-      String row = "%" + width + "s  %s";
-      List<String> described = DetailText.lines(shown);
-      Terminal.result(row.formatted("size", described.getFirst()));
-      for (int i = 0; i < shown.size(); i++) {
-        Terminal.result(row.formatted(Words.grouped(shown.get(i).size()), described.get(i + 1)));
-      }
+      List<List<String>> sizes = new ArrayList<>(List.of(List.of("size")));
+      shown.forEach(each -> sizes.add(List.of(Words.grouped(each.size()))));
+      DetailText.after(sizes, shown).forEach(Terminal::result);
       Terminal.result("");
     }
     Terminal.result(

@@ -67,7 +67,8 @@ public record Counts(long[] known, long[] sampled, double rate) {
   }
 
   /// [#gains], with none above its segment's size. Dropping the excess would bias the sum, so the
-  /// other gains share it, as far as they have room.
+  /// other gains share it, as far as they have room. They share by their deviations, so that none
+  /// moves further than chance could have moved it.
   long[] gainsWithin(long[] sizes) {
     long[] gains = gains();
     while (true) {
@@ -76,20 +77,25 @@ public record Counts(long[] known, long[] sampled, double rate) {
       for (int label = 0; label < gains.length; label++) {
         excess += Math.max(0, gains[label] - sizes[label]);
         gains[label] = Math.min(gains[label], sizes[label]);
-        open += gains[label] < sizes[label] ? gains[label] : 0;
+        open += gains[label] < sizes[label] ? deviation(gains[label]) : 0;
       }
       if (excess == 0 || open == 0) {
         return gains;
       }
       for (int label = 0; open > 0; label++) {
         if (gains[label] < sizes[label]) {
-          long share = Math.round((double) excess * gains[label] / open);
-          open -= gains[label];
+          long share = Math.round((double) excess * deviation(gains[label]) / open);
+          open -= deviation(gains[label]);
           excess -= share;
           gains[label] += share;
         }
       }
     }
+  }
+
+  /// In proportion to a gain's standard deviation.
+  private static long deviation(long gain) {
+    return (long) Math.sqrt((double) gain);
   }
 
   /// With more labels, whose households are all known.
@@ -114,7 +120,8 @@ public record Counts(long[] known, long[] sampled, double rate) {
     return gains;
   }
 
-  private long scaled(long count) {
+  /// The households of the rest of the circle that some sampled ones stand for.
+  long scaled(long count) {
     return Math.round((double) count / rate);
   }
 }

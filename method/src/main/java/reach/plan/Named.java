@@ -49,7 +49,8 @@ public final class Named {
     }
   }
 
-  private Stream<String> unknown(SizeTable sizes) {
+  /// The names that have no pair.
+  Stream<String> unknown(SizeTable sizes) {
     numbers();
     return IntStream.range(0, numbers.length)
         .filter(i -> sizes.sizeOf(numbers[i]) == 0)

@@ -1,6 +1,7 @@
 package reach.gateway;
 
 import static reach.base.Checks.require;
+import static reach.base.Words.grouped;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,6 +25,7 @@ import reach.gateway.JsonBody.Ids;
 import reach.gateway.JsonBody.Shape;
 import reach.gateway.JsonBody.Text;
 import reach.gateway.JsonBody.Whole;
+import reach.question.Question.Overlaps;
 
 /// Reads the bodies of `/v1/plans` and `/v1/reach`, and refuses those that contradict themselves.
 final class Questions {
@@ -48,7 +50,9 @@ final class Questions {
               new Flag(),
               "prove",
               new Flag()));
-  static final Fields REACH = withCommonFields(Map.of("segments", IDS));
+  static final Fields REACH =
+      withCommonFields(
+          Map.of("segments", IDS, "skip_unknown", new Flag(), "breakdown", new Flag()));
 
   private Questions() {}
 
@@ -77,7 +81,20 @@ final class Questions {
   static ReachRequest reach(InputStream json, LongConsumer charge) throws IOException {
     JsonBody body = JsonBody.read(json, REACH, charge);
     body.require("segments");
-    return new ReachRequest(body.ids("segments"), target(body), body.flag("exact"), when(body));
+    List<String> segments = body.ids("segments");
+    if (body.flag("breakdown") && segments.size() > Overlaps.MAX_SEGMENTS) {
+      throw new Refusal(
+          Reason.TOO_LARGE,
+          "a breakdown takes at most %s segments, got %s"
+              .formatted(grouped(Overlaps.MAX_SEGMENTS), grouped(segments.size())));
+    }
+    return new ReachRequest(
+        segments,
+        target(body),
+        body.flag("exact"),
+        body.flag("skip_unknown"),
+        body.flag("breakdown"),
+        when(body));
   }
 
   private static void checkInclude(PlanRequest request) {

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
+import reach.api.ReachAnswer;
 import reach.api.SegmentList;
 import reach.change.Detail;
 import reach.change.DetailColumn;
@@ -52,6 +53,8 @@ final class DetailFetcher implements Shards.Filter {
       if (question instanceof Question.Count count
           && count.segments() instanceof Segments.Ranked(int[] picks)) {
         likely.add(picks);
+      } else if (question instanceof Question.Overlaps overlaps) {
+        likely.add(overlaps.segments());
       } else if (question instanceof Question.ColumnsOf columns
           && columns.arc().isWhole()
           && columns.segments().length <= MAX_CANDIDATES) {
@@ -107,6 +110,16 @@ final class DetailFetcher implements Shards.Filter {
             before.pairs(),
             usage.scannedPairs(),
             usage.replyBytes()));
+  }
+
+  ReachAnswer addTo(ReachAnswer count) {
+    List<ReachAnswer.Part> parts = count.segments();
+    if (parts == null) {
+      return count;
+    }
+    fetch(parts.stream().map(ReachAnswer.Part::id));
+    return count.withSegments(
+        parts.stream().map(part -> part.withDetails(nameOf(part.id()), cpmOf(part.id()))).toList());
   }
 
   SegmentList addTo(SegmentList list) {
