@@ -49,13 +49,15 @@ export const fits = (text) => new TextEncoder().encode(text).length <= ID_BYTES;
 
 export const plan = (request, signal) => call("v1/plans", request, signal);
 
+export const count = (request, signal) => call("v1/reach", request, signal);
+
 /** A search can leave a small segment out, but a count refuses exactly the IDs that are unknown. */
 export async function unknownAmong(ids) {
   // One that is too long would have all refused. The plan will report it under its own field.
   const tooLong = ids.filter((id) => !fits(id));
   const segments = ids.filter(fits);
   try {
-    if (segments.length > 0) await call("v1/reach", { segments });
+    if (segments.length > 0) await count({ segments });
     return new Set(tooLong);
   } catch (problem) {
     if (problem.status === 422) return new Set([...tooLong, ...problem.unknownSegments]);

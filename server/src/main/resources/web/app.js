@@ -2,8 +2,9 @@
 
 import * as api from "./api.js";
 import { Picker } from "./picker.js";
-import { downloadPlan, showPlan, showUnmatched } from "./plan.js";
-import { fromLink, toLink, toRequest, withLabels } from "./question.js";
+import { downloadPlan, savePlan, showPlan, showUnmatched } from "./plan.js";
+import { fromLink, fromRequest, toLink, toRequest, withLabels } from "./question.js";
+import { overlap, readPlan, replay, showOverlap } from "./saved.js";
 import { announce, byId, columnsHint, count, fill, fillList, printable, quoted } from "./text.js";
 
 /** Browsers take longer addresses, but mail and chat programs cut them. */
@@ -36,7 +37,7 @@ function formAsks(question) {
 }
 
 function noteEdit() {
-  byId("stale").hidden = !answered || formAsks(answered);
+  byId("stale").hidden = !answered?.lists || formAsks(answered);
 }
 
 /** Whether the form holds a question that going back to this address would not bring back. */
@@ -91,7 +92,7 @@ function askForToken(problem, next) {
 
 function showWorkspace(isSignedIn) {
   byId("sign-in").hidden = isSignedIn;
-  byId("workspace").hidden = byId("sign-out").hidden = !isSignedIn;
+  byId("workspace").hidden = byId("open").hidden = byId("sign-out").hidden = !isSignedIn;
 }
 
 function explain(problem, retry, keepsPlan = false) {
@@ -169,16 +170,18 @@ function explainEmptiedPool() {
 function showAnswer(question, answer, isPinned) {
   shown = { question: { ...question, snapshot: answer.snapshot, cluster: answer.cluster }, answer, isPinned };
   // Reloading asks the same of the newest data, unless the plan came from a shared link.
-  const address = toLink(isPinned ? question : { k: question.k, lists: question.lists });
+  const address = question.lists ? toLink(isPinned ? question : { k: question.k, lists: question.lists }) : location.href;
   history.replaceState(null, "", address.length <= LONGEST_LINK ? address : location.pathname);
-  if (answer.comparison.target_households === 0) {
+  if (question.saved && answer.segments.length === 0) {
+    showBlank("No pick of the saved plan has a household now", "Run the plan to pick anew.");
+  } else if (answer.comparison.target_households === 0) {
     showBlank("No household is in the target", "Loosen “Whom to reach”, or load some data if the cluster is new.");
   } else if (answer.segments.length === 0) {
     showBlank("Nothing to pick", "No segment in the pool reaches the target. Check the pool and the exclusions.");
   } else {
     showOnly("plan");
-    byId("link-box").hidden = true;
-    showPlan(answer, question.k, isPinned);
+    byId("link-box").hidden = byId("overlap").hidden = true;
+    showPlan(answer, question, isPinned);
     document.querySelector(".picks").scrollTop = 0;
     announce(`${count(answer.segments.length, "segment")} reach ${count(answer.reach, "household")}`);
   }
@@ -198,7 +201,7 @@ function cancel() {
   setBusy(false);
 }
 
-/** Plans the question that `ask` gives, or promises. */
+/** Plans the question that `ask` gives, or promises. If it has a `saved` plan, the picks are that plan's. */
 async function run(ask, options) {
   const { isPinned = false, keepsPlan = false, retry = () => run(ask, options) } = options;
   byId("cancelled").hidden = !(keepsPlan && isPlanning);
@@ -210,7 +213,8 @@ async function run(ask, options) {
   let question = null;
   try {
     question = await ask();
-    const answer = await api.plan(toRequest(question), signal);
+    const { saved, snapshot, cluster, exact } = question;
+    const answer = await (saved ? replay(saved, { snapshot, cluster, exact }, signal) : api.plan(toRequest(question), signal));
     if (!signal.aborted) showAnswer(question, answer, isPinned);
   } catch (problem) {
     if (!signal.aborted) explain(problem, retry, keepsPlan);
@@ -239,6 +243,51 @@ function countExactly() {
 function prove() {
   const { question, isPinned } = shown;
   run(() => ({ ...question, prove: true }), { isPinned, keepsPlan: true });
+}
+
+function fillForm({ k, lists }) {
+  byId("k").value = k;
+  pickers.forEach((picker) => picker.reset(lists[picker.field]));
+}
+
+function openPlan(saved) {
+  const question = fromRequest(saved.question);
+  if (question && !formAsks(question) && !mayDropForm(location.href, "Open this plan?")) return;
+  if (question) fillForm(question);
+  run(() => ({ ...question, saved }), {});
+}
+
+async function compareWith(saved) {
+  cancel();
+  const { signal } = (latestRun = new AbortController());
+  setBusy(true);
+  try {
+    const plans = [shown.answer, saved];
+    showOverlap(plans, await overlap(plans, shown.question.exact, signal));
+    byId("problem").hidden = true;
+    byId("overlap").scrollIntoView({ block: "nearest" });
+    announce(byId("overlap-title").textContent);
+  } catch (problem) {
+    const isItsFault = [400, 413, 422].includes(problem.status);
+    if (isItsFault) showProblem({ title: `${quoted(saved.name)} cannot be compared`, detail: problem.message }, true);
+    else if (!signal.aborted) explain(problem, () => compareWith(saved), true);
+  }
+  if (!signal.aborted) setBusy(false);
+}
+
+/** Has a button ask for a file, and passes on the plan that it holds. */
+function onSavedPlan(id, action) {
+  const input = byId(`${id}-file`);
+  byId(id).addEventListener("click", () => input.click());
+  input.addEventListener("change", async () => {
+    const [file] = input.files;
+    const saved = await readPlan(file);
+    // Otherwise the same file could not be chosen again.
+    input.value = "";
+    if (saved) return action(saved);
+    const detail = "Choose a file from “Save plan”, or from ./reach plan --json.";
+    showProblem({ title: `${quoted(file.name)} is not a saved plan`, detail }, true);
+  });
 }
 
 async function share() {
@@ -297,8 +346,7 @@ async function followAddress(change) {
   if (change && !formAsks(question) && !mayDropForm(change.oldURL, "Open this link?")) {
     return history.replaceState(null, "", change.oldURL);
   }
-  byId("k").value = question.k;
-  pickers.forEach((picker) => picker.reset(question.lists[picker.field]));
+  fillForm(question);
   return run(() => question, { isPinned: question.snapshot !== undefined });
 }
 
@@ -327,6 +375,9 @@ byId("cancel").addEventListener("click", (event) => {
 });
 byId("share").addEventListener("click", share);
 byId("download").addEventListener("click", () => downloadPlan(shown.answer));
+byId("save").addEventListener("click", () => savePlan(shown.answer));
+onSavedPlan("open", openPlan);
+onSavedPlan("compare", compareWith);
 byId("exact").addEventListener("click", countExactly);
 byId("prove").addEventListener("click", prove);
 byId("sign-out").addEventListener("click", () => {

@@ -40,7 +40,7 @@ export class Chart {
   }
 
   /** The answer bounds only the total, so the band keeps the total's relative margin throughout. */
-  show(answer, rows) {
+  show(answer, rows, largestReach) {
     const curve = [0, ...rows.map((row) => row.reach)];
     const scaledTo = (total) => curve.map((reach) => (reach * total) / Math.max(1, answer.reach));
     this.#plot.setData([
@@ -48,7 +48,7 @@ export class Chart {
       curve,
       scaledTo(answer.reach_low),
       scaledTo(answer.reach_high),
-      curve.map(() => answer.comparison.largest_reach),
+      curve.map(() => largestReach),
     ]);
     this.#plot.setLegend({ idx: null });
   }

@@ -1,12 +1,16 @@
-// Shows a plan, and saves it as CSV.
+// Shows a plan, and saves it as CSV or JSON.
 
+import * as api from "./api.js";
 import { Chart } from "./chart.js";
-import { byId, columnsHint, count, element, fill, fillList, number, price, printable } from "./text.js";
+import { byId, columnsHint, count, element, fill, fillList, number, price, printable, quoted } from "./text.js";
 
 /** How far an estimate of the largest segments' reach may be off. The answer gives no bounds for it. */
 const COMPARISON_ERROR = 0.02;
+const LARGEST_BREAKDOWN = 1000;
 
 let chart;
+/** Aborts the breakdown of the plan that was shown last. */
+let latestBreakdown = null;
 
 function rowsOf(answer) {
   let reach = 0;
@@ -40,7 +44,9 @@ function tableRow(row, largestGain, mark, isPriced) {
     segmentCell(row),
     ...(isPriced ? [element("td", row.cpm === undefined ? "" : price(row.cpm), "cpm")] : []),
     element("td", number(row.size), "size"),
+    element("td", "…", "in-target"),
     gain,
+    element("td", "…", "unique"),
     element("td", mark + number(row.reach)),
   );
   return tr;
@@ -53,7 +59,49 @@ export function showUnmatched(texts) {
   byId("unmatched").hidden = texts.length === 0;
 }
 
-export function showPlan(answer, k, isPinned) {
+/** Fills in the table's columns that take a count of their own. The plan does not wait for them. */
+async function showBreakdown({ segments, question, snapshot, cluster, exact }) {
+  latestBreakdown?.abort();
+  const { signal } = (latestBreakdown = new AbortController());
+  const explain = (problem) => {
+    fill({ "no-parts": `“In target” and “Unique” are not shown. ${printable(problem)}` });
+    byId("no-parts").hidden = !problem;
+  };
+  if (segments.length > LARGEST_BREAKDOWN) return explain(`They are counted for up to ${number(LARGEST_BREAKDOWN)} segments.`);
+  explain("");
+  try {
+    const counted = await api.count({ segments: segments.map(({ id }) => id), target: question.target, snapshot, cluster, exact, breakdown: true }, signal);
+    if (signal.aborted) return;
+    const mark = counted.exact ? "" : "≈";
+    counted.segments.forEach((part, index) => {
+      // The gain was estimated on another sample, and in truth lies between these two.
+      const { gain } = counted.exact ? part : segments[index];
+      const row = byId("picks").rows[index];
+      row.querySelector(".in-target").textContent = mark + number(Math.max(gain, part.in_target));
+      row.querySelector(".unique").textContent = mark + number(Math.min(gain, part.unique));
+    });
+  } catch (problem) {
+    if (!signal.aborted) explain(`The count failed: ${problem.message}`);
+  }
+}
+
+/** What is shown of a saved plan in place of its quality, which was of other data. */
+function showOpened(answer, saved, isInForm) {
+  const isUnclear = !(answer.exact && saved.exact) && answer.reach_low <= saved.reach_high && saved.reach_low <= answer.reach_high;
+  const next = isInForm ? "Run the plan to pick anew." : "Its target has more lists than the form has boxes, so the form is as it was.";
+  const retired = answer.retired.length > 0 ? ` Left out, since no household is in them now:` : "";
+  fill({
+    "plan-title": `${count(answer.segments.length, "segment")} from ${quoted(saved.name)}`,
+    "opened-note": `These are the saved picks, counted again. ${next}${retired}`,
+    "lift-title": "Since it was saved",
+    lift: isUnclear ? "Too close to tell" : lift(answer.reach, saved.reach),
+    "lift-note": `It reached ${saved.exact ? "" : "about "}${number(saved.reach)}`,
+  });
+  byId("lift").classList.toggle("words", isUnclear);
+  fillList("retired-list", answer.retired);
+}
+
+export function showPlan(answer, { k, lists, saved }, isPinned) {
   const rows = rowsOf(answer);
   const { target_households: target, largest_reach: largestReach } = answer.comparison;
   const about = answer.exact ? "" : "about ";
@@ -82,8 +130,12 @@ export function showPlan(answer, k, isPinned) {
   const isPriced = rows.some((row) => row.cpm !== undefined);
   byId("cpm-heading").hidden = !isPriced;
   byId("picks").replaceChildren(...rows.map((row) => tableRow(row, largestGain, answer.exact ? "" : "≈", isPriced)));
+  byId("plan").classList.toggle("opened", Boolean(saved));
+  byId("opened").hidden = !saved;
+  if (saved) showOpened(answer, saved, Boolean(lists));
   chart ??= new Chart(byId("chart"));
-  chart.show(answer, rows);
+  chart.show(answer, rows, saved ? null : largestReach);
+  showBreakdown(answer);
 }
 
 /** A spreadsheet runs `=1+1` and turns `007` into 7. After an apostrophe, both stay text. */
@@ -98,7 +150,13 @@ export function downloadPlan(answer) {
   const lines = rowsOf(answer).map((row) => [row.rank, cell(row.id), row.size, row.gain, row.reach, answer.snapshot, !answer.exact, ...details(row)]);
   // Without the byte-order mark, Excel does not read the file as UTF-8.
   const csv = [`\ufeffrank,segment,size,gain,reach,snapshot,estimated${isDescribed ? ",name,cpm" : ""}`, ...lines, ""].join("\r\n");
-  const href = URL.createObjectURL(new Blob([csv], { type: "text/csv" }));
-  Object.assign(element("a"), { href, download: `plan-snapshot-${answer.snapshot}.csv` }).click();
+  download(csv, "text/csv", `plan-snapshot-${answer.snapshot}.csv`);
+}
+
+export const savePlan = (answer) => download(JSON.stringify(answer), "application/json", `plan-snapshot-${answer.snapshot}.json`);
+
+function download(text, type, name) {
+  const href = URL.createObjectURL(new Blob([text], { type }));
+  Object.assign(element("a"), { href, download: name }).click();
   URL.revokeObjectURL(href);
 }

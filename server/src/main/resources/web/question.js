@@ -28,6 +28,26 @@ export function toRequest({ k, lists, snapshot, cluster, exact, prove }) {
   };
 }
 
+/** The question that a request asks, or null if its target has more lists than the form has boxes. */
+export function fromRequest({ k, candidates, exclude, include, target: { all_of = [], any_of, none_of } = {} }) {
+  const entries = (texts = [], isPrefix = false) => texts.map((text) => ({ text, isPrefix }));
+  const selection = ({ prefixes, words, segments } = {}) =>
+    [...entries(prefixes, true), ...(words ? [{ text: words, isPrefix: false, isWords: true }] : []), ...entries(segments)];
+  const inner = all_of.filter(Array.isArray);
+  const alternatives = any_of || inner.length < 2 ? [any_of, ...inner] : inner;
+  if (alternatives.length > 2) return null;
+  const lists = {
+    pool: selection(candidates),
+    exclude: selection(exclude),
+    include: entries(include),
+    all_of: entries(all_of.filter((item) => !Array.isArray(item))),
+    any_of: entries(alternatives[0]),
+    also_any_of: entries(alternatives[1]),
+    none_of: entries(none_of),
+  };
+  return { k, lists };
+}
+
 /** A user's text in quotes, which is left alone, or else a field of the request with its index. */
 const REQUEST_FIELD =
   /"[^"]*"|\b(?:(candidates|exclude)\.(?:prefixes|segments|words)|target\.(\w+_of)|^(include)|(k)(?= is | must ))\b(?:\[(\d+)](?:\[\d+])?)?/g;

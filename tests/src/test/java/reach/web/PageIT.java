@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reach.web.Browser.eventually;
 
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,8 +26,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
 import picocli.CommandLine;
 import reach.api.ReachRequest;
+import reach.api.Selection;
 import reach.api.Target;
 import reach.api.When;
 import reach.base.Reason;
@@ -131,8 +134,10 @@ class PageIT {
   void planShowsItsPicksCurveShareAndComparison() {
     run(2);
     browser.awaitText("#reach", "150");
-    assertThat(browser.texts("#picks tr"))
-        .containsExactly("1 cars/new 100 100 100", "2 cars/used 60 50 150");
+    eventually(
+        () ->
+            assertThat(browser.texts("#picks tr"))
+                .containsExactly("1 cars/new 100 100 100 90 100", "2 cars/used 60 60 50 50 150"));
     assertThat(browser.texts("#share-reached, #lift, #snapshot"))
         .containsExactly("83.3%", "+50%", String.valueOf(client.snapshot()));
     assertThat(browser.texts("#chart .u-value")).containsExactly("2", "150", "150", "150", "100");
@@ -764,6 +769,79 @@ class PageIT {
           browser.awaitText("#problem", "12 unknown segments");
           assertThat(List.of("#problem-title", "#problem-action")).allMatch(browser::shows);
         });
+  }
+
+  @Test
+  void aFailedBreakdownLeavesThePlanAndSaysSo() {
+    browser.intercept("v1/reach", "async () => new Response('', {status: 503})");
+    run(2);
+    browser.awaitText("#no-parts", "status 503");
+    assertThat(browser.texts("#picks tr")).startsWith("1 cars/new 100 100 100");
+  }
+
+  @Test
+  void aSavedPlanIsOpenedOnNewerDataWithoutItsRetiredPicks() {
+    ingest(rows("soon/gone", 130, 140));
+    browser.open(page + "#k=2&pool=cars/new&include=soon/gone&any_of=geo/ohio&v=1");
+    browser.awaitText("#reach", "30");
+    Path saved = save();
+    client.deleteSegments(new Selection(List.of(), List.of("soon/gone")));
+
+    browser.onPhone(
+        () -> {
+          browser.open(page);
+          assertThat(List.of("#open", "#sign-out")).allMatch(browser::shows);
+          choose("#open", saved);
+          browser.awaitText("#picks .unique", "20");
+          assertThat(browser.texts("#retired-list li, #reach, #lift"))
+              .containsExactly("“soon/gone”", "20", "−33.3%");
+          assertThat(browser.texts(".chips bdi"))
+              .containsExactly("cars/new", "soon/gone", "geo/ohio");
+          assertThat(browser.find("#quality").isDisplayed()).isFalse();
+          browser.script("arguments[0].scrollIntoView({block: 'center'})", browser.find(".picks"));
+          assertThat(List.of("#picks .id", "#picks .in-target", "#picks .unique"))
+              .allMatch(browser::shows);
+          assertThat(browser.fits("html")).isTrue();
+        });
+  }
+
+  @Test
+  void twoPlansAreComparedEachInItsOwnTarget() throws IOException {
+    browser.open(page + "#k=1&pool=cars/used&none_of=cars/copy&any_of=geo/ohio&v=1");
+    browser.awaitText("#reach", "50");
+    Path saved = Files.move(save(), folder.resolve("<img src=x>.json"));
+    browser.open(page + "#k=1&pool=cars/new&v=1");
+    browser.awaitText("#reach", "100");
+
+    choose("#compare", Files.writeString(folder.resolve("other.json"), "{\"reach\": 1}"));
+    browser.awaitText("#problem", "“other.json” is not a saved plan");
+    choose("#compare", saved);
+    browser.awaitText("#overlap", "Compared with “<img src=x>.json”");
+    assertThat(browser.texts("#overlap tbody tr"))
+        .containsExactly(
+            "This plan 1 100",
+            "<img src=x>.json 1 50",
+            "In both 0 10",
+            "Only in this plan 1 90",
+            "Only in <img src=x>.json 1 40");
+  }
+
+  private static Path save() {
+    browser.find("#save").sendKeys(Keys.ENTER);
+    Path file = folder.resolve("plan-snapshot-" + client.snapshot() + ".json");
+    eventually(() -> assertThat(file).isNotEmptyFile());
+    return file;
+  }
+
+  /// Presses a button by keyboard, and answers the dialog that it would open with a file.
+  private static void choose(String button, Path file) {
+    WebElement input = browser.find(button + "-file");
+    browser.script(
+        "arguments[0].onclick = (click) => { click.target.dataset.asked = 1; return false; }",
+        input);
+    browser.find(button).sendKeys(Keys.ENTER);
+    assertThat(input.getDomAttribute("data-asked")).isEqualTo("1");
+    input.sendKeys(file.toString());
   }
 
   /// Overwrites some fields of the gateway's plans, which are given as in a JavaScript object.
