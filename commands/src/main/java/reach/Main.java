@@ -43,6 +43,7 @@ import reach.ops.StatusCommand;
 import reach.ops.TokenCommand;
 import reach.ops.UndrainCommand;
 import reach.ops.UpCommand;
+import reach.ops.UpgradeCommand;
 
 /// Runs one command. It exits with 0 on success, 1 on a failure and 2 on bad usage.
 @Command(
@@ -71,6 +72,7 @@ import reach.ops.UpCommand;
       DigestsCommand.class,
       DrainCommand.class,
       UndrainCommand.class,
+      UpgradeCommand.class,
       ConfigureCommand.class,
       NodeCommand.class,
       InitCommand.class,

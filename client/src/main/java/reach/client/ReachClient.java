@@ -76,6 +76,8 @@ public final class ReachClient implements AutoCloseable {
 
   record Latest(long snapshot) {}
 
+  record Upgraded(int level) {}
+
   record Purge(boolean purged) {}
 
   private final Failover failover;
@@ -330,6 +332,12 @@ public final class ReachClient implements AutoCloseable {
   public void init(Duration timeout, String key) {
     // A blank catalog gives no fence.
     failover.repeatable(Call.bodiless("POST", "/v1/init", timeout).withKey(key));
+  }
+
+  /// Moves the cluster to the formats of the release that its nodes run, for good, and returns
+  /// their level. Refuses as `CONFLICT`, naming the nodes that are on an older one.
+  public int upgrade() {
+    return post("/v1/upgrade", Map.of(), Upgraded.class).level();
   }
 
   /// A snapshot that holds every batch acknowledged so far.

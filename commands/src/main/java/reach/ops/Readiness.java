@@ -11,12 +11,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +64,7 @@ final class Readiness {
         requireAllRunning();
         Optional<String> obstacle = blank ? init(client, deadline) : Optional.empty();
         blank = obstacle.isPresent();
-        List<Member> unready = blank ? List.of() : unreadyNodes(http);
+        SequencedMap<Member, String> unready = blank ? new LinkedHashMap<>() : unreadyNodes(http);
         if (!blank) {
           obstacle = unready.isEmpty() ? missingCopies(client) : Optional.of(describe(unready));
         }
@@ -83,7 +84,7 @@ final class Readiness {
                           : hint(unready)));
         }
         if (report.passed()) {
-          progress.println("Waiting: " + obstacle.get() + hint(unready));
+          progress.println("Waiting: " + obstacle.get());
           report = Deadline.after(REPORT_EVERY);
         }
         Thread.sleep(POLL);
@@ -129,31 +130,37 @@ final class Readiness {
     }
   }
 
-  private List<Member> unreadyNodes(HttpClient http) {
+  /// The nodes that are not ready, each with the cause that it gives.
+  private SequencedMap<Member, String> unreadyNodes(HttpClient http) {
     List<Member> members = blueprint.members();
     var probes = members.stream().map(member -> probe(http, member)).toList();
-    List<Member> unready = new ArrayList<>();
+    var unready = new LinkedHashMap<Member, String>();
     for (int i = 0; i < members.size(); i++) {
       Optional<HttpResponse<String>> answer = probes.get(i).join();
       Member member = members.get(i);
       answer.ifPresent(response -> refuseIfStuck(member, response));
       if (answer.filter(ready -> ready.statusCode() == 200).isEmpty()) {
-        unready.add(member);
+        unready.put(member, answer.map(Readiness::cause).orElse("this node does not answer yet"));
       }
     }
     return unready;
   }
 
-  private static String describe(List<Member> unready) {
-    return "these nodes are not ready: " + unready.stream().map(Member::name).collect(joining(" "));
+  private static String describe(SequencedMap<Member, String> unready) {
+    Map.Entry<Member, String> first = unready.firstEntry();
+    return "these nodes are not ready: %s (%s: %s)"
+        .formatted(
+            unready.keySet().stream().map(Member::name).collect(joining(" ")),
+            first.getKey().name(),
+            first.getValue());
   }
 
   /// A node logs what it waits for, such as peers that run another build.
-  private String hint(List<Member> unready) throws IOException {
+  private String hint(SequencedMap<Member, String> unready) throws IOException {
     if (unready.isEmpty()) {
       return "";
     }
-    Member first = unready.getFirst();
+    Member first = unready.firstEntry().getKey();
     return "%n  %s last logged: %s".formatted(first.name(), tail(logOf(first), 1));
   }
 
@@ -167,14 +174,17 @@ final class Readiness {
   }
 
   /// A gateway gives the cause in a problem document, and any other node as text.
+  private static String cause(HttpResponse<String> answer) {
+    String text = answer.body().strip();
+    return text.startsWith("{") ? Json.MAPPER.readTree(text).path("detail").asString() : text;
+  }
+
   private void refuseIfStuck(Member member, HttpResponse<String> answer) {
     if (answer.statusCode() != Reason.CONFLICT.status()) {
       stuck.remove(member);
     } else if (stuck.computeIfAbsent(member, _ -> Deadline.after(STUCK_FOR)).passed()) {
-      String body = answer.body().strip();
-      throw new Refusal(
-          Reason.CONFLICT,
-          body.startsWith("{") ? Json.MAPPER.readTree(body).path("detail").asString() : body);
+
+      throw new Refusal(Reason.CONFLICT, cause(answer));
     }
   }
 

@@ -57,7 +57,7 @@ final class StatusText {
     }
     List<String> unwell =
         status.nodes().stream()
-            .filter(node -> !node.drained() || node.roles().contains(Role.CATALOG))
+            .filter(ClusterStatus.Node::mustRun)
             .filter(node -> !(node.alive() && node.ready()))
             .map(
                 node ->

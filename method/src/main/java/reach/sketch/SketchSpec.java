@@ -24,9 +24,9 @@ public record SketchSpec(
     within("sketch_pairs", sketchPairs, 1_000, MAX_SKETCH_PAIRS);
   }
 
-  /// The same seed and settings, for this build's solver.
-  public SketchSpec upgraded() {
-    return new SketchSpec(seed, coveredHouseholds, degreeCap, sketchPairs, SOLVER_VERSION);
+  /// The same seed and settings, for another solver.
+  public SketchSpec withSolver(int version) {
+    return new SketchSpec(seed, coveredHouseholds, degreeCap, sketchPairs, version);
   }
 
   private static void within(String name, int value, int min, int max) {

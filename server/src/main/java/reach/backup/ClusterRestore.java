@@ -26,6 +26,7 @@ import reach.manifest.ManifestClient;
 import reach.manifest.Outcome;
 import reach.manifest.Restore;
 import reach.runtime.Timing;
+import reach.sketch.SketchSpec;
 
 /// Fills an empty cluster from a backup: the spec, then the names, then each saved group, and last
 /// the erasures of later backups. The manifest notes the groups that are done, so a repeat goes on
@@ -128,7 +129,7 @@ final class ClusterRestore {
                 backupId,
                 backup.snapshot(),
                 backup.specNumber(),
-                backup.spec().upgraded()));
+                backup.spec().withSolver(SketchSpec.SOLVER_VERSION)));
     return state();
   }
 

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import reach.log.LogNode;
 import reach.manifest.Bulletin;
 import reach.shard.ShardReport;
+import reach.sketch.SketchSpec;
 
 /// The leader's call to a node. Because the leader asks, it knows how fresh each answer is.
 ///
@@ -29,6 +30,7 @@ record Heartbeat(
   ///
   /// @param process differs after each start, while a boot number changes for other reasons too
   /// @param otherRolesReady whether its catalog and gateway, if it has them, are ready
+  /// @param solver the version of its build's solver
   record Report(
       long boot,
       long process,
@@ -36,5 +38,18 @@ record Heartbeat(
       LogNode.@Nullable Report log,
       @Nullable ShardReport shard,
       Purging.Marks marks,
-      String version) {}
+      String version,
+      int solver) {
+    /// With this build's solver.
+    Report(
+        long boot,
+        long process,
+        boolean otherRolesReady,
+        LogNode.@Nullable Report log,
+        @Nullable ShardReport shard,
+        Purging.Marks marks,
+        String version) {
+      this(boot, process, otherRolesReady, log, shard, marks, version, SketchSpec.SOLVER_VERSION);
+    }
+  }
 }

@@ -21,7 +21,7 @@ import reach.manifest.Progress;
 import reach.runtime.Broadcast;
 import reach.runtime.Host;
 import reach.runtime.Timing;
-import reach.sketch.SketchSpec;
+import reach.wire.FormatLevel;
 
 /// The leader's work, one round at a time: tick, poll every node, and commit what follows.
 final class Reconciler {
@@ -46,6 +46,7 @@ final class Reconciler {
   private final Broadcast broadcast;
   private final RetiredNodes retired;
   private final StatusLog statusLog;
+  private final SolverChoice solvers;
   private final FailureDetector silentLogs;
   private final FailureDetector goneLogs;
   private final FailureDetector goneShards;
@@ -65,6 +66,7 @@ final class Reconciler {
     Duration dead = Duration.ofSeconds(host.config().deadSeconds());
     broadcast = new Broadcast(host);
     statusLog = new StatusLog(host);
+    solvers = new SolverChoice(host.scheduler());
     retired = new RetiredNodes(host);
     silentLogs = new FailureDetector(host.scheduler(), SILENT_AFTER);
     goneLogs = new FailureDetector(host.scheduler(), dead);
@@ -78,7 +80,7 @@ final class Reconciler {
   ClusterStatus run() {
     host.scheduler().pause(notBefore.remaining());
     ManifestMachine.State state = currentState();
-    upgradeSpec();
+
     if (continuousUntil.passed()) {
       List.of(silentLogs, goneLogs, goneShards).forEach(FailureDetector::reset);
       lagging.reset();
@@ -125,6 +127,8 @@ final class Reconciler {
                 room));
 
     recordLosses(observation);
+    chooseSolver(observation);
+    recordLevel(status, state.layout().view().level());
     long covered = Truncation.coveredThrough(observation);
     if (covered > state.progress().truncated()) {
       commit(new Command.Truncate(state.progress().epoch(), covered));
@@ -167,12 +171,21 @@ final class Reconciler {
     return state;
   }
 
-  /// A build has only its own solver, so after an upgrade no plan is answered until this commits.
-  private void upgradeSpec() {
+  private void chooseSolver(Observation observation) {
     ManifestReader.ActiveSpec newest = machine.newestSpec();
-    if (newest.spec().solver() < SketchSpec.SOLVER_VERSION
-        && commit(new Command.ActivateSpec(newest.number() + 1, newest.spec().upgraded()))) {
-      LOG.info("Moved to solver version {}", SketchSpec.SOLVER_VERSION);
+    int solver = solvers.update(observation, newest.spec().solver());
+    if (solver != newest.spec().solver()
+        && commit(
+            new Command.ActivateSpec(newest.number() + 1, newest.spec().withSolver(solver)))) {
+      LOG.info("Moved to solver version {}", solver);
+    }
+  }
+
+  /// A cluster that was stopped, and started on a release that cannot write its level, has moved
+  /// on.
+  private void recordLevel(ClusterStatus status, int recorded) {
+    if (FormatLevel.current() > recorded && status.oldNodes().isEmpty()) {
+      commit(new Command.RaiseLevel(FormatLevel.current()));
     }
   }
 

@@ -58,29 +58,44 @@ final class Statuses {
             && unservable.isEmpty()
             && missingGroups + missingBlocks + moving == 0
             && nodes.stream().allMatch(Statuses::needsNothing);
-    return new ClusterStatus(
-        healthy,
-        leader.self().name(),
-        observation.progress().snapshot(),
-        observation.progress().truncated(),
-        observation.manifest().log().blocks().stream().mapToLong(Block::bytes).sum(),
-        missingBlocks,
-        missingGroups,
-        moving,
-        observation
-            .groups()
-            .filter(group -> observation.copies(group).isEmpty())
-            .mapToObj(leader.sharding()::describe)
-            .toList(),
-        nodes,
-        unservable.orElse(null),
-        Stream.of(
-                restoring(layout).stream(),
-                failingDisks(observation),
-                fullHeaps(observation),
-                idleShardNodes(layout, nodes).stream())
-            .flatMap(warnings -> warnings)
-            .toList());
+    var status =
+        new ClusterStatus(
+            healthy,
+            leader.self().name(),
+            observation.progress().snapshot(),
+            observation.progress().truncated(),
+            observation.manifest().log().blocks().stream().mapToLong(Block::bytes).sum(),
+            missingBlocks,
+            missingGroups,
+            moving,
+            observation
+                .groups()
+                .filter(group -> observation.copies(group).isEmpty())
+                .mapToObj(leader.sharding()::describe)
+                .toList(),
+            nodes,
+            unservable.orElse(null),
+            Stream.of(
+                    restoring(layout).stream(),
+                    failingDisks(observation),
+                    fullHeaps(observation),
+                    idleShardNodes(layout, nodes).stream())
+                .flatMap(warnings -> warnings)
+                .toList(),
+            layout.view().level());
+    return status.withWarnings(upgrading(status, layout.view().level()));
+  }
+
+  private static List<String> upgrading(ClusterStatus status, int level) {
+    if (status.newestLevel() == level) {
+      return List.of();
+    }
+    int old = status.oldNodes().size();
+    return List.of(
+        old == 0
+            ? "Every node runs the new release. `reach upgrade` moves the cluster to its formats."
+            : "An upgrade is under way. Nodes that are still on the older release: %d."
+                .formatted(old));
   }
 
   private static Stream<String> failingDisks(Observation observation) {
@@ -156,7 +171,8 @@ final class Statuses {
         observation.shard(name).map(ShardReport::converting).orElse(null),
         Optional.ofNullable(observation.answers().get(name))
             .map(Heartbeat.Report::version)
-            .orElse(null));
+            .orElse(null),
+        observation.manifest().levels().get(name));
   }
 
   /// Whether a node has a folder of a group whose holders have no current copy.

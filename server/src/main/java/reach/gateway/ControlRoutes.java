@@ -43,6 +43,8 @@ record ControlRoutes(Backend backend, ClusterName cluster) {
       int sketchPairs,
       int solver) {}
 
+  record Upgraded(long level, long snapshot) {}
+
   record FenceMark(long mark, String cluster) {}
 
   record ListedToken(String name, String role) {}
@@ -85,7 +87,7 @@ record ControlRoutes(Backend backend, ClusterName cluster) {
                 (int) body.whole("covered_households", current.coveredHouseholds()),
                 (int) body.whole("degree_cap", current.degreeCap()),
                 (int) body.whole("sketch_pairs", current.sketchPairs()),
-                SketchSpec.SOLVER_VERSION);
+                current.solver());
     Administration admin = idempotency.administration();
     Saved spec =
         idempotency.settled(
@@ -146,6 +148,17 @@ record ControlRoutes(Backend backend, ClusterName cluster) {
         .founding()
         .found(idempotency.keyOrUnique(), exchange.deadline().atMost(Timing.ATTEMPT_TIMEOUT));
     return Reply.ok(Map.of("founded", true));
+  }
+
+  Reply upgrade(Exchange exchange) throws IOException {
+    var idempotency = new Idempotency(exchange, backend);
+    idempotency.skipBody();
+    Administration admin = idempotency.administration();
+    Saved level = idempotency.settled(() -> new Saved(admin.upgrade(exchange.deadline()), false));
+    return Idempotency.reply(
+        level,
+        new Upgraded(
+            level.snapshot(), idempotency.agreed(backend.manifest().progress().snapshot())));
   }
 
   Reply drain(Exchange exchange) throws IOException {

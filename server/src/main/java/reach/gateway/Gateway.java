@@ -154,6 +154,7 @@ public final class Gateway implements AutoCloseable {
     router.add(GET, "/v1/sketch-specs/current", READ, queue, control::currentSpec);
     router.add(POST, Router.INIT, OPERATE, queue, control::init);
     router.add(POST, "/v1/sketch-specs", OPERATE, queue, control::changeSpec);
+    router.add(POST, "/v1/upgrade", OPERATE, queue, control::upgrade);
     router.add(GET, "/v1/status", STATUS, queue, control::status);
     router.add(GET, "/v1/tokens", OPERATE, queue, control::tokens);
     router.add(POST, "/v1/tokens", OPERATE, queue, control::issueToken);

@@ -186,6 +186,16 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
                 deadline));
   }
 
+  /// Moves the cluster to the formats of the release that its nodes run, and returns their level.
+  public int upgrade(Deadline deadline) {
+    ClusterStatus status = status(deadline);
+    // The catalog checks again, but cannot tell a node that is still draining from a drained one.
+    ViewChanges.refuseOldNodes(status.oldNodes());
+    submitAndMark(new Command.RaiseLevel(status.newestLevel()), deadline);
+    LOG.info("The cluster is at format level {}", status.newestLevel());
+    return status.newestLevel();
+  }
+
   private Set<String> down(Deadline deadline) {
     return status(deadline).nodes().stream()
         .filter(node -> !node.alive())

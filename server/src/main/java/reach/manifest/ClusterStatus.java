@@ -16,6 +16,7 @@ import reach.cluster.Role;
 /// @param unavailableShards the shards that no replica can answer for
 /// @param unservable why batches are refused, if they are: they could never be served
 /// @param warnings what an operator should know, though it does not make the cluster unhealthy
+/// @param level its [reach.wire.FormatLevel]; absent before 0.7.0
 public record ClusterStatus(
     boolean healthy,
     String leader,
@@ -28,7 +29,8 @@ public record ClusterStatus(
     List<String> unavailableShards,
     List<Node> nodes,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String unservable,
-    List<String> warnings) {
+    List<String> warnings,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer level) {
   /// The call that the catalog's leader answers with a status.
   public static final String METHOD = "control.status";
 
@@ -50,7 +52,25 @@ public record ClusterStatus(
         unavailableShards,
         nodes,
         unservable,
-        Stream.concat(warnings.stream(), more.stream()).toList());
+        Stream.concat(warnings.stream(), more.stream()).toList(),
+        level);
+  }
+
+  /// The level that an upgrade would move the cluster to.
+  public int newestLevel() {
+    return nodes.stream()
+        .filter(Node::mustRun)
+        .mapToInt(Node::levelOrZero)
+        .reduce(Objects.requireNonNullElse(level, 0), Math::max);
+  }
+
+  /// The nodes that keep the cluster from [#newestLevel].
+  public List<String> oldNodes() {
+    int newest = newestLevel();
+    return nodes.stream()
+        .filter(node -> node.mustRun() && node.levelOrZero() < newest)
+        .map(Node::name)
+        .toList();
   }
 
   /// One member.
@@ -63,6 +83,7 @@ public record ClusterStatus(
   /// @param diskBytes what its blocks and replicas take
   /// @param converting how far it has come in converting replicas from 0.3.0, while it does
   /// @param version the release that it runs, if it answered
+  /// @param level the newest that the release has on which it last started
   public record Node(
       String name,
       List<Role> roles,
@@ -76,5 +97,15 @@ public record ClusterStatus(
       int groups,
       long diskBytes,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String converting,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String version) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String version,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer level) {
+    /// A drained node may be off, unless it is one of the catalog's voters.
+    public boolean mustRun() {
+      return !drained || roles.contains(Role.CATALOG);
+    }
+
+    private int levelOrZero() {
+      return Objects.requireNonNullElse(level, 0);
+    }
+  }
 }

@@ -10,6 +10,7 @@ import reach.api.ExpiryRule;
 import reach.base.Reason;
 import reach.cluster.Member;
 import reach.sketch.SketchSpec;
+import reach.wire.FormatLevel;
 
 /// A record in the catalog's log. The names of these types and their fields are a stored format.
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -127,11 +128,17 @@ public sealed interface Command {
   /// @param request absent in the logs of releases before 0.6.0
   /// @param householdLimit how many its heap has room for; absent there too, and unless it is a
   ///   shard node
+  /// @param level the newest [FormatLevel] of its build; absent before 0.7.0
   record Boot(
       Member member,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BootRequest request,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long householdLimit)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long householdLimit,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer level)
       implements Command {
+    public Boot(Member member, @Nullable BootRequest request, @Nullable Long householdLimit) {
+      this(member, request, householdLimit, FormatLevel.NEWEST);
+    }
+
     public Boot(Member member, @Nullable BootRequest request) {
       this(member, request, null);
     }
@@ -163,6 +170,10 @@ public sealed interface Command {
   /// late repeat cannot undo a later change.
   record SetDraining(long viewVersion, String node, boolean draining) implements Command {}
 
+  /// Moves the cluster to a [FormatLevel], unless a node that it needs last booted on a build that
+  /// lacks it. A repeat does nothing.
+  record RaiseLevel(int level) implements Command {}
+
   /// Adds a token, unless the view has changed since `viewVersion`. Without that test, a delayed
   /// repeat could bring back a token that has been revoked.
   record AddToken(long viewVersion, Token token) implements Command {}
@@ -172,10 +183,14 @@ public sealed interface Command {
   /// Gives a new catalog its history and its first spec. It does nothing if there is a history.
   ///
   /// @param spec absent in the oldest logs, where it is [Timeline#FIRST_RELEASED_SPEC]
-  record Found(String history, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SketchSpec spec)
+  /// @param level the first [FormatLevel]; absent before 0.7.0
+  record Found(
+      String history,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SketchSpec spec,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer level)
       implements Command {
     public Found(String history) {
-      this(history, SketchSpec.DEFAULT);
+      this(history, SketchSpec.DEFAULT, FormatLevel.NEWEST);
     }
   }
 

@@ -1,5 +1,6 @@
 package reach.manifest;
 
+import java.io.IOError;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reach.api.DigestSettings;
+import reach.base.Checks;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -30,6 +32,7 @@ import reach.runtime.Signal;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
 import reach.runtime.Watermark;
+import reach.wire.FormatLevel;
 
 /// The manifest as one node sees it. It sends commands, and remembers the newest state that any
 /// outcome or bulletin has shown. [Administration] and [Authenticator] build on it.
@@ -160,6 +163,11 @@ public final class ManifestClient implements ManifestReader {
     return layout.ring(Role.GATEWAY);
   }
 
+  @Override
+  public List<Member> allGateways() {
+    return layout.members().stream().filter(node -> node.has(Role.GATEWAY)).toList();
+  }
+
   /// Whether the tokens of the layout may be over a second old.
   boolean tokensAreOld() {
     return tokensExpiry.passed();
@@ -234,12 +242,22 @@ public final class ManifestClient implements ManifestReader {
         Versioned.write(asked == null ? envelope : envelope.serving(asked, scheduler.randomLong()));
     Outcome outcome = Versioned.read(catalog.submit(request, deadline), Outcome.class);
     learn(outcome.progress(), Optional.ofNullable(outcome.view()));
+    followLevel();
     noteContact();
     hadOutcome = true;
     if (outcome.refused() != null) {
       throw new Refusal(outcome.refused(), outcome.detail());
     }
     return outcome;
+  }
+
+  /// A drained node may have been left on a release that lacks the level, and must not run on.
+  private void followLevel() {
+    try {
+      FormatLevel.learn(layout.view().level());
+    } catch (Refusal tooOld) {
+      throw Checks.fatal(new IOError(tooOld));
+    }
   }
 
   /// What would become of a request now, so that a gateway can answer a retry before it makes

@@ -23,7 +23,6 @@ import reach.api.DigestSettings;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.StateMachine;
-import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.manifest.ManifestReader.ActiveSpec;
 import reach.runtime.Versioned;
@@ -37,12 +36,24 @@ public final class ManifestMachine implements StateMachine {
   /// @param boots each node's current boot number
   /// @param log every block that is not truncated
   /// @param householdLimits what each shard node's heap had room for at its last boot
+  /// @param levels the newest [reach.wire.FormatLevel] of each node's build at its last boot
   public record State(
       Progress progress,
       Layout layout,
       Map<String, Long> boots,
       BlockPage log,
-      Map<String, Long> householdLimits) {
+      Map<String, Long> householdLimits,
+      Map<String, Integer> levels) {
+    /// With no node's level known.
+    public State(
+        Progress progress,
+        Layout layout,
+        Map<String, Long> boots,
+        BlockPage log,
+        Map<String, Long> householdLimits) {
+      this(progress, layout, boots, log, householdLimits, Map.of());
+    }
+
     /// With no limit known.
     public State(Progress progress, Layout layout, Map<String, Long> boots, BlockPage log) {
       this(progress, layout, boots, log, Map.of());
@@ -80,6 +91,7 @@ public final class ManifestMachine implements StateMachine {
   private TreeMap<String, Long> boots = new TreeMap<>();
   private TreeMap<String, Command.BootRequest> grantedBoots = new TreeMap<>();
   private TreeMap<String, Long> householdLimits = new TreeMap<>();
+  private TreeMap<String, Integer> levels = new TreeMap<>();
   private long epoch;
   private long unusedThrough;
   private long describedAt;
@@ -243,6 +255,7 @@ public final class ManifestMachine implements StateMachine {
         switch (envelope.command()) {
           case Command.ActivateSpec activate -> activate.number();
           case Command.AddToken add -> add.viewVersion() + 1;
+          case Command.RaiseLevel raise -> raise.level();
           case Command.RevokeToken _, Command.SetDraining _, Command.SetDigestCase _ -> 1;
           default -> 0;
         };
@@ -344,9 +357,10 @@ public final class ManifestMachine implements StateMachine {
           requests.advanceTime(to);
         }
       }
-      case Command.Boot(Member member, var request, var householdLimit) -> {
-        return Result.of(boot(member, request, householdLimit));
+      case Command.Boot boot -> {
+        return Result.of(boot(boot));
       }
+      case Command.RaiseLevel(int level) -> change(ViewChanges.raiseLevel(layout, level, levels));
       case Command.Truncate(long decidedOn, long through) -> {
         expectEpoch(decidedOn);
         log.truncate(through);
@@ -395,9 +409,10 @@ public final class ManifestMachine implements StateMachine {
         timeline = timeline.from(log.snapshot(), newestSpec());
         barEarlierFences(strict);
       }
-      case Command.Found(String id, var spec) -> {
+      case Command.Found(String id, var spec, var level) -> {
         if (history == null) {
           found(id, spec);
+          change(ViewChanges.atLeastAt(layout.view(), Objects.requireNonNullElse(level, 0)));
           barEarlierFences(strict);
         }
       }
@@ -409,14 +424,15 @@ public final class ManifestMachine implements StateMachine {
     return Result.NONE;
   }
 
-  private long boot(
-      Member member, Command.@Nullable BootRequest request, @Nullable Long householdLimit) {
-    change(ViewChanges.join(layout, member));
-    String node = member.name();
+  private long boot(Command.Boot boot) {
+    change(ViewChanges.join(layout, boot.member()));
+    String node = boot.member().name();
+    Command.BootRequest request = boot.request();
     if (request == null || !request.isCoveredBy(grantedBoots.get(node))) {
       boots.put(node, ++epoch);
       grantedBoots.compute(node, (_, _) -> request);
-      householdLimits.compute(node, (_, _) -> householdLimit);
+      householdLimits.compute(node, (_, _) -> boot.householdLimit());
+      levels.compute(node, (_, _) -> boot.level());
     }
     return boots.getOrDefault(node, 0L);
   }
@@ -599,7 +615,8 @@ public final class ManifestMachine implements StateMachine {
         layout,
         Map.copyOf(boots),
         log.page(0, Integer.MAX_VALUE),
-        Map.copyOf(householdLimits));
+        Map.copyOf(householdLimits),
+        Map.copyOf(levels));
   }
 
   /// The open loads that have had no batch for so long that they may be expired.
@@ -651,6 +668,7 @@ public final class ManifestMachine implements StateMachine {
             new TreeMap<>(requests.cases().guesses()),
             List.copyOf(backedUp),
             new TreeMap<>(householdLimits),
+            new TreeMap<>(levels),
             List.copyOf(backupFolders),
             requests.digests().stored(),
             describedAt == 0 ? null : describedAt,
@@ -679,6 +697,7 @@ public final class ManifestMachine implements StateMachine {
     boots = saved.fields().boots();
     grantedBoots = Objects.requireNonNullElseGet(saved.fields().grantedBoots(), TreeMap::new);
     householdLimits = Objects.requireNonNullElseGet(saved.fields().householdLimits(), TreeMap::new);
+    levels = Objects.requireNonNullElseGet(saved.fields().levels(), TreeMap::new);
     history = saved.fields().history();
     unusedThrough = Objects.requireNonNullElse(saved.fields().unusedThrough(), 0L);
     expiry = Objects.requireNonNullElse(saved.fields().expiry(), Expiry.NONE);

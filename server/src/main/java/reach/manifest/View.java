@@ -3,8 +3,10 @@ package reach.manifest;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reach.cluster.Member;
+import reach.wire.FormatLevel;
 
 /// The slowly changing part of the manifest, which every node caches. It leaves out the founders,
 /// which every node has in its configuration.
@@ -16,6 +18,7 @@ import reach.cluster.Member;
 /// @param restore absent unless the cluster was filled from a backup
 /// @param lostEras those of the catalog's eras of which it is known to have lost commits
 /// @param undrainedIn the last version that ended a drain
+/// @param raisedTo see [#level]; absent at the first
 public record View(
     long version,
     List<Member> joined,
@@ -24,7 +27,8 @@ public record View(
     List<Token> tokens,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Restore restore,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> lostEras,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long undrainedIn) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long undrainedIn,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer raisedTo) {
 
   /// For a cluster in which no drain has ended.
   public View(
@@ -35,7 +39,7 @@ public record View(
       List<Token> tokens,
       @Nullable Restore restore,
       List<Long> lostEras) {
-    this(version, joined, draining, placements, tokens, restore, lostEras, null);
+    this(version, joined, draining, placements, tokens, restore, lostEras, null, null);
   }
 
   public View {
@@ -56,19 +60,9 @@ public record View(
     return lostEras.isEmpty() ? history : history + "-" + Integer.toHexString(lostEras.hashCode());
   }
 
-  View withJoined(List<Member> changed) {
-    return new View(
-        version + 1, changed, draining, placements, tokens, restore, lostEras, undrainedIn);
-  }
-
-  View withDraining(List<String> changed) {
-    return new View(
-        version + 1, joined, changed, placements, tokens, restore, lostEras, undrainedIn);
-  }
-
-  /// The same version, noted as one that has ended a drain.
-  View endingADrain() {
-    return new View(version, joined, draining, placements, tokens, restore, lostEras, version);
+  /// The cluster's [FormatLevel].
+  public int level() {
+    return Objects.requireNonNullElse(raisedTo, FormatLevel.FIRST);
   }
 
   /// Whether a node may have been drained and emptied, and be in use again, since a version.
@@ -76,22 +70,67 @@ public record View(
     return undrainedIn != null && undrainedIn > earlier;
   }
 
+  /// The same version, noted as one that has ended a drain.
+  View endingADrain() {
+    return edited(version, draft -> draft.undrainedIn = version);
+  }
+
+  View withJoined(List<Member> changed) {
+    return next(draft -> draft.joined = changed);
+  }
+
+  View withDraining(List<String> changed) {
+    return next(draft -> draft.draining = changed);
+  }
+
   View withPlacements(List<Placement> changed) {
-    return new View(version + 1, joined, draining, changed, tokens, restore, lostEras, undrainedIn);
+    return next(draft -> draft.placements = changed);
   }
 
   View withTokens(List<Token> changed) {
-    return new View(
-        version + 1, joined, draining, placements, changed, restore, lostEras, undrainedIn);
+    return next(draft -> draft.tokens = changed);
   }
 
   View withRestore(Restore changed) {
-    return new View(
-        version + 1, joined, draining, placements, tokens, changed, lostEras, undrainedIn);
+    return next(draft -> draft.restore = changed);
   }
 
   View withLostEras(List<Long> changed) {
+    return next(draft -> draft.lostEras = changed);
+  }
+
+  View withLevel(int changed) {
+    return next(draft -> draft.raisedTo = changed);
+  }
+
+  private View next(Consumer<Draft> change) {
+    return edited(version + 1, change);
+  }
+
+  private View edited(long newVersion, Consumer<Draft> change) {
+    var draft = new Draft();
+    change.accept(draft);
     return new View(
-        version + 1, joined, draining, placements, tokens, restore, changed, undrainedIn);
+        newVersion,
+        draft.joined,
+        draft.draining,
+        draft.placements,
+        draft.tokens,
+        draft.restore,
+        draft.lostEras,
+        draft.undrainedIn,
+        draft.raisedTo);
+  }
+
+  /// A copy of the fields, to change some of them.
+  private final class Draft {
+    List<Member> joined = joined();
+    List<String> draining = draining();
+    List<Placement> placements = placements();
+    List<Token> tokens = tokens();
+    @Nullable Restore restore = restore();
+    List<Long> lostEras = lostEras();
+    @Nullable Long undrainedIn = undrainedIn();
+    @Nullable Integer raisedTo = raisedTo();
   }
 }

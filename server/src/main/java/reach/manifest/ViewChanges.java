@@ -5,6 +5,7 @@ import static reach.base.Checks.require;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import reach.base.Reason;
@@ -86,6 +87,30 @@ final class ViewChanges {
     return layout
         .member(node)
         .orElseThrow(() -> new Refusal(Reason.NOT_FOUND, "there is no node named " + node));
+  }
+
+  /// @param newest the level of each node's build, at its last boot
+  static View raiseLevel(Layout layout, int level, Map<String, Integer> newest) {
+    refuseOldNodes(
+        layout.members().stream()
+            .filter(node -> node.has(Role.CATALOG) || !layout.isDraining(node.name()))
+            .map(Member::name)
+            .filter(node -> newest.getOrDefault(node, 0) < level)
+            .toList());
+    return atLeastAt(layout.view(), level);
+  }
+
+  static View atLeastAt(View view, int level) {
+    return level > view.level() ? view.withLevel(level) : view;
+  }
+
+  static void refuseOldNodes(List<String> old) {
+    if (!old.isEmpty()) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          "these nodes have not started on the new release: %s. Restart them on it, or drain those that are gone"
+              .formatted(String.join(", ", old)));
+    }
   }
 
   static View place(View view, List<Command.Move> moves) {

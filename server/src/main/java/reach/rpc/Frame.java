@@ -16,7 +16,7 @@ import reach.cluster.Incarnation;
 ///     bytes  field
 ///         4  length of the rest of the frame
 ///         1  kind
-///         8  call number, or the protocol version in a HELLO
+///         8  call number
 ///         4  length of the whole message
 ///         4  milliseconds that the caller will still wait
 ///         1  length m of the label
@@ -26,8 +26,8 @@ import reach.cluster.Incarnation;
 ///      rest  the next piece of the message, at most CHUNK_BYTES; in the serving end's HELLO,
 ///            its node's name
 ///
-/// Each side sends a HELLO first, whose layout never changes. A long message continues in MORE
-/// frames, between which the frames of other calls pass.
+/// Each side sends a HELLO first, whose layout never changes. Its three numbers are a [Greeting].
+/// A long message continues in MORE frames, between which the frames of other calls pass.
 record Frame(
     Kind kind,
     long call,

@@ -14,6 +14,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.rpc.Frame.Kind;
+import reach.wire.FormatLevel;
 
 /// What both ends of a connection do: greet, cut messages into frames and join them again, and
 /// notice a dead peer. All of it runs on one event loop.
@@ -137,7 +139,7 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
     long tick = shared.tickMillis();
     ticker = loop.scheduleWithFixedDelay(this::tick, tick, tick, TimeUnit.MILLISECONDS);
     byte[] name = ownName().getBytes(UTF_8);
-    var hello = new Frame(Kind.HELLO, Transport.PROTOCOL_VERSION, 0, 0, shared.clusterId());
+    var hello = Greeting.own().toFrame(shared.clusterId());
     context.write(hello.write(context.alloc(), name, 0, name.length), context.voidPromise());
     flushSoon();
   }
@@ -186,17 +188,17 @@ abstract class Link extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void greet(Frame hello, String node) {
-    if (hello.call() != Transport.PROTOCOL_VERSION) {
-      reject(
-          "it speaks protocol version "
-              + hello.call()
-              + ", and this build "
-              + Transport.PROTOCOL_VERSION);
-    } else if (!hello.label().equals(shared.clusterId())) {
+    Greeting peer = Greeting.of(hello);
+    Optional<String> conflict = Greeting.own().conflictWith(peer);
+    if (!hello.label().equals(shared.clusterId())) {
       reject("it belongs to cluster " + hello.label() + ", not " + shared.clusterId());
+    } else if (conflict.isPresent()) {
+      reject(conflict.get());
     } else if (!accepts(node)) {
       reject("another node, " + node + ", listens there");
     } else {
+      // A node on an empty or old disk must not write a level that its peers have dropped.
+      FormatLevel.learn(peer.committed());
       greeted = true;
       peerExpiry = certifiedUntil();
       flushSoon();

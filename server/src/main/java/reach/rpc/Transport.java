@@ -6,10 +6,6 @@ import reach.cluster.Address;
 
 /// Request and reply between nodes. A request may be lost, but is never changed.
 public interface Transport {
-  /// Nodes talk to, and vote for, only those of their own version. Raise it in any release that
-  /// changes a message between nodes, a command of the catalog or the solver.
-  int PROTOCOL_VERSION = 7;
-
   /// The largest request or reply.
   int MAX_MESSAGE_BYTES = 256 << 20;
 

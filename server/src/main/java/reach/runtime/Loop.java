@@ -84,7 +84,10 @@ public final class Loop implements AutoCloseable {
     }
     quietUntil = scheduler.after(Timing.LOG_PERIOD);
     if (failure instanceof Refusal || failure instanceof IOException) {
-      LOG.info("{} will try again: {}", name, failure.toString());
+      LOG.info(
+          "{} will try again: {}",
+          name,
+          failure instanceof Refusal refusal ? refusal.detail() : failure.toString());
     } else {
       LOG.error("{} failed and will try again", name, failure);
     }

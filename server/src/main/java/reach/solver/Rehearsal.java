@@ -76,7 +76,7 @@ public final class Rehearsal implements Loop.Step {
             .map(SegmentList.Entry::id)
             .toList();
     if (!largest.isEmpty()) {
-      solver.plan(question(turn, largest), Queries.NO_TOKEN, deadline);
+      solver.rehearse(question(turn, largest), deadline);
     }
   }
 

@@ -23,6 +23,7 @@ class AccessTest extends WithGateway {
           "POST /v1/backups",
           "POST /v1/restores",
           "POST /v1/init",
+          "POST /v1/upgrade",
           "GET /v1/erasures/{id}",
           "GET /v1/tokens",
           "POST /v1/tokens",
@@ -111,8 +112,11 @@ class AccessTest extends WithGateway {
   private List<String> forbiddenTo(String role) {
     String secret = issue(role);
     return OpenApiTest.routes(server)
-        // No leader answers for the status here, so that call would wait for its deadline.
-        .filter(route -> !route.endsWith("/status") && call(route, secret).statusCode() == 403)
+        // No leader answers for the status here, so calls that need it would wait for their
+        // deadline.
+        .filter(route -> !route.endsWith("/status"))
+        .filter(route -> !(role.equals("operator") && route.endsWith("/upgrade")))
+        .filter(route -> call(route, secret).statusCode() == 403)
         .toList();
   }
 

@@ -38,6 +38,7 @@ import reach.manifest.Envelope;
 import reach.manifest.Token;
 import reach.names.NameList;
 import reach.runtime.Versioned;
+import reach.wire.FormatLevel;
 
 /// Every kind of change has a copy held back, which arrives after its retry, its refusal or a later
 /// change.
@@ -72,7 +73,8 @@ class LateCopiesTest extends WithGateway {
   @BeforeEach
   void serveStatus() {
     var status =
-        new ClusterStatus(true, "n0", 0, 0, 0, 0, 0, 0, List.of(), List.of(), null, List.of());
+        new ClusterStatus(
+            true, "n0", 0, 0, 0, 0, 0, 0, List.of(), List.of(), null, List.of(), FormatLevel.FIRST);
     server.transport.serve(ClusterStatus.METHOD, (_, _) -> Versioned.write(status));
   }
 

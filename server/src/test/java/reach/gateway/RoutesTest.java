@@ -22,12 +22,14 @@ import reach.api.When;
 import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.runtime.Versioned;
 import reach.sketch.SketchSpec;
+import reach.wire.FormatLevel;
 import tools.jackson.databind.JsonNode;
 
 class RoutesTest extends WithGateway {
@@ -192,12 +194,38 @@ class RoutesTest extends WithGateway {
   }
 
   @Test
-  void operatorsSeeAndDrainNodes() {
+  void operatorsSeeDrainAndUpgradeNodes() {
     var node =
         new ClusterStatus.Node(
-            "n0", List.of(Role.LOG), "a", true, 1, true, 0, false, false, 2, 9, null, "1.2.3");
+            "n0",
+            List.of(Role.LOG),
+            "a",
+            true,
+            1,
+            true,
+            0,
+            false,
+            false,
+            2,
+            9,
+            null,
+            "1.2.3",
+            FormatLevel.FIRST);
     var status =
-        new ClusterStatus(true, "n0", 5, 4, 3, 0, 0, 0, List.of(), List.of(node), null, List.of());
+        new ClusterStatus(
+            true,
+            "n0",
+            5,
+            4,
+            3,
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(node),
+            null,
+            List.of(),
+            FormatLevel.FIRST);
     server.transport.serve(ClusterStatus.METHOD, (_, _) -> Versioned.write(status));
 
     assertThat(json(server.get("/v1/status"), 200).at("/nodes/0/groups").asInt()).isEqualTo(2);
@@ -205,6 +233,13 @@ class RoutesTest extends WithGateway {
     assertThat(problem(server.post("/v1/nodes/n9/drain", ""), 404)).contains("n9");
     json(server.send(server.request("/v1/nodes/n4/drain").DELETE()), 200);
     problem(server.send(server.request("/v1/nodes/n9/drain").DELETE()), 404);
+
+    assertThat(problem(server.post("/v1/upgrade", ""), 409)).contains("n4");
+    for (Member member : server.machine.layout().members()) {
+      server.machine.apply(Versioned.write(new Envelope(0, new Command.Boot(member, null))));
+    }
+    assertThat(json(server.post("/v1/upgrade", ""), 200).path("level").asInt())
+        .isEqualTo(FormatLevel.FIRST);
   }
 
   @Test

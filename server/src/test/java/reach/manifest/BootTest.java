@@ -2,9 +2,13 @@ package reach.manifest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import reach.base.Reason;
+import reach.cluster.Member;
 import reach.runtime.Versioned;
+import reach.wire.FormatLevel;
 
 /// Hedges and retries deliver one request for a boot number several times, and in any order.
 class BootTest {
@@ -57,5 +61,23 @@ class BootTest {
 
   private Outcome apply(Command command) {
     return Versioned.read(machine.apply(Versioned.write(new Envelope(0, command))), Outcome.class);
+  }
+
+  @Test
+  void theLevelRisesOnlyWhileEveryNodesLastBootHasIt() {
+    int next = FormatLevel.FIRST + 1;
+    List<Member> nodes = machine.layout().members();
+    nodes.forEach(node -> apply(new Command.Boot(node, null, null, next)));
+    apply(new Command.Boot(nodes.get(1), null, null, FormatLevel.FIRST));
+
+    Outcome early = apply(new Command.RaiseLevel(next));
+    assertThat(early.refused()).isEqualTo(Reason.CONFLICT);
+    assertThat(early.detail()).contains("release: n1.");
+
+    apply(new Command.Boot(nodes.get(1), null, null, next));
+    machine.restore(machine.save());
+    apply(new Command.RaiseLevel(next));
+    apply(new Command.RaiseLevel(FormatLevel.FIRST));
+    assertThat(machine.layout().view().level()).isEqualTo(next);
   }
 }

@@ -16,11 +16,11 @@ import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 import reach.cluster.Incarnation;
 import reach.rpc.Frame.Kind;
+import reach.wire.FormatLevel;
 
 /// The bytes on a link, below TLS.
 class LinkTest {
-  private static final byte[] HELLO =
-      bytes(new Frame(Kind.HELLO, Transport.PROTOCOL_VERSION, 0, 0, "c"));
+  private static final byte[] HELLO = bytes(new Frame(Kind.HELLO, FormatLevel.NEWEST, 0, 0, "c"));
 
   /// A request of 3 bytes for a method that nobody serves, in two frames.
   private static final byte[] REQUEST =
@@ -54,7 +54,7 @@ class LinkTest {
 
   @Test
   void peerOfAnotherVersionOrWithNoGreetingIsNotAnswered() {
-    byte[] newer = bytes(new Frame(Kind.HELLO, Transport.PROTOCOL_VERSION + 1, 0, 0, "c"));
+    byte[] newer = bytes(new Frame(Kind.HELLO, FormatLevel.NEWEST + 1, 0, 0, "c"));
     byte[] ofRelease040 = bytes(new Frame(Kind.HELLO, 4, 0, 0, "c"));
 
     assertThat(answersTo(ofRelease040, REQUEST)).containsExactly(Kind.HELLO);

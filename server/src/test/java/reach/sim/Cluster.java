@@ -200,14 +200,14 @@ final class Cluster {
   }
 
   void applied(Command command, Progress before, Progress after) {
-    if (command instanceof Command.Boot(Member member, var request, _)
+    if (command instanceof Command.Boot(Member member, var request, _, _)
         && (isNew(request) || after.epoch() > before.epoch())) {
       SimNode node = node(member.name());
       node.harmUnannounced &= node.harmedSinceStart;
     }
     if (after.epoch() > before.epoch() || after.truncated() > before.truncated()) {
       world.note(
-          command instanceof Command.Boot(Member m, _, _) ? "boot " + m.name() : "" + command);
+          command instanceof Command.Boot(Member m, _, _, _) ? "boot " + m.name() : "" + command);
     }
     tell(invariant -> invariant.applied(command, before, after));
   }

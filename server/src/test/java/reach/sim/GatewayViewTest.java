@@ -177,7 +177,7 @@ class GatewayViewTest {
   }
 
   @Test
-  void aSpecOfAnOlderSolverGetsASuccessorAndOneOfANewerStays() {
+  void aSpecOfASolverThatNoGatewayHasGetsASuccessor() {
     play(
         cluster -> {
           SimNode gateway = cluster.node("n0");
@@ -191,13 +191,20 @@ class GatewayViewTest {
           assertThat(head.specs().getLast())
               .isEqualTo(
                   new ManifestReader.ActiveSpec(
-                      retired.number() + 1, retired.sinceSnapshot() + 1, older.upgraded()));
+                      retired.number() + 1,
+                      retired.sinceSnapshot() + 1,
+                      older.withSolver(SketchSpec.SOLVER_VERSION)));
           var newer = new SketchSpec(7, 500, 3, 9_000, SketchSpec.SOLVER_VERSION + 1);
-          var kept =
+          var left =
               cluster.on(
                   gateway, n -> new Administration(n.manifest).changeSpec(_ -> newer, soon(n)));
           cluster.passSeconds(3);
-          assertThat(cluster.raft.truth.newestSpec()).isEqualTo(kept);
+          assertThat(cluster.raft.truth.newestSpec())
+              .isEqualTo(
+                  new ManifestReader.ActiveSpec(
+                      left.number() + 1,
+                      left.sinceSnapshot() + 1,
+                      newer.withSolver(SketchSpec.SOLVER_VERSION)));
         });
   }
 

@@ -304,7 +304,7 @@ class SolverTest {
     specs = List.of(retired);
     refusal(plan(1).when(BRIEFLY), Reason.UNAVAILABLE).hasMessageContaining("solver version");
     var waiting = CompletableFuture.supplyAsync(() -> solver.plan(plan(1).request()));
-    rollOut(retired.spec().upgraded());
+    rollOut(retired.spec().withSolver(SketchSpec.SOLVER_VERSION));
     assertThat(waiting.join().reach()).isEqualTo(300);
   }
 

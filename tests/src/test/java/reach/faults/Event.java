@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.RestoredOlder.class),
   @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.Upgrade.class),
+  @JsonSubTypes.Type(Event.Roll.class),
   @JsonSubTypes.Type(Event.Aged.class),
   @JsonSubTypes.Type(Event.Stuck.class),
   @JsonSubTypes.Type(Event.End.class)
@@ -112,6 +113,9 @@ sealed interface Event {
 
   /// By this time the older build had stopped on every node, and the newer one had not started.
   record Upgrade(long time) implements Event {}
+
+  /// Between these times nodes ran two builds, with different solvers.
+  record Roll(long start, long end) implements Event {}
 
   /// An [ExpiryWorkload] lived through this many days.
   ///

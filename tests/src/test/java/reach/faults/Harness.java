@@ -155,6 +155,10 @@ public final class Harness {
       @Option(names = "--upgrade-from", description = "An older `reach` to run the first third on.")
           @Nullable String older,
       @Option(
+              names = "--roll",
+              description = "Begins with a rolling upgrade to a build made for it.")
+          boolean roll,
+      @Option(
               names = "--expiry",
               description = "Adds pairs that expire, and moves the nodes' dates.")
           boolean expiry)
@@ -168,6 +172,7 @@ public final class Harness {
     var clocks = new Clocks(dir.resolve("clocks"));
     String[] options = expiry ? new String[] {clocks.option()} : new String[0];
     load.expiry = expiry;
+    String next = roll ? NextBuild.make(dir.resolve("next")) : null;
     try (var cluster =
         new LocalCluster(dir, nodes, shards, groupCount, firstPort, launcher, options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
@@ -179,6 +184,9 @@ public final class Harness {
               dir,
               workload -> {
                 Nemesis nemesis = new Nemesis(cluster, workload, load.seed);
+                if (next != null) {
+                  nemesis.rollingUpgrade(next, mishaps);
+                }
                 Duration before = older == null ? Duration.ZERO : load.duration().dividedBy(3);
                 nemesis.playFor(before, mishaps);
                 if (older != null) {

@@ -92,9 +92,9 @@ final class LocalCluster implements AutoCloseable {
     up();
   }
 
-  /// Nodes that start from now on run this checkout's build.
-  void useThisBuild() {
-    launcher = LAUNCHER;
+  /// Nodes that start from now on run the build of this launcher.
+  void useBuild(String other) {
+    launcher = other;
   }
 
   /// Starts the nodes that are down, and waits until the cluster is whole.

@@ -60,10 +60,36 @@ final class Nemesis {
         "UPGRADE",
         false,
         () -> {
-          cluster.useThisBuild();
+          cluster.useBuild(LocalCluster.LAUNCHER);
           cluster.killAll();
           workload.history().add(new Event.Upgrade(workload.history().now()));
         });
+  }
+
+  /// Restarts nodes on a build, one at a time.
+  void roll(String launcher, List<String> nodes) throws Exception {
+    cluster.useBuild(launcher);
+    for (String node : nodes) {
+      play("ROLL", true, () -> cluster.kill(dice.victim(node)));
+    }
+  }
+
+  /// Moves the cluster to the formats of the build that all its nodes run.
+  void raiseLevel() throws Exception {
+    play("RAISE_LEVEL", true, () -> cluster.command("/v1/upgrade", Map.of()));
+  }
+
+  /// Rolls to the [NextBuild], back, and forward again with a mishap after each node.
+  void rollingUpgrade(String next, List<Mishap> mishaps) throws Exception {
+    long start = workload.history().now();
+    roll(next, cluster.names());
+    roll(LocalCluster.LAUNCHER, cluster.names());
+    for (String node : cluster.names()) {
+      roll(next, List.of(node));
+      play(mishaps.get(seeds.nextInt(mishaps.size())));
+    }
+    raiseLevel();
+    workload.history().add(new Event.Roll(start, workload.history().now()));
   }
 
   private void play(String title, boolean unnoticeable, Injection injection) throws Exception {

@@ -16,7 +16,14 @@ final class SnapshotOrder {
   /// From each upgrade on, the oldest snapshot on which the newer build answered any question.
   private final NavigableMap<Long, Long> oldestByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
+  private final List<Event.Roll> rolls;
+
   SnapshotOrder(List<Call> calls, List<Upgrade> upgrades) {
+    this(calls, upgrades, List.of());
+  }
+
+  SnapshotOrder(List<Call> calls, List<Upgrade> upgrades, List<Event.Roll> rolls) {
+    this.rolls = rolls;
     for (Upgrade upgrade : upgrades) {
       calls.stream()
           .filter(call -> call.start() > upgrade.time())
@@ -45,13 +52,23 @@ final class SnapshotOrder {
     return snapshot < oldestByTime.lowerEntry(time).getValue();
   }
 
+  /// An exact count needs no solver, and a snapshot from after a roll has the one that runs.
+  private boolean mayLackItsSolver(Call call, long pinned) {
+    return (call.question().k() != null || !call.question().exact())
+        && rolls.stream()
+            .anyMatch(
+                roll ->
+                    call.end() > roll.start()
+                        && pinned <= newestByTime.floorEntry(roll.end()).getValue());
+  }
+
   void check(Call call, Verdict verdict) {
     Question question = call.question();
     Long pinned = question == null ? null : question.snapshot();
     Reply reply = call.reply();
     if (reply.status() == 410
         && pinned != null
-        && retired(pinned, call.end())
+        && (retired(pinned, call.end()) || mayLackItsSolver(call, pinned))
         && String.valueOf(reply.body().detail()).contains("solver version")) {
       return;
     }

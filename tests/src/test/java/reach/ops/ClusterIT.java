@@ -172,7 +172,9 @@ class ClusterIT extends WithCluster {
     Outcome outcome = up("--wait-seconds", 0);
 
     assertThat(outcome.exit()).isEqualTo(1);
-    assertThat(outcome.err()).contains("not ready: n0").containsPattern("n0 last logged: \\S+");
+    assertThat(outcome.err())
+        .contains("not ready: n0 (n0: this node does not answer yet)")
+        .containsPattern("n0 last logged: \\S+");
   }
 
   @Test

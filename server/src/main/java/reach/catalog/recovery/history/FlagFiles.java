@@ -17,16 +17,21 @@ import reach.runtime.Host;
 ///     fork-ID           on a voter: the catalog must move on to this history before it serves
 ///     mark-TERM-INDEX   on a voter: some node has seen this commit; see [LossRecorder]
 ///     split-ID          the catalog went on in two ways within this history
-record FlagFiles(Disk disk, Path folder, String prefix) {
+///     level-N           the cluster has reached this [reach.wire.FormatLevel]
+public record FlagFiles(Disk disk, Path folder, String prefix) {
   static FlagFiles of(Host host, String kind) {
-    return new FlagFiles(host.disk(), folder(host.config()), kind + "-");
+    return of(host.config(), host.disk(), kind);
+  }
+
+  public static FlagFiles of(NodeConfig config, Disk disk, String kind) {
+    return new FlagFiles(disk, folder(config), kind + "-");
   }
 
   static Path folder(NodeConfig config) {
     return config.data().resolve("history").resolve(config.clusterId());
   }
 
-  List<String> list() throws IOException {
+  public List<String> list() throws IOException {
     return disk.list(folder).stream()
         .filter(name -> name.startsWith(prefix))
         .map(name -> name.substring(prefix.length()))
@@ -41,7 +46,7 @@ record FlagFiles(Disk disk, Path folder, String prefix) {
   }
 
   /// Makes this the only fact of its kind, atomically.
-  void set(String value) throws IOException {
+  public void set(String value) throws IOException {
     List<String> present = list();
     if (present.isEmpty()) {
       add(value);

@@ -1,0 +1,49 @@
+package reach.wire;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import reach.base.Reason;
+import reach.base.Refusal;
+
+/// Says which version of each message and stored format this process writes.
+///
+/// A cluster has one level, which only `reach upgrade` raises. Every build in it writes that
+/// level's formats, so two releases can run side by side, and a node can go back to the older with
+/// its files. Nodes hear of a rise at different times, so readers go by a format's own version and
+/// never by the level. See "Changing a format" in docs/upgrading.md.
+///
+/// It belongs to the process, as the encoders that ask it are static, and a process is one node.
+public final class FormatLevel {
+  /// That of release 0.7.0. Earlier releases had none, and run beside no other.
+  public static final int FIRST = 7;
+
+  /// The lowest that this build can write.
+  public static final int OLDEST = 7;
+
+  /// The highest that this build can read and write.
+  public static final int NEWEST = 7;
+
+  private static final AtomicInteger COMMITTED = new AtomicInteger();
+
+  private FormatLevel() {}
+
+  /// The level to write at. It never falls.
+  public static int current() {
+    return Math.max(OLDEST, committed());
+  }
+
+  /// The highest level that the cluster is known to have reached, or 0.
+  public static int committed() {
+    return COMMITTED.get();
+  }
+
+  /// Takes in a level that the cluster has reached. Refuses one that this build lacks.
+  public static void learn(int level) {
+    if (level > NEWEST) {
+      throw new Refusal(
+          Reason.MISMATCH,
+          "the cluster has been upgraded to format level %d, and this release has only level %d; run the newer release"
+              .formatted(level, NEWEST));
+    }
+    COMMITTED.accumulateAndGet(level, Math::max);
+  }
+}

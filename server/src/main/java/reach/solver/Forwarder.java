@@ -1,0 +1,132 @@
+package reach.solver;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import reach.api.When;
+import reach.base.Deadline;
+import reach.base.Json;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.Member;
+import reach.rpc.Refusals;
+import reach.runtime.Timing;
+import reach.runtime.Versioned;
+
+/// Has another gateway answer one kind of query, when its snapshot needs a solver that this build
+/// lacks. That happens only while the gateways run two releases.
+final class Forwarder<Q, A> {
+  /// Ends a query whose snapshot needs another build's solver.
+  static final class OtherSolver extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    OtherSolver(long snapshot, int solver) {
+      super(
+          "snapshot %d needs solver version %d, which no running gateway has"
+              .formatted(snapshot, solver));
+    }
+  }
+
+  /// Answers with this build's solver, or throws [OtherSolver].
+  @FunctionalInterface
+  interface Local<Q, A> {
+    A answer(Q request, String token, Deadline deadline);
+  }
+
+  /// The reply is the answer, or empty from a gateway that cannot give it.
+  private record Forwarded(String request, String token) {}
+
+  private final Routes routes;
+  private final String method;
+  private final Class<A> answerType;
+  private final Local<Q, A> local;
+
+  Forwarder(Routes routes, String method, Class<A> answerType, Local<Q, A> local) {
+    this.routes = routes;
+    this.method = method;
+    this.answerType = answerType;
+    this.local = local;
+  }
+
+  /// Takes other gateways' queries, and never passes them on.
+  void serve(Class<Q> requestType, BooleanSupplier ready) {
+    routes.transport.serve(
+        method,
+        (message, deadline) -> {
+          Forwarded query = Versioned.read(message, Forwarded.class);
+          Q request = Json.MAPPER.readValue(query.request(), requestType);
+          try {
+            return ready.getAsBoolean()
+                ? Versioned.write(local.answer(request, query.token(), deadline))
+                : new byte[0];
+          } catch (OtherSolver _) {
+            return new byte[0];
+          }
+        });
+  }
+
+  /// If no gateway has the solver, a pinned query is refused. Any other waits, since the leader
+  /// soon gives new snapshots a solver that runs.
+  A answer(Q request, When when, String token, Deadline deadline) {
+    while (true) {
+      try {
+        return local.answer(request, token, deadline);
+      } catch (OtherSolver lacking) {
+        byte[] message =
+            Versioned.write(new Forwarded(Json.MAPPER.writeValueAsString(request), token));
+        Optional<A> answer = askOthers(message, deadline);
+        if (answer.isPresent()) {
+          return answer.get();
+        }
+        deadline.check("another gateway: " + lacking.getMessage());
+        if (when.snapshot() != null) {
+          throw new Refusal(Reason.SNAPSHOT_EXPIRED, String.valueOf(lacking.getMessage()));
+        }
+        routes.scheduler().pause(Timing.URGENT_PERIOD);
+      }
+    }
+  }
+
+  /// Asks them in a random order, which spreads the work.
+  private Optional<A> askOthers(byte[] message, Deadline deadline) {
+    var others = new ArrayList<>(routes.manifest.allGateways());
+    others.removeIf(gateway -> gateway.name().equals(routes.self));
+    Collections.shuffle(others);
+    for (Member gateway : others) {
+      CompletableFuture<byte[]> call =
+          routes.transport.call(gateway.rpc(), method, message, deadline);
+      try {
+        byte[] reply = awaitWhileAlive(call, gateway);
+        if (reply.length > 0) {
+          return Optional.of(Versioned.read(reply, answerType));
+        }
+      } finally {
+        call.cancel(false);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /// A query may rightly take long, so only a ping tells that its gateway has stopped. The reply is
+  /// then empty. The refusal of a gateway that runs is the query's own.
+  private byte[] awaitWhileAlive(CompletableFuture<byte[]> call, Member gateway) {
+    while (!Refusals.endsWithin(call, Timing.URGENT_PERIOD)) {
+      if (!answersPing(gateway)) {
+        return new byte[0];
+      }
+    }
+    return call.isCompletedExceptionally() && !answersPing(gateway)
+        ? new byte[0]
+        : Refusals.await(call);
+  }
+
+  private boolean answersPing(Member gateway) {
+    return Refusals.await(
+        routes
+            .transport
+            .ping(gateway.rpc(), routes.scheduler().after(Timing.BRIEF_TIMEOUT))
+            .handle((_, failure) -> failure == null));
+  }
+}
