@@ -16,6 +16,11 @@ import reach.stream.LocalReplicas;
 /// @param newest makes the replicas' polls of the log due
 record StreamedReplicas(Replicas replicas, Watermark newest) implements LocalReplicas {
   @Override
+  public boolean has(int group) {
+    return replicas.find(group).isPresent();
+  }
+
+  @Override
   public List<Step> steps(int group, long after, int maxBytes) throws IOException {
     return replicas.require(group).store().use(store -> steps(store, after, maxBytes));
   }

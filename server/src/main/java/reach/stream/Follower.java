@@ -123,8 +123,10 @@ public final class Follower implements AutoCloseable {
     Merger current = merger;
     if (current == null) {
       reached = state.leap();
-      current = new Merger(routes, routes.sections(), routes.solverTurn(), reached, loop::wake);
-      merger = current;
+      current = startMerger();
+    } else if (!current.sections().equals(routes.sections())) {
+      current.close();
+      current = startMerger();
     }
     current.want(newestRead().snapshot());
     if (waiting.isEmpty()) {
@@ -133,6 +135,14 @@ public final class Follower implements AutoCloseable {
     if (!isFull()) {
       waiting.addAll(current.take());
     }
+  }
+
+  private Merger startMerger() {
+    long after = reached + waiting.size();
+    merger =
+        new Merger(
+            routes, LocalReplicas.NONE, routes.sections(), routes.solverTurn(), after, loop::wake);
+    return merger;
   }
 
   private boolean isFull() {

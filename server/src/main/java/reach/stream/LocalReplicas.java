@@ -14,6 +14,11 @@ public interface LocalReplicas {
   LocalReplicas NONE =
       new LocalReplicas() {
         @Override
+        public boolean has(int group) {
+          return false;
+        }
+
+        @Override
         public List<Step> steps(int group, long after, int maxBytes) {
           throw new Refusal(Reason.UNAVAILABLE, "the node holds no replicas");
         }
@@ -26,6 +31,9 @@ public interface LocalReplicas {
         @Override
         public void want(long snapshot) {}
       };
+
+  /// Whether the node has a whole replica of a group.
+  boolean has(int group);
 
   /// As [reach.store.Store#steps].
   List<Step> steps(int group, long after, int maxBytes) throws IOException;

@@ -1,7 +1,5 @@
 package reach.stream;
 
-import reach.cluster.Section;
-
 /// A section's share of the stream's byte limits. They are set for all groups together, so that
 /// what a solver holds does not grow with the number of groups.
 ///
@@ -12,7 +10,7 @@ record Shares(int replyBytes, long cachedBytes) {
 
   private static final long CACHED_BYTES = 8 << 20;
 
-  static Shares of(Section section, int groups) {
+  static Shares of(Groups section, int groups) {
     return new Shares(
         (int) (REPLY_BYTES * section.size() / groups), CACHED_BYTES * section.size() / groups);
   }

@@ -4,13 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.cluster.Section;
 import reach.question.Step;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
-/// The reply to a [StepRequest]: a format version, the number of steps, the section's first group
-/// and end, and each step with its length.
+/// The reply to a [StepRequest]: a format version, the number of steps, the section's groups, and
+/// each step with its length.
 final class StepReply {
   private static final int VERSION = 2;
 
@@ -23,12 +22,13 @@ final class StepReply {
   }
 
   /// @param steps from [#encode]
-  static byte[] write(Section section, List<byte[]> steps) {
-    var out = new WireWriter(32 + steps.stream().mapToInt(step -> step.length + 5).sum());
+  static byte[] write(Groups section, List<byte[]> steps) {
+    var out =
+        new WireWriter(
+            32 + 2 * section.size() + steps.stream().mapToInt(step -> step.length + 5).sum());
     out.writeVarint(VERSION);
     out.writeVarint(steps.size());
-    out.writeInt(section.first());
-    out.writeInt(section.end());
+    section.write(out);
     steps.forEach(out::writeBytes);
     return out.toBytes();
   }
@@ -44,10 +44,10 @@ final class StepReply {
   }
 
   /// The steps, if they are exactly those that were asked for.
-  static List<Step> read(byte[] reply, Section section, long after) {
+  static List<Step> read(byte[] reply, Groups section, long after) {
     var in = new WireReader(reply);
     int count = readCount(in);
-    Section sent = new Section(in.readInt(), in.readInt());
+    Groups sent = Groups.read(in);
     List<Step> steps = new ArrayList<>();
     for (long expected = after + 1; expected <= after + count; expected++) {
       Step step = Step.read(new WireReader(in.readBytes()));

@@ -1,6 +1,5 @@
 package reach.stream;
 
-import reach.cluster.Section;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
@@ -10,7 +9,7 @@ import reach.wire.WireWriter;
 /// It travels as a format version and then the fields in order.
 ///
 /// @param wanted the newest snapshot that the caller knows to exist
-record StepRequest(Section section, long after, long wanted) {
+record StepRequest(Groups section, long after, long wanted) {
   /// The two methods differ only so that the hedger keeps their health and latency apart.
   static final String TO_REPLICA = "stream.steps";
 
@@ -21,8 +20,7 @@ record StepRequest(Section section, long after, long wanted) {
   byte[] toBytes() {
     var out = new WireWriter();
     out.writeVarint(VERSION);
-    out.writeInt(section.first());
-    out.writeInt(section.end());
+    section.write(out);
     out.writeLong(after);
     out.writeLong(wanted);
     return out.toBytes();
@@ -31,6 +29,6 @@ record StepRequest(Section section, long after, long wanted) {
   static StepRequest read(byte[] message) {
     var in = new WireReader(message);
     in.expectVersion("a request for steps", VERSION);
-    return new StepRequest(new Section(in.readInt(), in.readInt()), in.readLong(), in.readLong());
+    return new StepRequest(Groups.read(in), in.readLong(), in.readLong());
   }
 }

@@ -10,7 +10,6 @@ import java.util.Map;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.cluster.Section;
 import reach.runtime.LongPoll;
 
 /// A shard node's part in the stream. It serves its own replicas' steps, and as a relay it merges
@@ -23,7 +22,7 @@ public final class StepServer implements AutoCloseable {
 
   private final StreamRoutes routes;
   private final LocalReplicas replicas;
-  private final Map<Section, List<Feed>> feeds = new LinkedHashMap<>();
+  private final Map<Groups, List<Feed>> feeds = new LinkedHashMap<>();
   private boolean closed;
 
   private StepServer(StreamRoutes routes, LocalReplicas replicas) {
@@ -40,10 +39,8 @@ public final class StepServer implements AutoCloseable {
 
   private byte[] answer(byte[] message, Deadline deadline) {
     StepRequest request = StepRequest.read(message);
-    Section section = request.section();
-    require(
-        section.first() >= 0 && section.size() > 0 && section.end() <= routes.groups(),
-        "no such groups");
+    Groups section = request.section();
+    require(section.numbers().getLast() < routes.groups(), "no such groups");
     require(request.after() >= 0, "no such snapshot");
     Deadline hold = LongPoll.holdUntil(request.after(), request.wanted(), deadline);
     List<byte[]> steps = List.of();
@@ -78,7 +75,7 @@ public final class StepServer implements AutoCloseable {
           .orElseThrow(() -> new Refusal(Reason.OVERLOADED, "too many readers want other steps"))
           .close();
     }
-    Section section = request.section();
+    Groups section = request.section();
     Shares shares = Shares.of(section, routes.groups());
     var feed =
         new Feed(
@@ -89,8 +86,15 @@ public final class StepServer implements AutoCloseable {
                 section.size() == 1
                     ? new ReplicaSteps(replicas, request, shares, onReady)
                     : new Merger(
-                        routes, section.groups(), routes.relayTurn(), request.after(), onReady));
+                        routes,
+                        replicas,
+                        section.oneByOne(),
+                        routes.relayTurn(),
+                        request.after(),
+                        onReady));
     known.add(feed);
+    // Sections change as groups move.
+    feeds.values().removeIf(some -> some.stream().allMatch(Feed::isClosed));
     return feed;
   }
 

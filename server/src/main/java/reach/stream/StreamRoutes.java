@@ -4,10 +4,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import reach.base.Deadline;
 import reach.cluster.Address;
 import reach.cluster.Member;
@@ -20,7 +21,8 @@ import reach.runtime.Timing;
 import reach.runtime.Watermark;
 
 /// Whom one node asks for steps. A solver asks a few groups itself, and many through a relay for
-/// each of about √groups sections.
+/// each section. A section is the groups that have the same holders, if that makes few sections,
+/// since a relay then has them all at hand. Otherwise it is one of about √groups ranges.
 ///
 /// A section's relays are the replicas of one of its groups, so one is left as long as every group
 /// is. A server does its work once for all its readers, so solvers keep together, a dozen to a
@@ -29,17 +31,21 @@ import reach.runtime.Watermark;
 /// be cut off from each other.
 public final class StreamRoutes {
   static final int MAX_DIRECT = 8;
+  static final Duration REPLICA_DELAY = Duration.ofMillis(100);
+
   private static final int SOLVERS_PER_SERVER = 12;
   private static final int RELAYS_PER_SPARE = 3;
-  private static final Duration REPLICA_DELAY = Duration.ofMillis(100);
+
+  /// What follows from every group's placement. An old one only spreads the work less well.
+  ///
+  /// @param spares the relays that come before a section's replicas
+  private record Survey(List<Groups> sections, List<Member> spares, Deadline expires) {}
 
   private final Section all;
   private final ManifestReader manifest;
   private final Hedger hedger;
   private final String self;
-  private final List<Section> sections;
-  private List<Member> spares = List.of();
-  private Deadline sparesExpire;
+  private Survey survey;
 
   /// @param self this node's name
   public StreamRoutes(int groups, ManifestReader manifest, Hedger hedger, String self) {
@@ -47,8 +53,7 @@ public final class StreamRoutes {
     this.manifest = manifest;
     this.hedger = hedger;
     this.self = self;
-    sections = groups <= MAX_DIRECT ? all.groups() : all.split((int) Math.round(Math.sqrt(groups)));
-    sparesExpire = hedger.scheduler().after(Duration.ZERO);
+    survey = new Survey(List.of(), List.of(), hedger.scheduler().after(Duration.ZERO));
   }
 
   int groups() {
@@ -64,8 +69,8 @@ public final class StreamRoutes {
   }
 
   /// The parts that a solver merges.
-  List<Section> sections() {
-    return sections;
+  List<Groups> sections() {
+    return survey().sections;
   }
 
   /// Which of the possible servers this node prefers, as a solver.
@@ -80,7 +85,7 @@ public final class StreamRoutes {
   }
 
   /// Completes with a [StepReply].
-  CompletableFuture<byte[]> poll(Section section, int turn, long after, Watermark newest) {
+  CompletableFuture<byte[]> poll(Groups section, int turn, long after, Watermark newest) {
     boolean relayed = section.size() > 1;
     return hedger.poll(
         () -> servers(section, turn),
@@ -92,13 +97,14 @@ public final class StreamRoutes {
             relayed ? Timing.RELAY_HEDGE_DELAY : REPLICA_DELAY));
   }
 
-  private List<Address> servers(Section section, int turn) {
-    int group = section.first() + turn % section.size();
+  private List<Address> servers(Groups section, int turn) {
+    int group = section.numbers().get(turn % section.size());
     var servers = new ArrayList<>(manifest.replicas(group).stream().map(Member::rpc).toList());
     Collections.rotate(servers, group + turn / section.size());
     if (section.size() > 1) {
-      List<Member> free = spares();
-      int relay = turn * sections.size() + sections.indexOf(section);
+      Survey known = survey();
+      List<Member> free = known.spares;
+      int relay = turn * known.sections.size() + Math.max(0, known.sections.indexOf(section));
       if (relay < RELAYS_PER_SPARE * free.size()) {
         servers.addFirst(free.get(relay % free.size()).rpc());
       }
@@ -110,13 +116,32 @@ public final class StreamRoutes {
     return servers.stream().distinct().toList();
   }
 
-  private synchronized List<Member> spares() {
-    if (sparesExpire.passed()) {
-      Set<Member> holders = new HashSet<>();
-      IntStream.range(0, all.size()).forEach(group -> holders.addAll(manifest.replicas(group)));
-      spares = manifest.shardNodes().stream().filter(node -> !holders.contains(node)).toList();
-      sparesExpire = scheduler().after(Timing.SPARES_TRUSTED);
+  private synchronized Survey survey() {
+    if (survey.expires.passed()) {
+      survey = newSurvey(scheduler().after(Timing.SPARES_TRUSTED));
     }
-    return spares;
+    return survey;
+  }
+
+  private Survey newSurvey(Deadline expires) {
+    if (all.size() <= MAX_DIRECT) {
+      return new Survey(Groups.of(all).oneByOne(), List.of(), expires);
+    }
+    Map<Set<Member>, List<Integer>> byHolders = new LinkedHashMap<>();
+    for (int group = 0; group < all.size(); group++) {
+      byHolders
+          .computeIfAbsent(Set.copyOf(manifest.replicas(group)), _ -> new ArrayList<>())
+          .add(group);
+    }
+    int root = (int) Math.round(Math.sqrt(all.size()));
+    if (byHolders.size() <= 2 * root) {
+      return new Survey(byHolders.values().stream().map(Groups::new).toList(), List.of(), expires);
+    }
+    Set<Member> holders = new HashSet<>();
+    byHolders.keySet().forEach(holders::addAll);
+    return new Survey(
+        all.split(root).stream().map(Groups::of).toList(),
+        manifest.shardNodes().stream().filter(node -> !holders.contains(node)).toList(),
+        expires);
   }
 }

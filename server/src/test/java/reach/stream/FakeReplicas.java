@@ -14,6 +14,12 @@ public record FakeReplicas(Steps source, Signal changed) implements LocalReplica
     List<Step> of(int group, long after, int maxBytes);
   }
 
+  /// So every relay polls for its groups.
+  @Override
+  public boolean has(int group) {
+    return false;
+  }
+
   @Override
   public List<Step> steps(int group, long after, int maxBytes) {
     return source.of(group, after, maxBytes);
