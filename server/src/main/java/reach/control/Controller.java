@@ -6,7 +6,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.cluster.Member;
 import reach.log.LoadExpiry;
 import reach.manifest.Audit;
 import reach.manifest.BlockPage;
@@ -15,7 +14,6 @@ import reach.manifest.ManifestClient;
 import reach.manifest.ManifestMachine;
 import reach.rpc.Transport;
 import reach.runtime.Coalescer;
-import reach.runtime.Deputies;
 import reach.runtime.Host;
 import reach.runtime.LongPoll;
 import reach.runtime.Loop;
@@ -34,8 +32,6 @@ public final class Controller implements AutoCloseable {
   private final Coalescer.Read<ClusterStatus> round;
   private final Loop loop;
   private final LoadExpiry expiry;
-  private final List<Member> deputies;
-  private int greeted;
 
   private Controller(
       Host host, ManifestClient manifest, ManifestMachine machine, BooleanSupplier isLeader) {
@@ -47,7 +43,6 @@ public final class Controller implements AutoCloseable {
             host.scheduler(),
             "a round of heartbeats",
             new Reconciler(host, manifest, machine)::run);
-    deputies = new Deputies(host.config()).all();
     loop = new Loop(host.scheduler(), "controller");
     expiry =
         LoadExpiry.start(
@@ -101,15 +96,10 @@ public final class Controller implements AutoCloseable {
   }
 
   private Duration step() {
-    List<Member> nodes = manifest.layout().members();
     if (isLeader.getAsBoolean()) {
       round.get(host.scheduler().after(Timing.STEP_TIMEOUT));
-      return PERIOD.plusMillis(nodes.size() / 2);
+      return PERIOD.plusMillis(manifest.layout().members().size() / 2);
     }
-    // A voter that takes over must not have to open its connections just then.
-    List<Member> called = deputies.isEmpty() ? nodes : deputies;
-    Member next = called.get(Math.floorMod(greeted++, called.size()));
-    var _ = host.transport().ping(next.rpc(), host.scheduler().after(PERIOD));
     return STANDBY_PERIOD;
   }
 

@@ -39,6 +39,9 @@ public interface Transport {
     Dispatcher VIRTUAL_THREADS =
         (_, _, handling) -> CompletableFuture.completedFuture(Thread.startVirtualThread(handling));
 
+    /// Only for a handler that never blocks.
+    Dispatcher IO_THREAD = (_, _, handling) -> CompletableFuture.runAsync(handling, Runnable::run);
+
     /// Has `handling` run once, or else refuses the request by throwing or by failing the future.
     CompletableFuture<?> dispatch(byte[] request, Deadline deadline, Runnable handling);
   }

@@ -18,6 +18,8 @@ import reach.runtime.Host;
 
 /// Measures a voter's [Links], by asking nodes to call it back. Raft and the heartbeats use only
 /// connections that the leader opens, so they do not show whether it can be called.
+///
+/// It also keeps open the connections that a voter needs when it takes the lead.
 public final class LinkProbe {
   private static final String METHOD = "catalog.call-back";
   private static final int ASKED_PER_ROLE = 8;
@@ -38,16 +40,18 @@ public final class LinkProbe {
     host.transport()
         .serve(
             METHOD,
-            (request, deadline) -> {
-              String name = new String(request, UTF_8);
-              Member voter =
-                  host.config().voters().stream()
-                      .filter(candidate -> candidate.name().equals(name))
-                      .findFirst()
-                      .orElseThrow(() -> new Refusal(Reason.MALFORMED, name + " is not a voter"));
-              host.scheduler().get(host.transport().ping(voter.rpc(), deadline), deadline, name);
-              return new byte[0];
-            });
+            (request, deadline, answer) ->
+                callBack(host, new String(request, UTF_8), deadline).thenRun(answer),
+            (_, _) -> new byte[0]);
+  }
+
+  private static CompletableFuture<?> callBack(Host host, String name, Deadline deadline) {
+    Member voter =
+        host.config().voters().stream()
+            .filter(candidate -> candidate.name().equals(name))
+            .findFirst()
+            .orElseThrow(() -> new Refusal(Reason.MALFORMED, name + " is not a voter"));
+    return host.transport().ping(voter.rpc(), deadline);
   }
 
   /// Begins a measurement, and returns what waits for its result.

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -13,6 +12,7 @@ import reach.catalog.CatalogProtocol;
 import reach.catalog.recovery.VoterReport;
 import reach.catalog.storage.Checkpoint;
 import reach.catalog.storage.NameLog;
+import reach.cluster.Address;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.rpc.Refusals;
@@ -39,33 +39,17 @@ record OtherVoters(NodeConfig config, Transport transport) {
     return reports;
   }
 
-  /// Whether enough others to make a majority with this voter are in a term, and remember all that
-  /// they promised. Then no later leader had committed anything when this call began. It returns as
-  /// soon as enough have said so.
-  boolean majorityIsIn(long term) {
-    var missing = new AtomicInteger(config.voters().size() / 2);
-    var enough = new CompletableFuture<Boolean>();
-    CompletableFuture<?>[] counted =
-        askAll(CatalogProtocol.TERM, new byte[0]).stream()
-            .map(
-                call ->
-                    call.thenAccept(
-                        reply -> {
-                          if (CatalogProtocol.decodeNumber(reply) == term
-                              && missing.decrementAndGet() == 0) {
-                            enough.complete(true);
-                          }
-                        }))
-            .toArray(CompletableFuture[]::new);
-    var _ = CompletableFuture.allOf(counted).handle((_, _) -> enough.complete(missing.get() <= 0));
-    return enough.join();
+  List<Address> addresses() {
+    return config.voters().stream()
+        .filter(voter -> !voter.name().equals(config.self().name()))
+        .map(Member::rpc)
+        .toList();
   }
 
   private List<CompletableFuture<byte[]>> askAll(String method, byte[] request) {
     Deadline deadline = Deadline.after(Timing.QUICK_TIMEOUT);
-    return config.voters().stream()
-        .filter(voter -> !voter.name().equals(config.self().name()))
-        .map(voter -> transport.call(voter.rpc(), method, request, deadline))
+    return addresses().stream()
+        .map(voter -> transport.call(voter, method, request, deadline))
         .toList();
   }
 
