@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import reach.base.Deadline;
 import reach.runtime.Coalescer;
+import reach.runtime.CommitDelay;
 import reach.runtime.SystemScheduler;
 import reach.runtime.Timing;
 
@@ -18,11 +19,14 @@ import reach.runtime.Timing;
 /// Equal commands, such as reads, are applied once. That happens after each of their callers
 /// arrived and before any returns, which is all that [Catalog#submit] promises.
 public final class GroupCommit {
+  /// With 120 ms, acknowledgements passed 300 ms at the p99.
+  private static final Duration LONGEST_DELAY = Duration.ofMillis(70);
+
   private record Call(List<byte[]> commands, long blockBytes) {}
 
   private final BiFunction<List<byte[]>, Deadline, CommitResult> commit;
   private final Coalescer<Call, CommitResult> groups;
-  private final CommitDelay delay = new CommitDelay();
+  private final CommitDelay delay = new CommitDelay(LONGEST_DELAY);
 
   /// @param spacing the least time between commits
   public GroupCommit(Duration spacing, BiFunction<List<byte[]>, Deadline, CommitResult> commit) {

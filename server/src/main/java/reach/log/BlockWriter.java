@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -26,6 +27,7 @@ import reach.manifest.ManifestClient;
 import reach.manifest.Outcome;
 import reach.manifest.Verdict;
 import reach.runtime.Coalescer;
+import reach.runtime.CommitDelay;
 import reach.runtime.Host;
 import reach.runtime.Retry;
 
@@ -37,6 +39,9 @@ public final class BlockWriter {
 
   /// A block this large is worth a commit of its own, and takes no further batch.
   private static final int FULL_BLOCK_BYTES = 4 << 20;
+
+  /// The catalog may hold the block for up to 70 ms more.
+  private static final Duration LONGEST_DELAY = Duration.ofMillis(50);
 
   private static final int MAX_BLOCKS_IN_FLIGHT = 8;
   private static final long MAX_HELD_BYTES =
@@ -70,6 +75,7 @@ public final class BlockWriter {
   private final ManifestClient manifest;
   private final BlockCommitter committer;
   private final Coalescer<Waiting, CompletableFuture<Saved>> blocks;
+  private final CommitDelay sharing = new CommitDelay(LONGEST_DELAY);
   private final Timer appendTime;
 
   public BlockWriter(Host host, ManifestClient manifest) {
@@ -77,13 +83,7 @@ public final class BlockWriter {
     this.manifest = manifest;
     committer = new BlockCommitter(host, manifest);
     var limits = new Coalescer.Limits(MAX_BLOCKS_IN_FLIGHT, FULL_BLOCK_BYTES, MAX_HELD_BYTES);
-    blocks =
-        new Coalescer<>(
-            host.scheduler(),
-            "the log",
-            limits,
-            (since, full, _) -> delay(since, full),
-            this::write);
+    blocks = new Coalescer<>(host.scheduler(), "the log", limits, this::delay, this::write);
     appendTime = host.meters().timer("reach.ingest.append");
     Gauge.builder("reach.ingest.held.bytes", blocks, Coalescer::heldBytes).register(host.meters());
   }
@@ -111,9 +111,19 @@ public final class BlockWriter {
           if (first > 0) {
             return new Saved(first, true);
           }
-          var answer = appendTime.record(() -> blocks.get(waiting, weight(waiting), deadline));
+          var answer = appendTime.record(() -> awaitBlock(waiting));
           return host.scheduler().get(requireNonNull(answer), deadline, "the log");
         });
+  }
+
+  private CompletableFuture<Saved> awaitBlock(Waiting waiting) {
+    long bytes = waiting.parts().bytes();
+    sharing.opened(bytes);
+    try {
+      return blocks.get(waiting, weight(waiting), waiting.deadline());
+    } finally {
+      sharing.closed(bytes);
+    }
   }
 
   private static long weight(Waiting waiting) {
@@ -124,13 +134,16 @@ public final class BlockWriter {
     return waiting.parts().bytes() + REQUEST_WEIGHT + SEGMENT_BYTE_WEIGHT * segmentBytes;
   }
 
-  private Duration delay(Duration sinceLastBlock, boolean full) {
+  private Duration delay(Duration sinceLastBlock, boolean full, Stream<Waiting> waiting) {
     if (manifest.backedUp()) {
       return Retry.SOON;
     }
     int gateways = manifest.layout().ring(Role.GATEWAY).size();
     Duration pace = full ? Duration.ZERO : BlockPace.of(gateways, manifest.logBlocks());
-    return pace.minus(sinceLastBlock);
+    return sinceLastBlock.compareTo(pace) < 0
+        ? pace.minus(sinceLastBlock)
+        : sharing.remaining(
+            sinceLastBlock, waiting.mapToLong(each -> each.parts().bytes()).summaryStatistics());
   }
 
   /// Usually one block takes them all. Those that cannot share it, or whose block was rejected on

@@ -1,9 +1,8 @@
-package reach.catalog;
+package reach.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static reach.catalog.CommitDelay.FULL_ENTRY_BYTES;
-import static reach.catalog.CommitDelay.LONGEST;
-import static reach.catalog.CommitDelay.SMALL_BLOCK_BYTES;
+import static reach.runtime.CommitDelay.FULL_ENTRY_BYTES;
+import static reach.runtime.CommitDelay.SMALL_BLOCK_BYTES;
 
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -12,9 +11,10 @@ import org.junit.jupiter.api.Test;
 
 class CommitDelayTest {
   private static final int BLOCK = 800_000;
+  private static final Duration LONGEST = Duration.ofMillis(70);
   private static final Duration SOON = Duration.ofMillis(10);
 
-  private final CommitDelay delay = new CommitDelay();
+  private final CommitDelay delay = new CommitDelay(LONGEST);
 
   @Test
   void aProducerThatSendsOneBatchAtATimeNeverWaits() {
