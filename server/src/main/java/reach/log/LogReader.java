@@ -79,14 +79,16 @@ public final class LogReader {
 
   /// A group's slices for the next snapshots after `after`: a few megabytes, as soon as there are
   /// any. It gives none after [LongPoll#HOLD], or if only a part of one has come.
-  public Stretch read(int group, long after) {
+  ///
+  /// @param rested no poll is begun for it before this
+  public Stretch read(int group, long after, Deadline rested) {
     Cursor last = cursors.getOrDefault(group, new Cursor(after, NOTHING, Integer.MAX_VALUE));
     byte[] begun = last.after == after ? last.begun : NOTHING;
-    Deadline quick = host.scheduler().after(Timing.MAX_HEDGE_DELAY.dividedBy(2));
+    Deadline quick =
+        host.scheduler().after(Timing.MAX_HEDGE_DELAY.dividedBy(2).plus(rested.remaining()));
     SliceReply reply;
     try {
-      var from = new Cursor(after, begun, last.limit);
-      reply = polls.next(group, after, () -> levelWith(group, from), groups -> poll(groups, from));
+      reply = next(group, new Cursor(after, begun, last.limit), rested);
     } catch (Refusal refusal) {
       int smaller = Math.max(LEAST_BYTES, Math.min(last.limit, SliceServer.BAND_BYTES) / 4);
       cursors.put(group, new Cursor(after, begun, smaller));
@@ -104,13 +106,26 @@ public final class LogReader {
     return stretch;
   }
 
-  /// The groups of this one's band that can share its poll.
-  private List<Integer> levelWith(int group, Cursor own) {
+  private SliceReply next(int group, Cursor from, Deadline rested) {
+    if (!from.canShare()) {
+      host.scheduler().pause(rested.remaining());
+      return poll(List.of(group), from).getFirst();
+    }
     int band = bands.bandOf(group);
+    return polls.next(
+        group,
+        new SharedPolls.Position(band, from.after),
+        rested,
+        () -> levelAt(band, from.after),
+        groups -> poll(groups, from));
+  }
+
+  /// The groups of a band that can share a poll.
+  private List<Integer> levelAt(int band, long after) {
     var level = new ArrayList<Integer>();
-    for (int other = bands.first(band); own.canShare() && other < bands.end(band); other++) {
+    for (int other = bands.first(band); other < bands.end(band); other++) {
       Cursor its = cursors.get(other);
-      if (its != null && its.after == own.after && its.canShare()) {
+      if (its != null && its.after == after && its.canShare()) {
         level.add(other);
       }
     }

@@ -1,5 +1,7 @@
 package reach.log;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,39 +25,40 @@ final class SharedPolls {
   private record Share(
       long after, CompletableFuture<Optional<SliceReply>> reply, Deadline expires) {}
 
+  /// What the groups of one poll have in common.
+  record Position(int band, long after) {}
+
   private final Scheduler scheduler;
   private final Map<Integer, Share> byGroup = new HashMap<>();
+
+  /// The polls whose first replica is still resting, and which others can join.
+  private final Map<Position, Map<Integer, Share>> gathering = new HashMap<>();
 
   SharedPolls(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  /// @param others the groups whose next poll would go to the same nodes, for the same snapshots
+  /// @param rested when the group may begin a poll. It may join another's before that.
+  /// @param others the groups whose next poll would be at the same position
   /// @param poll gives the replies for the first few of some groups, and at least for one
   SliceReply next(
       int group,
-      long after,
+      Position position,
+      Deadline rested,
       Supplier<List<Integer>> others,
       Function<List<Integer>, List<SliceReply>> poll) {
-    var begun = new LinkedHashMap<Integer, Share>();
     Share own;
+    boolean begins = false;
     synchronized (this) {
       own = byGroup.get(group);
-      if (own == null || own.after != after || own.expires.passed()) {
-        byGroup.values().removeIf(share -> share.expires.passed());
-        own = newShare(after);
-        begun.put(group, own);
-        for (int other : others.get()) {
-          if (!byGroup.containsKey(other)) {
-            begun.putIfAbsent(other, newShare(after));
-          }
-        }
-        byGroup.putAll(begun);
+      if (own == null || own.after != position.after || own.expires.passed()) {
+        begins = !gathering.containsKey(position);
+        own = join(group, position);
       }
     }
     try {
-      if (!begun.isEmpty()) {
-        run(begun, poll);
+      if (begins) {
+        run(gather(position, rested, others), poll);
       }
       return scheduler
           .get(own.reply, own.expires, "the log")
@@ -67,8 +70,28 @@ final class SharedPolls {
     }
   }
 
-  private Share newShare(long after) {
-    return new Share(after, new CompletableFuture<>(), scheduler.after(Timing.LONG_TIMEOUT));
+  private Map<Integer, Share> gather(
+      Position position, Deadline rested, Supplier<List<Integer>> others) {
+    if (!rested.passed()) {
+      scheduler.pause(rested.remaining());
+    }
+    synchronized (this) {
+      byGroup.values().removeIf(share -> share.expires.passed());
+      for (int other : others.get()) {
+        if (!byGroup.containsKey(other)) {
+          Share _ = join(other, position);
+        }
+      }
+      return requireNonNull(gathering.remove(position));
+    }
+  }
+
+  private Share join(int group, Position position) {
+    var share =
+        new Share(position.after, new CompletableFuture<>(), scheduler.after(Timing.LONG_TIMEOUT));
+    byGroup.put(group, share);
+    gathering.computeIfAbsent(position, _ -> new LinkedHashMap<>()).put(group, share);
+    return share;
   }
 
   private static void run(

@@ -25,7 +25,7 @@ final class GuardedStore {
   /// Counts the owner until it retires the store.
   private int users = 1;
 
-  private boolean retiring;
+  private volatile boolean retiring;
 
   GuardedStore(Store store, String name) {
     this.store = store;
@@ -90,7 +90,7 @@ final class GuardedStore {
     leave();
   }
 
-  synchronized boolean isRetired() {
+  boolean isRetired() {
     return retiring;
   }
 

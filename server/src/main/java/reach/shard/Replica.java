@@ -64,7 +64,8 @@ final class Replica {
   private volatile long diskBytes;
   private volatile Deadline caughtUpUntil;
   private volatile Deadline nextMerge;
-  private Deadline nextFlush;
+  private volatile Deadline nextFlush;
+  private Deadline nextPoll;
 
   private Replica(ShardContext node, int group, Store opened) {
     this.node = node;
@@ -81,6 +82,7 @@ final class Replica {
     flusher = new Loop(scheduler, "flush-" + group);
     caughtUpUntil = scheduler.after(Duration.ZERO);
     nextMerge = caughtUpUntil;
+    nextPoll = caughtUpUntil;
     settled = new Settled(0, nextMerge);
     nextFlush = scheduler.after(FLUSH_AFTER);
   }
@@ -90,6 +92,7 @@ final class Replica {
     replica.store.onRetired(replica.follower::stop);
     replica.store.onRetired(replica.flusher::stop);
     replica.store.onRetired(replica.advanced::fire);
+    opened.onFlushWanted(replica.flusher::wake);
     replica.follower.start(replica::follow);
     replica.flusher.start(replica::flush);
     return replica;
@@ -173,15 +176,15 @@ final class Replica {
     if (applied >= target) {
       caughtUpUntil = scheduler.after(LongPoll.HOLD.plus(FAR_BEHIND));
     }
-    LogReader.Stretch next = node.log().read(group, applied);
-    Deadline nextPoll = scheduler.after(spacing());
+    LogReader.Stretch next = node.log().read(group, applied, nextPoll);
+    nextPoll = scheduler.after(spacing());
     if (!next.slices().isEmpty()) {
       store.run(open -> apply(open, next));
     }
     if (applied >= target) {
       caughtUpUntil = scheduler.after(FAR_BEHIND);
     }
-    return nextPoll.remaining();
+    return Duration.ZERO;
   }
 
   private Duration spacing() {
@@ -193,6 +196,9 @@ final class Replica {
   }
 
   private void apply(Store open, LogReader.Stretch next) {
+    if (flushed >= applied) {
+      nextFlush = scheduler.after(FLUSH_AFTER);
+    }
     try {
       node.lanes()
           .apply(() -> open.apply(next.first().snapshot(), next.first().era(), next.slices()));
@@ -223,7 +229,7 @@ final class Replica {
       writes.incrementAndGet();
       node.compactionDue().run();
     }
-    return POLL;
+    return nextFlush.remaining();
   }
 
   /// Does one merge if one is due, and says whether it did. One that fails is put off, so that the

@@ -57,12 +57,15 @@ final class Replicas {
   }
 
   List<Replica> working() {
-    return byGroup.keySet().stream().flatMap(group -> find(group).stream()).toList();
+    return byGroup.values().stream().filter(replica -> !replica.store().isRetired()).toList();
   }
 
   /// Whether they hold so many households together that none may apply more.
   boolean exhaustHeap() {
-    long households = working().stream().mapToLong(each -> each.store().households()).sum();
+    long households = 0;
+    for (Replica replica : byGroup.values()) {
+      households += replica.store().isRetired() ? 0 : replica.store().households();
+    }
     boolean exhausted = HeldHouseholds.exhaustHeap(households, householdLimit);
     if (!outOfHeap.getAndSet(exhausted) && exhausted) {
       LOG.error(

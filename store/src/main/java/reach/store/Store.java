@@ -56,6 +56,10 @@ public interface Store extends AutoCloseable {
   /// Whether enough is held in memory to be worth a [#flush].
   boolean wantsFlush();
 
+  /// Has an action run whenever a flush is wanted in the middle of a call to apply. It must not
+  /// block.
+  default void onFlushWanted(Runnable action) {}
+
   /// Makes everything applied so far durable.
   void flush() throws IOException;
 

@@ -1,7 +1,8 @@
 package reach.store.engine;
 
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import reach.io.NodeHeap;
 import reach.store.table.Tables;
 
@@ -15,25 +16,33 @@ public final class SharedHeap {
   private static final int STEPS = 16;
 
   private static final long HEAP_BYTES = NodeHeap.sharedBytes();
-  private static final Set<Tables> OPEN = ConcurrentHashMap.newKeySet();
+
+  /// The household numbers of each open store, as last counted.
+  private static final Map<Tables, Long> OPEN = new ConcurrentHashMap<>();
+
+  private static final AtomicLong HOUSEHOLDS = new AtomicLong();
 
   private SharedHeap() {}
 
   static void add(Tables tables) {
-    OPEN.add(tables);
+    OPEN.put(tables, 0L);
+    recount(tables);
+  }
+
+  static void recount(Tables tables) {
+    long numbers = tables.households().numbers();
+    Long before = OPEN.replace(tables, numbers);
+    HOUSEHOLDS.addAndGet(before == null ? 0 : numbers - before);
   }
 
   static void remove(Tables tables) {
-    OPEN.remove(tables);
+    Long before = OPEN.remove(tables);
+    HOUSEHOLDS.addAndGet(before == null ? 0 : -before);
   }
 
   /// About what the open stores' households take.
   public static long householdBytes() {
-    long households = 0;
-    for (Tables tables : OPEN) {
-      households += tables.households().numbers();
-    }
-    return households * HOUSEHOLD_BYTES;
+    return HOUSEHOLDS.get() * HOUSEHOLD_BYTES;
   }
 
   static Limits limitsOfAStore() {
