@@ -66,6 +66,11 @@ interface HedgePolicy {
 
   default void answered(long tookNanos) {}
 
+  /// Takes note of a node that was asked well ahead of the last reply, and still lost.
+  default void outrun(Peer peer, long waitedNanos) {
+    peer.penalise();
+  }
+
   /// Takes note of a node that had not answered when the call's time ran out.
   default void timedOut(Peer peer) {}
 

@@ -196,10 +196,9 @@ final class HedgedCall<T> {
     replies.add(reply);
     policy.answered(took);
     if (replies.size() == policy.needed()) {
-      // Those that began well ahead of the last reply, and still lost, are slow.
       open.stream()
           .filter(loser -> now() - loser.startedAt() > 2 * took)
-          .forEach(loser -> loser.peer().penalise());
+          .forEach(loser -> policy.outrun(loser.peer(), now() - loser.startedAt()));
     }
   }
 

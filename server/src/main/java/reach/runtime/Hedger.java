@@ -89,21 +89,24 @@ public final class Hedger {
       byte[] request,
       int weight,
       Deadline deadline) {
-    return callReplica(candidates, method, request, weight, 0, deadline);
+    return callReplica(candidates, method, request, new Cohort(scheduler, 1, weight), 0, deadline);
   }
 
-  /// The same, but calls with one `affinity` other than 0 go to one replica, for the sake of its
-  /// caches, unless it has much more load than another.
+  /// The same for one of a cohort. Calls with one `affinity` other than 0 go to one replica, for
+  /// the sake of its caches, unless it has much more load than another.
   public CompletableFuture<byte[]> callReplica(
       Supplier<List<Address>> candidates,
       String method,
       byte[] request,
-      int weight,
+      Cohort cohort,
       long affinity,
       Deadline deadline) {
-    var policy = new ReplicaPolicy(replicas, candidates, weight, affinity);
-    return new HedgedCall<>(this, policy, method, request, deadline, all -> all.getFirst().bytes())
-        .start();
+    var policy = new ReplicaPolicy(replicas, candidates, cohort, affinity);
+    var call =
+        new HedgedCall<>(this, policy, method, request, deadline, all -> all.getFirst().bytes());
+    CompletableFuture<byte[]> reply = call.start();
+    cohort.whenLate(call::wake);
+    return reply;
   }
 
   /// Polls the first healthy server, and others if the reply is overdue. It ends like

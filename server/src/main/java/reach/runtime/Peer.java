@@ -19,10 +19,14 @@ final class Peer {
   /// A recent latency fades with this time constant, so a peer that was slow is tried again.
   private static final double FADING_NANOS = 4e9;
 
+  private static final int ANSWERS_PER_HEDGE = 10;
+  private static final int MOST_CREDIT = 3 * ANSWERS_PER_HEDGE;
+
   final Address address;
   final Liveness liveness;
   private final Clock clock;
   private int outstanding;
+  private int credit = MOST_CREDIT;
   private long sumOfStarts; // It may overflow, which cancels out in load().
   private long answeredAt;
   private double latencyNanos;
@@ -97,6 +101,15 @@ final class Peer {
     liveness.heard();
     answeredAt = clock.nanos();
     penaltyNanos -= penaltyNanos / 8;
+    credit = Math.min(MOST_CREDIT, credit + 1);
+  }
+
+  /// Counts a straggler's hedge against this peer, unless it has had its share. The limit is each
+  /// peer's own, or the slowest group would get the hedges of all, and become slower still.
+  synchronized boolean takeHedge() {
+    boolean room = credit >= ANSWERS_PER_HEDGE;
+    credit -= room ? ANSWERS_PER_HEDGE : 0;
+    return room;
   }
 
   /// Avoids the peer for a while, twice as long as the last time.

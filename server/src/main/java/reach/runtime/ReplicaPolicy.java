@@ -13,25 +13,28 @@ import reach.cluster.Address;
 import reach.runtime.HedgedCall.Attempt;
 
 /// For queries, which cost from microseconds to seconds, so that no fixed delay suits them. It asks
-/// the healthiest replica with the least [Peer#cost], and another for one of four causes:
+/// the healthiest replica with the least [Peer#cost], and another for one of five causes:
 ///
 /// - **refused:** no attempt is left open.
 /// - **silent:** no replica asked so far answers pings.
-/// - **slow:** they answer pings, but the wait is over twice the 95th percentile, a healthy replica
-///   has under half the load, and the budget of hedges allows it. A heavy request looks the same,
-///   hence the budget.
+/// - **straggler:** the call is far behind its [Cohort], and a healthy replica has under half the
+///   load and [room for a hedge][Peer#takeHedge].
+/// - **slow:** the wait is over twice the 95th percentile, a healthy replica has under half the
+///   load, and the budget of hedges allows it. A heavy request looks the same, hence the budget.
 /// - **stuck:** the replica has answered no call for a second, and another has under an eighth of
 ///   its load.
 final class ReplicaPolicy implements HedgePolicy {
   private static final long MIN_PING_AFTER_NANOS = Duration.ofMillis(25).toNanos();
   private static final long MAX_PING_AFTER_NANOS = Duration.ofMillis(200).toNanos();
   private static final long FIRST_P95_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long BRIEF_PAUSE_NANOS = Duration.ofMillis(50).toNanos();
   private static final long STUCK_NANOS = Duration.ofSeconds(1).toNanos();
 
   /// A preferred replica may have this much load, which is two new calls, beyond twice another's.
   private static final long PREFERRED_LOAD_NANOS = Duration.ofMillis(125).toNanos();
 
-  private static final List<String> CAUSES = List.of("refused", "silent", "slow", "stuck");
+  private static final List<String> CAUSES =
+      List.of("refused", "silent", "straggler", "slow", "stuck");
 
   /// From best to worst.
   enum Health {
@@ -90,15 +93,17 @@ final class ReplicaPolicy implements HedgePolicy {
 
   private final Shared shared;
   private final Supplier<List<Address>> replicas;
+  private final Cohort cohort;
   private final int weight;
   private final long affinity;
   private boolean begun;
 
-  ReplicaPolicy(Shared shared, Supplier<List<Address>> replicas, int weight, long affinity) {
+  ReplicaPolicy(Shared shared, Supplier<List<Address>> replicas, Cohort cohort, long affinity) {
     this.affinity = affinity;
     this.shared = shared;
     this.replicas = replicas;
-    this.weight = weight;
+    this.cohort = cohort;
+    weight = cohort.weight;
   }
 
   @Override
@@ -115,7 +120,7 @@ final class ReplicaPolicy implements HedgePolicy {
     if (wait <= 0) {
       open.forEach(attempt -> ping(attempt.peer()));
     }
-    return wait;
+    return Math.min(wait, cohort.limitNanos() - progress.idleNanos());
   }
 
   @Override
@@ -140,6 +145,18 @@ final class ReplicaPolicy implements HedgePolicy {
   @Override
   public void answered(long tookNanos) {
     shared.record(tookNanos / weight);
+    cohort.answered();
+  }
+
+  /// A straggler that had not waited long most likely met a pause of the collector, which is over
+  /// by the next call. If the pause goes on, a ping shows it.
+  @Override
+  public void outrun(Peer peer, long waitedNanos) {
+    if (waitedNanos < BRIEF_PAUSE_NANOS) {
+      ping(peer);
+    } else {
+      peer.penalise();
+    }
   }
 
   @Override
@@ -195,12 +212,13 @@ final class ReplicaPolicy implements HedgePolicy {
         && 8 * next.load() < latest.load()) {
       return "stuck";
     }
-    return waited > 2 * shared.p95Nanos * weight
-            && health == Health.GOOD
-            && 2 * next.load() < latest.load()
-            && shared.spend(waited)
-        ? "slow"
-        : null;
+    if (health != Health.GOOD || 2 * next.load() >= latest.load()) {
+      return null;
+    }
+    if (waited >= cohort.limitNanos() && next.takeHedge()) {
+      return "straggler";
+    }
+    return waited > 2 * shared.p95Nanos * weight && shared.spend(waited) ? "slow" : null;
   }
 
   private long pingAfterNanos(int times) {

@@ -16,6 +16,7 @@ import reach.manifest.ManifestReader;
 import reach.question.GroupCall;
 import reach.question.Request;
 import reach.rpc.Transport;
+import reach.runtime.Cohort;
 import reach.runtime.Hedger;
 import reach.runtime.Scheduler;
 import reach.runtime.Timing;
@@ -98,14 +99,14 @@ public final class Routes {
 
   private Route toAll(Errand.Kind kind) {
     return isDirect()
-        ? new DirectRoute(all, groupCaller(kind, group -> addresses(manifest.replicas(group))))
+        ? directly(all, kind, group -> addresses(manifest.replicas(group)))
         : throughHubs(kind);
   }
 
   /// For a hub, which refuses as soon as it finds a group out of its reach, since another may not.
   Route asHub(Section groups, Errand.Kind kind) {
     groups.groups().forEach(group -> withinReach(group.first()));
-    return new DirectRoute(groups, groupCaller(kind, this::withinReach));
+    return directly(groups, kind, this::withinReach);
   }
 
   private List<Address> withinReach(int group) {
@@ -121,14 +122,14 @@ public final class Routes {
 
   private Route throughHubs(Errand.Kind kind) {
     HubTable table = hubs.get(self);
-    int weight = HUB_WEIGHT * weightOf(kind);
+    Supplier<Cohort> cohort = cohorts(kind, sections.size(), HUB_WEIGHT * weightOf(kind));
     return new HubRoute(
         sections,
         (part, message, deadline) -> {
           Deadline usual = scheduler().after(Timing.BRIEF_TIMEOUT);
           Supplier<List<Address>> candidates =
               () -> usual.passed() ? lastHubsOf(part, table) : hubsOf(part, table);
-          return hedger.callReplica(candidates, Hub.METHOD, message, weight, deadline);
+          return hedger.callReplica(candidates, Hub.METHOD, message, cohort.get(), 0, deadline);
         },
         table::group);
   }
@@ -160,17 +161,25 @@ public final class Routes {
         .toList();
   }
 
-  private Gather.Caller groupCaller(Errand.Kind kind, IntFunction<List<Address>> replicas) {
-    return (group, request, deadline) -> {
-      byte[] message = new GroupCall(group, kind.isBackground(), request).toBytes();
-      return hedger.callReplica(
-          () -> replicas.apply(group),
-          GroupCall.METHOD,
-          message,
-          weightOf(kind),
-          Request.affinityOf(request),
-          deadline);
-    };
+  private Route directly(Section groups, Errand.Kind kind, IntFunction<List<Address>> replicas) {
+    Supplier<Cohort> cohort = cohorts(kind, groups.size(), weightOf(kind));
+    return new DirectRoute(
+        groups,
+        (group, request, deadline) ->
+            hedger.callReplica(
+                () -> replicas.apply(group),
+                GroupCall.METHOD,
+                new GroupCall(group, kind.isBackground(), request).toBytes(),
+                cohort.get(),
+                Request.affinityOf(request),
+                deadline));
+  }
+
+  /// The cohort of each call of a round. Sums start a few at a time, and a long job's calls wait
+  /// their turn, so each of those stands alone.
+  private Supplier<Cohort> cohorts(Errand.Kind kind, int calls, int weight) {
+    var all = new Cohort(scheduler(), calls, weight);
+    return () -> kind == Errand.Kind.ANSWERS ? all : new Cohort(scheduler(), 1, weight);
   }
 
   private static int rootOf(int count) {

@@ -99,7 +99,7 @@ class HedgerTest {
   private boolean isHedged(long usualMillis, long waitedMillis) {
     var shared =
         new ReplicaPolicy.Shared(new HealthTable(hedger.transport(), hedger.scheduler()), meters);
-    var policy = new ReplicaPolicy(shared, () -> REPLICAS, 1, 0);
+    var policy = new ReplicaPolicy(shared, () -> REPLICAS, alone(), 0);
     IntStream.range(0, 1_000).forEach(_ -> policy.answered(usualMillis * 1_000_000));
     long waited = waitedMillis * 1_000_000;
     long now = hedger.scheduler().clock().nanos();
@@ -234,7 +234,11 @@ class HedgerTest {
   }
 
   private CompletableFuture<byte[]> call(long affinity) {
-    return hedger.callReplica(() -> REPLICAS, "ask", new byte[0], 1, affinity, patiently());
+    return hedger.callReplica(() -> REPLICAS, "ask", new byte[0], alone(), affinity, patiently());
+  }
+
+  private Cohort alone() {
+    return new Cohort(hedger.scheduler(), /* calls= */ 1, /* weight= */ 1);
   }
 
   private static Deadline patiently() {
