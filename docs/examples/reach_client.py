@@ -72,6 +72,33 @@ class Reach:
                 if refusal.status != 412:
                     raise
 
+    def replace(self, rows, prefix=None, allow_shrink=False):
+        """Makes the segments of (segment, household) rows hold exactly those households, all at once.
+
+        With a `prefix`, the segments under it that have no row are emptied too.
+        The answer has the snapshot, pairs_before and segments_emptied.
+        """
+        load = self.change("/v1/loads", json.dumps({"mode": "replace", "prefix": prefix}), {})["load"]
+        rows = iter(rows)
+        while batch := list(itertools.islice(rows, 200_000)):
+            body = io.StringIO()
+            csv.writer(body).writerows([("segment", "household"), *batch])
+            self.change(f"/v1/batches?load={load}", body.getvalue(), {"Content-Type": "text/csv"})
+        return self.change(f"/v1/loads/{load}/commit?allow_shrink={json.dumps(allow_shrink)}", "", {})
+
+    def snapshot(self):
+        """The newest snapshot. Note it before a change that you may want to revert."""
+        return self.call("/v1/snapshot", None, {})["snapshot"]
+
+    def revert(self, snapshot, segments=(), prefixes=()):
+        """Gives segments the pairs that they had then. The answer has the snapshot, added and removed."""
+        body = {"snapshot": snapshot, "segments": list(segments), "prefixes": list(prefixes)}
+        return self.change("/v1/reverts", json.dumps(body), {})
+
+    def set_pin_seconds(self, seconds):
+        """Sets how long a snapshot can be pinned or reverted to. For operators."""
+        return self.change("/v1/pin-period", json.dumps({"pin_seconds": seconds}), {})["snapshot"]
+
     def expire(self, prefix, days):
         """Makes pairs count for that many days under a prefix, or ends the rule with 0. For operators."""
         return self.change("/v1/expiry", json.dumps({"prefix": prefix, "days": days}), {})["snapshot"]

@@ -25,6 +25,7 @@ import reach.cli.EraseCommand;
 import reach.cli.ExpireCommand;
 import reach.cli.LoadCommand;
 import reach.cli.PlanCommand;
+import reach.cli.RevertCommand;
 import reach.cli.SegmentsCommand;
 import reach.generate.GenerateCommand;
 import reach.ops.BackupCommand;
@@ -60,6 +61,7 @@ import reach.ops.UpgradeCommand;
       DownCommand.class,
       LoadCommand.class,
       DeleteCommand.class,
+      RevertCommand.class,
       EraseCommand.class,
       ExpireCommand.class,
       DescribeCommand.class,

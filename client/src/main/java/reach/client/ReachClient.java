@@ -22,6 +22,7 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import reach.api.AllowedSegment;
 import reach.api.BatchOption;
+import reach.api.CommitReceipt;
 import reach.api.DetailReceipt;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
@@ -30,18 +31,22 @@ import reach.api.ExpiryRule;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
 import reach.api.Overlap;
+import reach.api.PinPeriod;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.QuestionJson;
 import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
+import reach.api.RevertReceipt;
 import reach.api.SearchRequest;
 import reach.api.SegmentList;
 import reach.api.Selection;
 import reach.api.Target;
 import reach.api.Waiver;
 import reach.api.When;
+import reach.base.Json;
 import reach.base.Pools;
+import tools.jackson.databind.node.ObjectNode;
 
 /// Calls a cluster through whichever of its gateways answers.
 ///
@@ -55,6 +60,9 @@ public final class ReachClient implements AutoCloseable {
 
   /// Giving up on a correction leaves it in doubt, so it outlasts a gateway's own limit twice over.
   private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(70);
+
+  /// The largest revert of 200 shard groups takes about five minutes.
+  private static final Duration REVERT_TIMEOUT = Duration.ofMinutes(10);
 
   private static final int MIN_THREADS = 3;
 
@@ -217,6 +225,12 @@ public final class ReachClient implements AutoCloseable {
     return change("POST", "/v1/loads", Map.of("mode", "replace"), OpenLoad.class);
   }
 
+  /// Begins to replace all the segments under a prefix. Its commit also empties those that the load
+  /// does not name, and a row outside the prefix is refused.
+  public OpenLoad openLoad(String prefix) {
+    return change("POST", "/v1/loads", Map.of("mode", "replace", "prefix", prefix), OpenLoad.class);
+  }
+
   /// Adds CSV with the header `segment,household` to an open load. No answer shows it yet.
   public Receipt stage(String load, byte[] csv, Duration timeout, Set<? extends Waiver> options) {
     return stage(load, csv, timeout, options, null);
@@ -248,9 +262,14 @@ public final class ReachClient implements AutoCloseable {
 
   /// @param allowShrink says that the load is whole, however few of the pairs it leaves
   public long commit(String load, boolean allowShrink) {
+    return commitLoad(load, allowShrink).snapshot();
+  }
+
+  /// As [#commit(String, boolean)], with what the commit replaced.
+  public CommitReceipt commitLoad(String load, boolean allowShrink) {
     String path =
         "/v1/loads/" + encode(load) + "/commit" + (allowShrink ? "?allow_shrink=true" : "");
-    return change("POST", path, Map.of(), Latest.class).snapshot();
+    return change("POST", path, Map.of(), CommitReceipt.class);
   }
 
   public void abandon(String load) {
@@ -275,6 +294,35 @@ public final class ReachClient implements AutoCloseable {
   /// Another name for [#deleteSegments(Selection)].
   public long deleteKnownSegments(Selection segments) {
     return deleteSegments(segments);
+  }
+
+  /// Gives segments the pairs that they had at a snapshot, less the households erased since. It
+  /// refuses as `SNAPSHOT_EXPIRED` if that can no longer be pinned, and otherwise as
+  /// [#deleteSegments(Selection)] does.
+  public RevertReceipt revert(long snapshot, Selection segments) {
+    return revert(snapshot, segments, false);
+  }
+
+  /// @param allowUnknown says to pass over IDs and prefixes that match nothing
+  public RevertReceipt revert(long snapshot, Selection segments, boolean allowUnknown) {
+    ObjectNode body = Json.MAPPER.valueToTree(segments);
+    byte[] json = WireForm.write(body.put("snapshot", snapshot));
+    var call =
+        new Call(
+            "POST", "/v1/reverts?known_only=" + !allowUnknown, Call.JSON, json, REVERT_TIMEOUT);
+    return WireForm.read(failover.change(call.withRandomKey(), true), RevertReceipt.class);
+  }
+
+  public PinPeriod pinPeriod() {
+    return get("/v1/pin-period", PinPeriod.class);
+  }
+
+  /// Lets snapshots be pinned for 60 to 604,800 seconds. Purges wait as long.
+  ///
+  /// @return the snapshot that the change made
+  public long setPinSeconds(int seconds) {
+    return change("POST", "/v1/pin-period", Map.of("pin_seconds", seconds), Latest.class)
+        .snapshot();
   }
 
   /// Takes up to 100,000 households out of every later snapshot for good, and then off the disks.
@@ -342,7 +390,12 @@ public final class ReachClient implements AutoCloseable {
 
   /// A snapshot that holds every batch acknowledged so far.
   public long snapshot() {
-    return get("/v1/snapshot", Latest.class).snapshot();
+    return snapshot(USUAL_TIMEOUT);
+  }
+
+  public long snapshot(Duration timeout) {
+    byte[] answer = failover.repeatable(Call.bodiless("GET", "/v1/snapshot", timeout));
+    return WireForm.read(answer, Latest.class).snapshot();
   }
 
   /// The `limit` largest segments whose ID starts with `prefix`.

@@ -22,6 +22,7 @@ import reach.base.Refusal;
 import reach.base.Words;
 import reach.client.ReachClient;
 import reach.load.ReadOptions;
+import reach.load.SegmentParts;
 
 @Command(
     name = "delete",
@@ -73,8 +74,15 @@ public final class DeleteCommand implements Callable<Integer> {
         all.segments().size() <= IdLimits.PER_LIST,
         "name at most %s segments at once".formatted(Words.grouped(IdLimits.PER_LIST)));
     require(!prefixes.contains(""), "an empty --prefix would delete every segment");
+    try (ReachClient client = connection.open();
+        var before = new SnapshotBefore(client::snapshot)) {
+      return deleteAndReport(client, all, before);
+    }
+  }
+
+  private int deleteAndReport(ReachClient client, Selection all, SnapshotBefore before) {
     List<String> unmatched;
-    try (ReachClient client = connection.open()) {
+    try {
       unmatched = unmatched(client, all);
       delete(client, all);
       unmatched.stream()
@@ -93,7 +101,9 @@ public final class DeleteCommand implements Callable<Integer> {
                   + ". Some segments are deleted, and the others whole; repeat the command to finish.");
     }
     if (unmatched.size() == prefixes.size() + Set.copyOf(all.segments()).size()) {
-      Terminal.result("Nothing matched. Snapshot %d holds no such segment.".formatted(snapshot));
+      Terminal.result(
+          "Nothing matched. %s Snapshot %d holds no such segment."
+              .formatted(before.tell(), snapshot));
       return exitCode();
     }
     String split =
@@ -101,7 +111,9 @@ public final class DeleteCommand implements Callable<Integer> {
             ? ""
             : " That was too much for one deletion, so it was split by segment into %d."
                 .formatted(deletions);
-    Terminal.result("Deleted.%s Snapshot %d no longer holds them.".formatted(split, snapshot));
+    Terminal.result(
+        "Deleted.%s %s Snapshot %d no longer holds them."
+            .formatted(split, before.tell(), snapshot));
     return exitCode();
   }
 
@@ -180,16 +192,11 @@ public final class DeleteCommand implements Callable<Integer> {
     if (some.prefixes().isEmpty() && some.segments().isEmpty()) {
       return true;
     }
-    try {
-      snapshot = send(client, some);
-      deletions++;
-      return true;
-    } catch (Refusal refusal) {
-      boolean oneSegment = some.prefixes().isEmpty() && some.segments().size() == 1;
-      if (refusal.reason() != Reason.TOO_LARGE || refusal.inDoubt() || oneSegment) {
-        throw refusal;
-      }
-      return false;
-    }
+    return SegmentParts.changeIfItFits(
+        some,
+        fitting -> {
+          snapshot = send(client, fitting);
+          deletions++;
+        });
   }
 }

@@ -70,12 +70,17 @@ public final class EraseCommand implements Callable<Integer> {
               paths.isEmpty() != (status == null),
               "name the files of households, or give --status");
           try (ReachClient client = connection.open()) {
-            return status == null ? eraseAll(client) : report(client.isPurged(status));
+            if (status != null) {
+              return report(client.isPurged(status));
+            }
+            try (var before = new SnapshotBefore(client::snapshot)) {
+              return eraseAll(client, before);
+            }
           }
         });
   }
 
-  private int eraseAll(ReachClient client) {
+  private int eraseAll(ReachClient client, SnapshotBefore before) {
     LoadReport report = files.read(paths, System.in, households -> erase(client, households));
     report.notes().forEach(Terminal::note);
     if (report.failure() != null && erased.get() > 0) {
@@ -95,8 +100,9 @@ public final class EraseCommand implements Callable<Integer> {
     require(last != null, "the files list no households");
     Erasure erasure = requireNonNull(last);
     Terminal.result(
-        "Erased %s. Snapshot %d no longer holds them."
-            .formatted(AnswerText.count(report.pairs(), "household"), erasure.snapshot()));
+        "Erased %s. %s Snapshot %d no longer holds them."
+            .formatted(
+                AnswerText.count(report.pairs(), "household"), before.tell(), erasure.snapshot()));
     int exitCode = reportFound();
     Terminal.result(
         "To see when they have left the disks, replace the files with --status "

@@ -44,8 +44,11 @@ public final class ExpireCommand implements Callable<Integer> {
   private int setAndList() {
     try (ReachClient client = connection.open()) {
       if (rule != null) {
-        long snapshot = client.setExpiry(rule.prefix, rule.days);
-        Terminal.result("Snapshot %d and later ones have these rules.".formatted(snapshot));
+        try (var before = new SnapshotBefore(client::snapshot)) {
+          long snapshot = client.setExpiry(rule.prefix, rule.days);
+          Terminal.result(
+              "Snapshot %d and later ones have these rules. %s".formatted(snapshot, before.tell()));
+        }
       }
       List<List<String>> rows = new ArrayList<>(List.of(List.of("DAYS", "PREFIX")));
       client.expiryRules().forEach(each -> rows.add(List.of("" + each.days(), each.prefix())));

@@ -29,6 +29,7 @@ import reach.client.ReachClient;
 import reach.load.Census;
 import reach.load.LoadReport;
 import reach.load.Loader;
+import reach.load.PrefixRefresh;
 import reach.load.ReadOptions;
 import reach.load.Replacer;
 import reach.load.Throttle;
@@ -58,6 +59,13 @@ public final class LoadCommand implements Callable<Integer> {
       names = "--replace",
       description = "Make each segment in the files hold exactly the files' households.")
   private boolean replace;
+
+  @Option(
+      names = "--replace-prefix",
+      paramLabel = "TEXT",
+      description =
+          "As --replace, and also empty the segments that start with this and are not in the files.")
+  private @Nullable String prefix;
 
   @Option(
       names = "--allow-shrink",
@@ -105,11 +113,31 @@ public final class LoadCommand implements Callable<Integer> {
     require(parallel >= 1 && parallel <= MOST_PARALLEL, "--parallel must be from 1 to 64");
     require(retrySeconds >= 1, "--retry-seconds must be at least 1");
     require(!paths.isEmpty() || !onTerminal(), "name the files to load, or - for standard input");
+    if (prefix != null) {
+      require(!prefix.isEmpty(), "an empty --replace-prefix would replace every segment");
+      options.setReplacedPrefix(IdLists.decoded(List.of(prefix)).getFirst());
+      replace = true;
+    }
     require(!replace || !options.mayRemove(), "--replace takes neither --remove nor --op-column");
     require(replace || !allowShrink, "--allow-shrink goes with --replace");
     options.setReplacing(replace);
+    if (check) {
+      return report(this::check);
+    }
+    Loader loader = loader();
+    Duration timeout = Duration.ofSeconds(retrySeconds);
+    try (ReachClient client = connection.open();
+        var before = new SnapshotBefore(() -> client.snapshot(timeout))) {
+      return report(bar -> load(loader, client, timeout, before, bar));
+    }
+  }
+
+  private int report(Function<LoadBar, Outcome> work) {
     long start = Clock.SYSTEM.nanos();
-    Outcome outcome = load();
+    Outcome outcome;
+    try (var bar = new LoadBar(progress == null ? onTerminal() : progress)) {
+      outcome = work.apply(bar);
+    }
     double seconds = (Clock.SYSTEM.nanos() - start) / 1e9;
     LoadReport report = outcome.report();
     report.notes().forEach(Terminal::note);
@@ -121,7 +149,7 @@ public final class LoadCommand implements Callable<Integer> {
       report.errors().forEach(Terminal::error);
       return Terminal.FAILED;
     }
-    if (replace && report.pairs() > 0) {
+    if (replace && prefix == null && report.pairs() > 0) {
       noteFilesWithoutPairs(report);
     }
     outcome.summary().apply(amount(report, seconds)).forEach(Terminal::result);
@@ -154,32 +182,33 @@ public final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  private Outcome load() {
-    try (var bar = new LoadBar(progress == null ? onTerminal() : progress)) {
-      if (check) {
-        var census = new Census();
-        return new Outcome(loader().check(census, bar), amount -> checked(census, amount));
-      }
-      try (ReachClient client = connection.open()) {
-        Duration timeout = Duration.ofSeconds(retrySeconds);
-        Set<Waiver> meant = new HashSet<>(options.waivers());
-        if (manySegments) {
-          meant.add(BatchOption.MANY_SEGMENTS);
-        }
-        var throttle = new Throttle(parallel, client::heldBack);
-        bar.show(throttle);
-        if (replace) {
-          var cluster = Replacer.Cluster.of(client, throttle, timeout, meant, day, expired::add);
-          Replacer.Result result = new Replacer(loader(), cluster, parallel, bar).run(allowShrink);
-          return new Outcome(
-              result.read(), amount -> List.of(replaced(result, amount)), result.left());
-        }
-        LoadReport report =
-            loader()
-                .load(csv -> throttle.save(() -> save(client, csv, timeout, meant)), parallel, bar);
-        return new Outcome(report, amount -> List.of(loaded(report, amount)));
-      }
+  private Outcome check(LoadBar bar) {
+    var census = new Census();
+    return new Outcome(loader().check(census, bar), amount -> checked(census, amount));
+  }
+
+  private Outcome load(
+      Loader loader, ReachClient client, Duration timeout, SnapshotBefore before, LoadBar bar) {
+    Set<Waiver> meant = new HashSet<>(options.waivers());
+    if (manySegments) {
+      meant.add(BatchOption.MANY_SEGMENTS);
     }
+    var throttle = new Throttle(parallel, client::heldBack);
+    bar.show(throttle);
+
+    if (replace) {
+      var cluster = Replacer.Cluster.of(client, throttle, timeout, meant, day, expired::add);
+      var replacer = new Replacer(loader, cluster, parallel, bar);
+      if (prefix != null) {
+        replacer.setRefresh(PrefixRefresh.of(client, prefix, before.snapshot()));
+      }
+      Replacer.Result result = replacer.run(allowShrink);
+      return new Outcome(
+          result.read(), amount -> List.of(replaced(result, amount, before)), result.left());
+    }
+    LoadReport report =
+        loader.load(csv -> throttle.save(() -> save(client, csv, timeout, meant)), parallel, bar);
+    return new Outcome(report, amount -> List.of(loaded(report, amount, before)));
   }
 
   private long save(ReachClient client, byte[] csv, Duration timeout, Set<Waiver> meant) {
@@ -219,7 +248,7 @@ public final class LoadCommand implements Callable<Integer> {
     return (count.isExact() ? "" : "about ") + AnswerText.count(count.value(), "distinct " + noun);
   }
 
-  private static String replaced(Replacer.Result result, String amount) {
+  private static String replaced(Replacer.Result result, String amount, SnapshotBefore before) {
     if (result.segments() == 0) {
       return "Read %s, so nothing was replaced. `reach delete` empties a segment."
           .formatted(amount);
@@ -229,16 +258,23 @@ public final class LoadCommand implements Callable<Integer> {
             ? ""
             : " That was too much for one commit, so it was split by segment into %d."
                 .formatted(result.commits());
-    return "Replaced %s with %s.%s Snapshot %d holds them."
+    return "Replaced %s with %s, and emptied %s. They had %s before.%s %s Snapshot %d holds them."
         .formatted(
-            AnswerText.count(result.segments(), "segment"), amount, split, result.snapshot());
+            AnswerText.count(result.segments(), "segment"),
+            amount,
+            AnswerText.count(result.segmentsEmptied(), "segment"),
+            AnswerText.count(result.pairsBefore(), "pair"),
+            split,
+            before.tell(),
+            result.snapshot());
   }
 
-  private String loaded(LoadReport report, String amount) {
+  private String loaded(LoadReport report, String amount, SnapshotBefore before) {
     String verb = options.mayRemove() ? "Applied" : "Loaded";
     return report.pairs() == 0
         ? "%s %s.".formatted(verb, amount)
-        : "%s %s. Snapshot %s holds them.".formatted(verb, amount, report.snapshot());
+        : "%s %s. %s Snapshot %s holds them."
+            .formatted(verb, amount, before.tell(), report.snapshot());
   }
 
   private static boolean onTerminal() {

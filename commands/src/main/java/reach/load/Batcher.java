@@ -126,7 +126,7 @@ final class Batcher {
     }
   }
 
-  private static byte[] cell(byte[] id) {
+  static byte[] cell(byte[] id) {
     boolean plain = true;
     for (byte next : id) {
       // Bytes beyond ASCII are negative.

@@ -17,6 +17,7 @@ final class Ids {
   private final boolean foldCase;
   private final boolean upperCase;
   private final boolean verbatim;
+  private final String prefix;
 
   Ids(ReadOptions options) {
     trim = Boolean.TRUE.equals(options.trim);
@@ -24,6 +25,7 @@ final class Ids {
     foldCase = options.foldCase;
     upperCase = options.upperCase;
     verbatim = options.verbatimIds;
+    prefix = options.replacedPrefix;
   }
 
   byte[] segment(String written) {
@@ -31,6 +33,11 @@ final class Ids {
     byte[] bytes = encoded(id, "segment");
     if (!verbatim) {
       refuse(rules.inSegment(bytes, 0, bytes.length), "segment", id);
+    }
+    if (!id.startsWith(prefix)) {
+      throw new BadInput(
+          "the segment %s is outside --replace-prefix %s"
+              .formatted(BadInput.quote(id), BadInput.quote(prefix)));
     }
     return bytes;
   }

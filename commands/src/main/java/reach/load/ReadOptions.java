@@ -147,10 +147,16 @@ public final class ReadOptions {
 
   boolean replacing;
   boolean erasing;
+  String replacedPrefix = "";
 
   /// Says that what the inputs lack will be dropped, so that a sign of a cut is refused.
   public void setReplacing(boolean replacing) {
     this.replacing = replacing;
+  }
+
+  /// Says that all the segments under a prefix are replaced, so that a row outside it is refused.
+  public void setReplacedPrefix(String prefix) {
+    replacedPrefix = prefix;
   }
 
   boolean needsLineEnd() {

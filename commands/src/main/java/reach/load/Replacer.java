@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import reach.api.ChangeLimits;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
+import reach.api.SegmentList;
 import reach.api.Waiver;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -30,6 +31,10 @@ import reach.client.ReachClient;
 /// into one load. Larger work is split by segment into *parts*, a load for each. Only the cluster
 /// knows the segments' present sizes, so a part that proves too large is split and sent again.
 /// Nothing is committed until every part is sent and fits.
+///
+/// Only a load that has all of the inputs may carry a prefix, since a part would empty the other
+/// parts' segments. A split refresh deletes the *retired* segments, which no part names, once every
+/// part is committed.
 public final class Replacer {
   /// A part gets this share of the limit in rows, which leaves room for the pairs that they
   /// replace.
@@ -96,9 +101,16 @@ public final class Replacer {
 
   /// @param read the first pass. If it did not succeed, nothing was sent.
   /// @param snapshot holds every new segment
+  /// @param pairsBefore what the segments held, with those that were emptied
   /// @param left the segments that were not replaced, since their files have no rows
   public record Result(
-      LoadReport read, int segments, int commits, long snapshot, List<String> left) {}
+      LoadReport read,
+      int segments,
+      int commits,
+      long snapshot,
+      long pairsBefore,
+      long segmentsEmptied,
+      List<String> left) {}
 
   private record Part(String load, List<String> segments) {}
 
@@ -119,6 +131,10 @@ public final class Replacer {
   /// What those parts hold. No two have a segment in common, so their counts add up.
   private long distinctPairs;
 
+  private @Nullable PrefixRefresh refresh;
+  private final List<String> retired = new ArrayList<>();
+  private long segmentsEmptied;
+
   private int commits;
   private boolean committing;
 
@@ -127,6 +143,11 @@ public final class Replacer {
     this.cluster = cluster;
     this.parallel = parallel;
     this.progress = progress;
+  }
+
+  /// Makes it also empty the segments under a prefix that the inputs do not name.
+  public void setRefresh(PrefixRefresh refresh) {
+    this.refresh = refresh;
   }
 
   /// Refuses with what was changed, if the cluster does.
@@ -138,7 +159,12 @@ public final class Replacer {
     LoadReport read = loader.send(new Uploader((_, _) -> 0, counting, parallel), Progress.NONE);
     List<String> left = read.succeeded() ? loader.segmentsWithoutPairs(read) : List.of();
     if (!read.succeeded() || rows.isEmpty()) {
-      return new Result(read, 0, 0, 0, left);
+      return new Result(read, 0, 0, 0, 0, 0, left);
+    }
+    if (refresh != null && !left.isEmpty()) {
+      throw Inputs.refusal(
+          "the segment %s has no rows; mend the export, or leave its file out to empty it"
+              .formatted(BadInput.quote(left.getFirst())));
     }
     List<Part> parts = List.of();
     try {
@@ -153,7 +179,10 @@ public final class Replacer {
         open.remove(part.load());
         commits++;
       }
-      return new Result(read, rows.size(), commits, snapshot, left);
+      if (refresh != null && !retired.isEmpty()) {
+        snapshot = refresh.empty(retired);
+      }
+      return new Result(read, rows.size(), commits, snapshot, pairsBefore, segmentsEmptied, left);
     } catch (Refusal refusal) {
       throw new Refusal(refusal.reason(), refusal.detail() + ". " + changed(refusal, parts.size()));
     } finally {
@@ -168,14 +197,16 @@ public final class Replacer {
 
   /// Returns parts that all fit.
   private List<Part> sendAll(long allRows) {
-    OpenLoad first = cluster.openLoad();
+    OpenLoad first = refresh == null ? cluster.openLoad() : refresh.openLoad();
     open.add(first.load());
     long limit = first.maxPairs();
     List<String> segments = rows.keySet().stream().sorted().toList();
     List<Part> unsent =
-        allRows <= limit && segments.size() <= ChangeLimits.SEGMENTS
+        allRows <= limit
+                && segments.size() <= ChangeLimits.SEGMENTS
+                && !isPrefixTooLarge(first, allRows)
             ? List.of(new Part(first.load(), segments))
-            : split(new Part(first.load(), segments), 0, limit);
+            : split(new Part(first.load(), segments), findRetired(0), limit);
     List<Part> fitting = new ArrayList<>();
     while (!unsent.isEmpty()) {
       send(unsent);
@@ -185,14 +216,47 @@ public final class Replacer {
         if (size.fits()) {
           fitting.add(part);
           pairsBefore += size.pairsBefore();
+          segmentsEmptied += size.segmentsEmptied();
           distinctPairs += size.distinctPairs();
         } else {
-          again.addAll(split(part, size.pairsBefore(), limit));
+          long oldPairs =
+              part.load().equals(first.load())
+                  ? findRetired(size.pairsBefore())
+                  : size.pairsBefore();
+          again.addAll(split(part, oldPairs, limit));
         }
       }
       unsent = again;
     }
     return fitting;
+  }
+
+  /// A load that is still empty would empty its whole prefix, so its size tells what that holds.
+  private boolean isPrefixTooLarge(OpenLoad empty, long allRows) {
+    if (refresh == null || rows.size() == 1) {
+      return false;
+    }
+    return allRows + cluster.measure(empty.load()).pairsBefore() > empty.maxPairs();
+  }
+
+  /// Call it once, when the whole proves too large. Returns what the inputs' segments hold now.
+  ///
+  /// @param known that figure as far as it is known, which stands if there is no prefix
+  private long findRetired(long known) {
+    if (refresh == null) {
+      return known;
+    }
+    long namedPairs = 0;
+    for (SegmentList.Entry segment : refresh.segments()) {
+      if (rows.containsKey(new String(Batcher.cell(segment.id().getBytes(UTF_8)), UTF_8))) {
+        namedPairs += segment.size();
+      } else {
+        retired.add(segment.id());
+        pairsBefore += segment.size();
+        segmentsEmptied++;
+      }
+    }
+    return namedPairs;
   }
 
   /// Abandons a part, and opens smaller ones for its segments.
@@ -247,6 +311,9 @@ public final class Replacer {
   }
 
   private String changed(Refusal refusal, int parts) {
+    if (committing && commits == parts) {
+      return "Every commit was made, but the segments that the files lack may not all be emptied; repeat the command to finish.";
+    }
     boolean inDoubt = committing && refusal.inDoubt();
     if (commits == 0 && !inDoubt) {
       return "Nothing was changed.";

@@ -204,7 +204,7 @@ class CommandsTest {
     assertThat(run.request()).isEqualTo("segment,household\n\"a,b\",1\n");
     assertThat(run.out())
         .startsWith("Loaded 1 pair from 1 file")
-        .endsWith("Snapshot 3 holds them.\n");
+        .endsWith("The snapshot before was 2. Snapshot 3 holds them.\n");
     assertThat(run.err()).contains("100%");
     assertThat(run(new LoadCommand(), 200, "{}", file.toString(), "--check").request()).isEmpty();
   }
@@ -440,7 +440,12 @@ class CommandsTest {
     var err = new ByteArrayOutputStream();
     PrintStream realOut = System.out;
     PrintStream realErr = System.err;
-    try (var gateway = new FakeGateway(behaviour)) {
+    try (var gateway =
+        new FakeGateway(
+            asked ->
+                asked.uri().equals("/v1/snapshot")
+                    ? new FakeGateway.Reply(200, "{\"snapshot\":2}")
+                    : behaviour.apply(asked))) {
       Files.writeString(folder.resolve("token"), "secret\n");
       Files.writeString(
           folder.resolve("cluster.json"),

@@ -15,9 +15,11 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
+import reach.api.SegmentList;
 import reach.base.Reason;
 import reach.base.Refusal;
 
@@ -32,6 +34,42 @@ class ReplacerTest implements Replacer.Cluster {
   private int failingCommit = -1;
   private boolean batchesFail;
   private boolean allowShrink;
+
+  /// Whether the replacement is of the prefix `s`, and the load that carries it.
+  private boolean refreshes;
+
+  private String prefixLoad = "";
+
+  private final PrefixRefresh refresh =
+      new PrefixRefresh() {
+        @Override
+        public OpenLoad openLoad() {
+          OpenLoad load = ReplacerTest.this.openLoad();
+          prefixLoad = load.load();
+          return load;
+        }
+
+        @Override
+        public List<SegmentList.Entry> segments() {
+          return underPrefix().map(id -> new SegmentList.Entry(id, live.get(id).size())).toList();
+        }
+
+        @Override
+        public long empty(List<String> segments) {
+          assertThat(loads).as("parts that are not committed").isEmpty();
+          segments.forEach(live::remove);
+          return commits + 1L;
+        }
+      };
+
+  private Stream<String> underPrefix() {
+    return live.keySet().stream().filter(id -> id.startsWith("s"));
+  }
+
+  private List<String> emptiedBy(String load) {
+    Set<String> named = bySegment(loads.get(load)).keySet();
+    return underPrefix().filter(id -> load.equals(prefixLoad) && !named.contains(id)).toList();
+  }
 
   @Override
   public OpenLoad openLoad() {
@@ -50,16 +88,18 @@ class ReplacerTest implements Replacer.Cluster {
 
   @Override
   public LoadSize measure(String load) {
-    Set<String> segments = bySegment(loads.get(load)).keySet();
+    Set<String> segments = new HashSet<>(bySegment(loads.get(load)).keySet());
+    segments.addAll(emptiedBy(load));
     int rows = loads.get(load).size();
     long pairs =
         rows + segments.stream().mapToLong(s -> live.getOrDefault(s, Set.of()).size()).sum();
     return new LoadSize(
         rows,
         Set.copyOf(loads.get(load)).size(),
-        segments.size(),
+        segments.size() - emptiedBy(load).size(),
         pairs,
         pairs - rows,
+        emptiedBy(load).size(),
         segments.size() <= 1 || pairs <= LIMIT);
   }
 
@@ -69,6 +109,7 @@ class ReplacerTest implements Replacer.Cluster {
     if (commits == failingCommit) {
       throw new Refusal(Reason.UNAVAILABLE, "no gateway answered");
     }
+    emptiedBy(load).forEach(live::remove);
     live.putAll(bySegment(loads.remove(load)));
     return ++commits;
   }
@@ -91,7 +132,11 @@ class ReplacerTest implements Replacer.Cluster {
     String csv = "segment,household\n" + String.join("\n", pairs).replace('>', ',');
     var stdin = new ByteArrayInputStream(csv.getBytes(UTF_8));
     var loader = new Loader(List.of(Path.of("-")), stdin, Loaded.options());
-    return new Replacer(loader, this, 3, Progress.NONE).run(allowShrink);
+    var replacer = new Replacer(loader, this, 3, Progress.NONE);
+    if (refreshes) {
+      replacer.setRefresh(refresh);
+    }
+    return replacer.run(allowShrink);
   }
 
   private static List<String> pairs(int segments, int households) {
@@ -144,6 +189,39 @@ class ReplacerTest implements Replacer.Cluster {
       assertThat(live).isEqualTo(expected);
       assertThat(loads).isEmpty();
     }
+  }
+
+  @Test
+  void aRefreshOfAnySizeLeavesItsPrefixWithExactlyTheFilesAndCountsWhatWasThere() {
+    refreshes = true;
+    var random = new Random(1);
+    for (int round = 0; round < 100; round++) {
+      live.put("other", Set.of("h"));
+      List<String> pairs = pairs(1 + random.nextInt(12), 1 + random.nextInt(20));
+      Map<String, Set<String>> expected = bySegment(pairs);
+      long before = underPrefix().mapToLong(id -> live.get(id).size()).sum();
+      long retired = underPrefix().filter(id -> !expected.containsKey(id)).count();
+
+      Replacer.Result result = replace(pairs);
+
+      assertThat(live.remove("other")).hasSize(1);
+      assertThat(live).isEqualTo(expected);
+      assertThat(result.pairsBefore()).isEqualTo(before);
+      assertThat(result.segmentsEmptied()).isEqualTo(retired);
+    }
+  }
+
+  @Test
+  void aSplitRefreshThatFailsOrShrinksEmptiesNothing() {
+    refreshes = true;
+    live.putAll(bySegment(pairs(200, 60)));
+    assertThatThrownBy(() -> replace(pairs(100, 60)))
+        .hasMessageContainingAll("12,000 pairs", "Nothing was changed");
+
+    allowShrink = true;
+    failingCommit = 99;
+    assertThatThrownBy(() -> replace(pairs(100, 60))).hasMessageContaining("99 of 100 commits");
+    assertThat(live).hasSize(200);
   }
 
   @Test

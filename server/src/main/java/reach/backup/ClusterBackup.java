@@ -35,6 +35,7 @@ import reach.manifest.Expiry;
 import reach.manifest.ManifestReader;
 import reach.manifest.Outcome;
 import reach.manifest.Restore;
+import reach.runtime.Parallel;
 import reach.runtime.Timing;
 
 /// Saves one snapshot: every group's files from one of its replicas, then the names, then the list.

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
+import reach.runtime.Parallel;
 import reach.runtime.Retry;
 import reach.runtime.Scheduler;
 import reach.runtime.Timing;

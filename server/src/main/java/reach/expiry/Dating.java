@@ -64,16 +64,30 @@ public record Dating(ExpiryClient expiry, Dictionary dictionary, int groups) {
   }
 
   /// Commits a load by the rules as they are now. Its batches may have become due since they came.
-  public DatedParts commit(long load, LoadContents contents, Deadline deadline) {
+  ///
+  /// @param emptied other segments, which lose all their pairs in the same snapshot. That comes
+  ///   first, so one that a last batch has named meanwhile still gets the load's pairs.
+  /// @param resetsDays whether a pair that stays takes the load's day, even if its own is later
+  public DatedParts commit(
+      long load,
+      LoadContents contents,
+      RoaringBitmap emptied,
+      boolean resetsDays,
+      Deadline deadline) {
+    List<Change> changes = new ArrayList<>();
+    if (!emptied.isEmpty()) {
+      changes.add(new Change.Delete(emptied));
+    }
     Expiry state = expiry.known();
-    BlockParts plain = BlockParts.sharing(groups, new Change.Commit(load));
     if (state.rules().isEmpty()) {
-      return new DatedParts(plain, state.terms());
+      changes.add(new Change.Commit(load));
+      return sharing(changes, state.terms());
     }
     dictionary.sync(deadline);
     RoaringBitmap segments = contents.readSegments();
     if (!RoaringBitmap.intersects(segments, coverageOf(state).all())) {
-      return new DatedParts(plain, state.terms().forLoadOf(contents.rows()));
+      changes.add(new Change.Commit(load));
+      return sharing(changes, state.terms().forLoadOf(contents.rows()));
     }
     state = expiry.dated(deadline);
     Coverage coverage = coverageOf(state);
@@ -82,12 +96,17 @@ public record Dating(ExpiryClient expiry, Dictionary dictionary, int groups) {
     for (int segment : segments) {
       byDays.computeIfAbsent(coverage.daysOf(segment), _ -> new RoaringBitmap()).add(segment);
     }
+    if (resetsDays) {
+      changes.add(new Change.Redate(Days.NONE, segments));
+    }
     int today = state.today();
-    List<Change> changes = new ArrayList<>(List.of(new Change.Commit(load, today, segments)));
+    changes.add(new Change.Commit(load, today, segments));
     byDays.forEach((days, some) -> changes.add(new Change.Expire(today, days, some)));
-    return new DatedParts(
-        BlockParts.sharing(groups, changes.toArray(Change[]::new)),
-        state.datedTerms().forLoadOf(contents.rows()));
+    return sharing(changes, state.datedTerms().forLoadOf(contents.rows()));
+  }
+
+  private DatedParts sharing(List<Change> changes, Expiry.Terms terms) {
+    return new DatedParts(BlockParts.sharing(groups, changes.toArray(Change[]::new)), terms);
   }
 
   /// What setting or ending a rule does to its segments. Their pairs are dated today if they begin

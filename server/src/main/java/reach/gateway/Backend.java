@@ -12,6 +12,7 @@ import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ManifestClient;
 import reach.names.Dictionary;
+import reach.solver.PastReader;
 import reach.solver.Queries;
 
 /// The rest of the node, as a gateway uses it. The gateway closes none of these.
@@ -21,6 +22,7 @@ import reach.solver.Queries;
 /// @param history the id of the history that the node follows, once known; it must not block
 public record Backend(
     Queries queries,
+    PastReader past,
     Dictionary dictionary,
     Blocks blocks,
     Dating dating,

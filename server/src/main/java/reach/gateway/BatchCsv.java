@@ -70,6 +70,7 @@ final class BatchCsv {
 
   private final InputStream in;
   private final @Nullable IdRules rules;
+  private final byte[] prefix;
   private final List<BadRow> badRows = new ArrayList<>();
   private final byte[] buffer = new byte[BUFFER_BYTES + Long.BYTES];
   private final CharsetDecoder utf8 = UTF_8.newDecoder();
@@ -88,7 +89,8 @@ final class BatchCsv {
 
   private boolean inQuotes;
 
-  private BatchCsv(InputStream in, @Nullable IdRules rules) {
+  private BatchCsv(InputStream in, @Nullable IdRules rules, String prefix) {
+    this.prefix = prefix.getBytes(UTF_8);
     this.in = in;
     this.rules = rules;
   }
@@ -97,7 +99,13 @@ final class BatchCsv {
   ///
   /// @param rules null to take every ID as written
   static int read(InputStream in, @Nullable IdRules rules, Sink sink) throws IOException {
-    var csv = new BatchCsv(in, rules);
+    return read(in, rules, "", sink);
+  }
+
+  /// @param prefix that of the batch's load, which every segment must start with
+  static int read(InputStream in, @Nullable IdRules rules, String prefix, Sink sink)
+      throws IOException {
+    var csv = new BatchCsv(in, rules, prefix);
     int rows = csv.readAll(sink);
     if (!csv.badRows.isEmpty()) {
       throw Refusal.ofBadRows(csv.badRows, csv.badRows.size() == MOST_BAD_ROWS);
@@ -216,8 +224,22 @@ final class BatchCsv {
           household,
           householdLength);
     }
+    if (prefix.length > 0 && pastHeader) {
+      requirePrefix(segment, segmentLength);
+    }
     if (badRows.isEmpty()) {
       sink.row(buffer, segment, segmentLength, household, householdLength, removes);
+    }
+  }
+
+  private void requirePrefix(int start, int length) {
+    if (length < prefix.length
+        || !Arrays.equals(buffer, start, start + prefix.length, prefix, 0, prefix.length)) {
+      throw bad(
+          "the segment %s is outside the load's prefix %s"
+              .formatted(
+                  Limits.quoted(new String(buffer, start, length, UTF_8)),
+                  Limits.quoted(new String(prefix, UTF_8))));
     }
   }
 

@@ -1,7 +1,5 @@
 package reach.gateway;
 
-import static reach.base.Checks.require;
-
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -30,17 +28,12 @@ record ExpiryRoutes(Backend backend, Sharding sharding) {
     return Reply.ok(new Listing(exchange.solve(When.NOW, backend.dating().expiry()::read).rules()));
   }
 
-  /// A prefix may not be empty, as an unset variable would then expire everything.
   Reply set(Exchange exchange) throws IOException {
     var idempotency = new Idempotency(exchange, backend);
     JsonBody body = idempotency.readJson(RULE);
     body.require("prefix");
     body.require("days");
-    var rule = new ExpiryRule(body.text("prefix"), (int) body.whole("days", 0));
-    int bytes = JsonBody.utf8Length(rule.prefix());
-    require(
-        bytes >= 1 && bytes <= Limits.ID_BYTES,
-        "prefix must be 1 to " + Limits.ID_BYTES + " bytes of UTF-8");
+    var rule = new ExpiryRule(body.prefix("prefix"), (int) body.whole("days", 0));
     Deadline deadline = exchange.deadline();
     Supplier<Saved> attempt = () -> set(rule, idempotency, deadline);
     return Idempotency.reply(

@@ -136,6 +136,8 @@ public final class Gateway implements AutoCloseable {
     router.add(DELETE, "/v1/loads/{id}", PRODUCE, queues.control(), loads::abandon);
     var deletions = new DeletionRoute(backend, config.sharding());
     router.add(POST, "/v1/deletions", OPERATE, queues.batches(), deletions::delete);
+    var reverts = new RevertRoute(backend, config.sharding(), queues.heldBatches());
+    router.add(POST, "/v1/reverts", OPERATE, queues.batches(), reverts::revert);
     var details = new DetailRoute(backend, config.sharding());
     router.add(POST, "/v1/details", PRODUCE, queues.batches(), details::describe);
     var erasures = new ErasureRoutes(backend, config.sharding(), ChangeIds.ofErasures(cluster));
@@ -168,6 +170,9 @@ public final class Gateway implements AutoCloseable {
     router.add(GET, "/v1/expiry", OPERATE, queue, expiry::list);
     router.add(POST, "/v1/expiry", OPERATE, queue, expiry::set);
 
+    var pins = new PinRoutes(backend, config);
+    router.add(GET, "/v1/pin-period", READ, queue, pins::show);
+    router.add(POST, "/v1/pin-period", OPERATE, queue, pins::set);
     var backups = new BackupRoutes(backend.backups());
     router.add(POST, "/v1/backups", OPERATE, queue, backups::backUp);
     router.add(POST, "/v1/restores", OPERATE, queue, backups::restore);

@@ -1,6 +1,7 @@
 package reach.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static reach.base.Checks.require;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
@@ -14,7 +15,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +39,16 @@ import reach.manifest.Outcome;
 final class Idempotency {
   private static final Pattern KEY = Pattern.compile("[ -~]{1,255}");
 
+  private static final Set<Reason> RECHECKED =
+      Set.of(Reason.CONFLICT, Reason.TOO_LARGE, Reason.SNAPSHOT_EXPIRED, Reason.FUTURE_SNAPSHOT);
+
   private final Exchange exchange;
   private final Backend backend;
   private final @Nullable String name;
   private final @Nullable Fence fence;
   private final HashStream64 digest = Hashing.xxh3_64().hashStream();
   private @Nullable IdempotencyKey repeated;
+  private final long unique = ThreadLocalRandom.current().nextLong();
 
   /// @param parameters those that the query may have. Any other is refused, since a change that
   ///   ignored it could do what its sender did not mean.
@@ -117,6 +124,24 @@ final class Idempotency {
     return new ChangeRequest(key(), effect, List.of(kinds), fence, null);
   }
 
+  /// One of the steps that prepare this request's change, and that no answer shows. Its key is the
+  /// same in every copy of the request, so they share the work, and a repeat goes on with it.
+  ChangeRequest step(String stepName, ChangeRequest.@Nullable Effect effect) {
+    IdempotencyKey own = requireNonNullElse(key(), new IdempotencyKey(unique, 0, 0));
+    HashValue128 hash =
+        Hashing.xxh3_128()
+            .hashStream()
+            .putLong(own.high())
+            .putLong(own.low())
+            .putLong(own.digest())
+            .putString(stepName)
+            .get();
+    var key =
+        new IdempotencyKey(
+            hash.getMostSignificantBits(), hash.getLeastSignificantBits(), own.digest());
+    return new ChangeRequest(key, effect, List.of(), null, null);
+  }
+
   /// Makes this request stand for an earlier one under its key, and returns that with this fence.
   ChangeRequest repeating(ChangeRequest first) {
     IdempotencyKey own = key();
@@ -134,7 +159,7 @@ final class Idempotency {
     try {
       return backend.manifest().judge(request, deadline);
     } catch (Refusal earlier) {
-      if (earlier.reason() == Reason.CONFLICT || earlier.reason() == Reason.TOO_LARGE) {
+      if (RECHECKED.contains(earlier.reason())) {
         try {
           checks.run();
         } catch (Refusal again) {

@@ -79,6 +79,7 @@ final class Ingest {
   private final AdmissionQueue heldBatches;
   private final Sharding sharding;
   private final ChangeIds loads;
+  private final LoadPrefixes loadPrefixes;
   private final ClusterName cluster;
   private final KeptBatches kept = new KeptBatches();
   private final Path scratch;
@@ -106,6 +107,7 @@ final class Ingest {
     bulk = new SendWindow(backend.manifest(), SendWindow.Traffic.BULK, Role.GATEWAY);
     sharding = config.sharding();
     loads = ChangeIds.ofLoads(cluster);
+    loadPrefixes = new LoadPrefixes(backend.manifest(), cluster);
     scratch = config.scratch();
     Gauge.builder("reach.ingest.held.batches", () -> live.waiting() + bulk.waiting())
         .description("Batches that wait for the replicas to apply earlier ones")
@@ -248,6 +250,7 @@ final class Ingest {
     boolean manySegments = BatchOptions.isOn(BatchOption.MANY_SEGMENTS, exchange);
     var turn = new Turn(exchange.reservation());
     long load = loadOf(exchange);
+    String prefix = load == LIVE ? "" : loadPrefixes.of(load, exchange.deadline());
     Runnable checkOpColumn =
         () -> {
           require(load == LIVE, "a load lists what its segments hold, so it takes no op column");
@@ -267,7 +270,7 @@ final class Ingest {
             exchange.read(
                 Limits.BATCH_BYTES,
                 turn::over,
-                csv -> BatchCsv.read(idempotency.digesting(csv), rules, guard)));
+                csv -> BatchCsv.read(idempotency.digesting(csv), rules, prefix, guard)));
       } finally {
         turn.give();
       }

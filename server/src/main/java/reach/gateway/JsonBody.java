@@ -102,6 +102,15 @@ final class JsonBody {
     return (String) values.getOrDefault(path, "");
   }
 
+  /// Text that IDs may start with. It may not be empty, as an unset variable would then match all.
+  String prefix(String path) {
+    int bytes = utf8Length(text(path));
+    if (bytes < 1 || bytes > Limits.ID_BYTES) {
+      throw malformed(path + " must be 1 to " + Limits.ID_BYTES + " bytes of UTF-8");
+    }
+    return text(path);
+  }
+
   List<String> ids(String path) {
     return lists.getOrDefault(path, List.of());
   }

@@ -4,39 +4,47 @@ import static java.util.Objects.requireNonNull;
 import static reach.base.Checks.require;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
+import reach.api.CommitReceipt;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
+import reach.api.Selection;
 import reach.base.Deadline;
-import reach.base.Reason;
-import reach.base.Refusal;
 import reach.base.Shrinkage;
 import reach.change.Change;
-import reach.expiry.DatedParts;
 import reach.gateway.JsonBody.Fields;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeRequest.CloseLoad;
 import reach.manifest.ChangeRequest.Fate;
-import reach.manifest.ChangeRequest.Kind;
 import reach.manifest.LoadContents;
 import reach.manifest.Outcome;
+import reach.plan.SizeQuery;
 import reach.sketch.Sharding;
 
 /// Opens, measures and ends loads, each of which replaces whole segments. [Ingest] takes their
 /// batches.
 record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
-  static final Fields OPENING = new Fields(Map.of("mode", new JsonBody.Text()));
+  static final Fields OPENING =
+      new Fields(Map.of("mode", new JsonBody.Text(), "prefix", new JsonBody.Text()));
 
   private static final String ALLOW_SHRINK = "allow_shrink";
 
+  /// A key keeps one figure, so a commit's two share it. The segments take the low bits, which are
+  /// enough for any commit that fits.
+  private static final int SEGMENT_BITS = 20;
+
   Reply open(Exchange exchange) throws IOException {
     var idempotency = new Idempotency(exchange, backend);
-    require(
-        idempotency.readJson(OPENING).text("mode").equals("replace"), "mode must be \"replace\"");
-    ChangeRequest request = idempotency.request(new ChangeRequest.OpenLoad());
+    JsonBody body = idempotency.readJson(OPENING);
+    require(body.text("mode").equals("replace"), "mode must be \"replace\"");
+    String prefix = body.has("prefix") ? body.prefix("prefix") : null;
+    ChangeRequest request = idempotency.request(new ChangeRequest.OpenLoad(prefix));
     Saved saved = idempotency.append(parts(), request, exchange.deadline());
     return Idempotency.reply(
         saved,
@@ -50,7 +58,7 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
   private LoadSize measure(long load, Deadline deadline) {
     var commit = new ChangeRequest(null, new CloseLoad(load, Fate.COMMITTED));
     LoadContents contents = requireNonNull(backend.manifest().judge(commit, deadline).load());
-    return sizeOf(contents, deadline);
+    return sizeOf(contents, unnamed(contents, deadline), deadline);
   }
 
   Reply commit(Exchange exchange) throws IOException {
@@ -58,29 +66,24 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
     var idempotency = new Idempotency(exchange, backend, ALLOW_SHRINK);
     boolean allowShrink = BatchOptions.isOn(ALLOW_SHRINK, exchange);
     idempotency.skipBody();
+    Deadline deadline = exchange.deadline();
+    var figure = new AtomicLong();
+    Supplier<Saved> attempt = () -> commitOnce(load, allowShrink, figure, idempotency, deadline);
+    Saved saved = idempotency.settled(() -> LoadCommit.retrying(attempt, backend, deadline));
+    long both = saved.replayed() ? idempotency.agreed(0) : figure.get();
     return Idempotency.reply(
-        idempotency.settled(() -> commit(load, allowShrink, idempotency, exchange.deadline())));
+        saved,
+        new CommitReceipt(saved.snapshot(), both >>> SEGMENT_BITS, both % (1 << SEGMENT_BITS)));
   }
 
-  /// It is made again if the rules of expiry, the date or the load change meanwhile.
-  private Saved commit(long load, boolean allowShrink, Idempotency idempotency, Deadline deadline) {
-    while (true) {
-      try {
-        return commitOnce(load, allowShrink, idempotency, deadline);
-      } catch (Refusal refusal) {
-        if (refusal.reason() != Reason.STALE) {
-          throw refusal;
-        }
-        deadline.check("the load's last batch");
-        backend.dating().expiry().read(deadline);
-      }
-    }
-  }
-
+  /// @param figure gets what the commit keeps beside its key
   private Saved commitOnce(
-      long load, boolean allowShrink, Idempotency idempotency, Deadline deadline) {
-    ChangeRequest request =
-        idempotency.request(new CloseLoad(load, Fate.COMMITTED), Kind.ADDS, Kind.REMOVES);
+      long load,
+      boolean allowShrink,
+      AtomicLong figure,
+      Idempotency idempotency,
+      Deadline deadline) {
+    ChangeRequest request = LoadCommit.request(new CloseLoad(load, Fate.COMMITTED), idempotency);
     Outcome judged =
         idempotency.judge(request, () -> check(measure(load, deadline), allowShrink), deadline);
     long first = judged.verdicts().getFirst().firstSnapshot();
@@ -88,13 +91,18 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
       return new Saved(first, true);
     }
     LoadContents contents = requireNonNull(judged.load());
-    check(sizeOf(contents, deadline), allowShrink);
-    DatedParts dated = backend.dating().commit(load, contents, deadline);
-    return idempotency.append(dated.parts(), request.on(dated.terms()), deadline);
+    RoaringBitmap unnamed = unnamed(contents, deadline);
+    LoadSize size = sizeOf(contents, unnamed, deadline);
+    check(size, allowShrink);
+    figure.set(size.pairsBefore() << SEGMENT_BITS | size.segmentsEmptied());
+    var closing = new CloseLoad(load, Fate.COMMITTED, figure.get());
+    return new LoadCommit(closing, contents, unnamed, /* resetsDays= */ false)
+        .append(backend, idempotency, deadline);
   }
 
   private void check(LoadSize size, boolean allowShrink) {
-    new ChangeSize(size.segments(), size.pairs(), sharding).check("the load, which stays open,");
+    new ChangeSize(size.segments() + size.segmentsEmptied(), size.pairs(), sharding)
+        .check("the load, which stays open,");
     if (!allowShrink) {
       Shrinkage.check(
           size.distinctPairs(),
@@ -112,17 +120,33 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
         idempotency.append(parts(new Change.Abandon(load)), request, exchange.deadline()));
   }
 
+  /// The segments under a load's prefix that it does not name. Empty ones are among them, since
+  /// they can get pairs until the commit.
+  private RoaringBitmap unnamed(LoadContents contents, Deadline deadline) {
+    if (contents.prefix() == null) {
+      return new RoaringBitmap();
+    }
+    var chosen =
+        ChosenSegments.find(
+            new Selection(List.of(contents.prefix()), List.of()), backend, deadline);
+    return RoaringBitmap.andNot(chosen.numbers(), contents.readSegments());
+  }
+
   /// Every old pair may go, and every row may be new.
-  private LoadSize sizeOf(LoadContents contents, Deadline deadline) {
-    RoaringBitmap segments = contents.readSegments();
-    long oldPairs = backend.queries().total(segments, deadline).pairs();
-    var size = new ChangeSize(segments.getLongCardinality(), oldPairs + contents.rows(), sharding);
+  private LoadSize sizeOf(LoadContents contents, RoaringBitmap unnamed, Deadline deadline) {
+    RoaringBitmap named = contents.readSegments();
+    SizeQuery.Total old = backend.queries().total(RoaringBitmap.or(named, unnamed), deadline);
+    long emptied = RoaringBitmap.andCardinality(old.present(), unnamed);
+    var size =
+        new ChangeSize(
+            named.getLongCardinality() + emptied, old.pairs() + contents.rows(), sharding);
     return new LoadSize(
         contents.rows(),
         contents.distinctPairs(),
-        size.segments(),
+        named.getLongCardinality(),
         size.pairs(),
-        oldPairs,
+        old.pairs(),
+        emptied,
         size.fits());
   }
 

@@ -17,6 +17,8 @@ class AccessTest extends WithGateway {
           "POST /v1/sketch-specs",
           "POST /v1/digests",
           "POST /v1/deletions",
+          "POST /v1/reverts",
+          "POST /v1/pin-period",
           "GET /v1/expiry",
           "POST /v1/expiry",
           "POST /v1/erasures",

@@ -42,9 +42,9 @@ class LoadsTest extends WithGateway {
     json(stage(load, "a,1\nb,1\n"), 200);
     assertThat(server.get("/v1/loads/" + load).body())
         .isEqualTo(
-            "{\"rows\":2,\"distinct_pairs\":2,\"segments\":2,\"pairs\":4,\"pairs_before\":2,\"fits\":true}");
+            "{\"rows\":2,\"distinct_pairs\":2,\"segments\":2,\"pairs\":4,\"pairs_before\":2,\"segments_emptied\":0,\"fits\":true}");
     assertThat(server.post("/v1/loads/" + load + "/commit", "").body())
-        .isEqualTo("{\"snapshot\":3}");
+        .isEqualTo("{\"snapshot\":3,\"pairs_before\":2,\"segments_emptied\":0}");
 
     List<Change> changes = server.changes();
     assertThat(changes).hasSize(3).endsWith(new Change.Commit(1));
@@ -90,6 +90,41 @@ class LoadsTest extends WithGateway {
 
     var first = json(keyed(commit, "k", ""), 409);
     assertThat(json(keyed(commit, "k", ""), 409)).isEqualTo(first);
+  }
+
+  private String openLoad(String prefix) {
+    String body = "{\"mode\": \"replace\", \"prefix\": \"%s\"}".formatted(prefix);
+    return json(server.post("/v1/loads", body), 200).get("load").asString();
+  }
+
+  @Test
+  void aPrefixsCommitCountsWhatItEmptiesAndItsRetryGetsTheSameFigures() {
+    json(server.upload("segment,household\né/1,h\né/retired,h\né/empty,h\nother,h\n"), 200);
+    server.empty.add(2);
+    server.segmentSize = 5_000;
+    String load = openLoad("é/");
+    server.machine.restore(server.machine.save());
+    json(stage(load, "é/1,h\n"), 200);
+    String figures = "\"pairs_before\":10000,\"segments_emptied\":1";
+    assertThat(server.get("/v1/loads/" + load).body()).contains(figures);
+
+    String commit = "/v1/loads/" + load + "/commit";
+    assertThat(problem(server.post(commit, ""), 409)).contains("two thirds");
+    String first = keyed(commit + "?allow_shrink=true", "k", "").body();
+    assertThat(first).contains(figures);
+    assertThat(server.changes())
+        .endsWith(new Change.Delete(new int[] {1, 2}), new Change.Commit(2));
+    server.segmentSize = 1;
+    assertThat(keyed(commit + "?allow_shrink=true", "k", "").body()).isEqualTo(first);
+  }
+
+  @Test
+  void rowsOutsideALoadsPrefixAreListedAndTakeNoNames() {
+    var refusal = json(stage(openLoad("a,/"), "\"a,/1\",h\na,/\nb,h\n"), 400);
+
+    assertThat(refusal.get("bad_rows").findValuesAsString("line")).containsExactly("3", "4");
+    assertThat(server.catalog.namesLogged()).isZero();
+    problem(server.post("/v1/loads", "{\"mode\": \"replace\", \"prefix\": \"\"}"), 400);
   }
 
   @Test

@@ -44,6 +44,8 @@ class OpenApiTest extends WithGateway {
     assertDescribes(schema("ExpiryRule"), ExpiryRoutes.RULE);
     assertDescribes(schema("TokenRequest"), ControlRoutes.TOKEN);
     assertDescribes(schema("LoadRequest"), LoadRoutes.OPENING);
+    assertDescribes(schema("Revert"), RevertRoute.REVERT);
+    assertDescribes(schema("PinPeriodChange"), PinRoutes.PERIOD);
     assertDescribes(schema("Deletion"), DeletionRoute.DELETION);
     assertDescribes(schema("ErasureRequest"), ErasureRoutes.ERASURE);
     assertDescribes(schema("BackupRequest"), BackupRoutes.BACKUP);

@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -32,6 +33,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
@@ -79,6 +81,8 @@ import reach.runtime.Versioned;
 import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.sketch.Sharding;
+import reach.solver.Gather;
+import reach.solver.PastReader;
 import reach.solver.Queries;
 import tools.jackson.databind.JsonNode;
 
@@ -117,6 +121,9 @@ final class TestGateway implements AutoCloseable, Queries {
 
   volatile LongFunction<Set<Household>> knownAt = _ -> Set.of();
   volatile Function<Order, JobStatus> backups = _ -> new JobStatus("starting", null, null);
+  volatile Gather.Caller shards =
+      (_, _, _) -> CompletableFuture.failedFuture(new Refusal(Reason.UNAVAILABLE, "no shards"));
+  volatile ObjLongConsumer<BlockParts> onCommit = (_, _) -> {};
   volatile Runnable beforeCommand = () -> {};
   volatile Runnable beforeSpecChange = () -> {};
   volatile Runnable beforeTokenIsAdded = () -> {};
@@ -195,6 +202,9 @@ final class TestGateway implements AutoCloseable, Queries {
     backend =
         new Backend(
             this,
+            new PastReader(
+                manifest,
+                (snapshot, deadline) -> new Gather(config.sharding(), shards, snapshot, deadline)),
             dictionary,
             this::append,
             new Dating(expiry, dictionary, config.sharding().groups()),
@@ -370,12 +380,17 @@ final class TestGateway implements AutoCloseable, Queries {
     if (senderHasGone.getAsBoolean()) {
       throw new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
     }
+    return commit(parts, request);
+  }
+
+  private synchronized Saved commit(BlockParts parts, ChangeRequest request) {
     var id = new BlockId(machine.progress().timeMillis(), nonces.incrementAndGet());
     var commit = new Command.Commit(new Block(id, 0, 1, List.of("n0")), List.of(request));
     Outcome outcome =
         Versioned.read(machine.apply(Versioned.write(new Envelope(0, commit))), Outcome.class);
     if (outcome.verdicts().isEmpty()) {
       blocks.add(parts);
+      onCommit.accept(parts, outcome.number());
       return new Saved(outcome.number(), false);
     }
     Verdict verdict = outcome.verdicts().getFirst();

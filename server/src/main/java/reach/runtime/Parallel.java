@@ -1,4 +1,4 @@
-package reach.backup;
+package reach.runtime;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -6,13 +6,13 @@ import java.util.function.Function;
 import reach.rpc.Refusals;
 
 /// Splits a job into parts that mostly wait for other nodes.
-final class Parallel {
+public final class Parallel {
   private Parallel() {}
 
   /// Each item's result, in order. It waits for every part, and then throws the first failure.
   ///
   /// @param onFailure should make the other parts stop
-  static <T, R> List<R> map(List<T> items, Function<T, R> part, Runnable onFailure) {
+  public static <T, R> List<R> map(List<T> items, Function<T, R> part, Runnable onFailure) {
     var first = new CompletableFuture<Throwable>();
     List<CompletableFuture<R>> parts =
         items.stream()

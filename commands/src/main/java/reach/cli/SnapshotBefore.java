@@ -1,0 +1,40 @@
+package reach.cli;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
+import reach.base.Refusal;
+
+/// The snapshot from before a command's first change, to which `reach revert` can go back. If the
+/// command fails or is interrupted before it has told it, a note does.
+final class SnapshotBefore implements AutoCloseable {
+  private final long snapshot;
+  private final AtomicBoolean told = new AtomicBoolean();
+
+  /// @param newest asks the cluster
+  SnapshotBefore(LongSupplier newest) {
+    try {
+      snapshot = newest.getAsLong();
+    } catch (Refusal refusal) {
+      throw new Refusal(refusal.reason(), refusal.detail() + ". Nothing was saved.");
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  long snapshot() {
+    return snapshot;
+  }
+
+  /// A sentence for the command's summary.
+  String tell() {
+    told.set(true);
+
+    return "The snapshot before was %d.".formatted(snapshot);
+  }
+
+  @Override
+  public void close() {
+    if (!told.getAndSet(true)) {
+      Terminal.note("the snapshot before this command was %d.".formatted(snapshot));
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package reach.gateway;
+
+import static reach.base.Checks.require;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+import reach.api.Selection;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.plan.Names;
+
+/// The segments that a change names, by ID and by prefix.
+record ChosenSegments(Selection selection, Names names) {
+  static final String KNOWN_ONLY = "known_only";
+
+  /// A prefix may not be empty, as it would match everything.
+  static final JsonBody.Ids LIST = new JsonBody.Ids(1, 0);
+
+  /// @param verb what the change does, for the message
+  static Selection selectionIn(JsonBody body, String verb) {
+    var selection = new Selection(body.ids("prefixes"), body.ids("segments"));
+    require(!selection.equals(Selection.NONE), "name what to " + verb + " in segments or prefixes");
+    return selection;
+  }
+
+  /// Whether an ID or prefix that matches nothing is to be refused.
+  static boolean knownOnly(Exchange exchange) {
+    return exchange.context().queryParam(KNOWN_ONLY) == null
+        || BatchOptions.isOn(KNOWN_ONLY, exchange);
+  }
+
+  /// Among all the names that are committed by now.
+  static ChosenSegments find(Selection selection, Backend backend, Deadline deadline) {
+    backend.dictionary().sync(deadline);
+    return new ChosenSegments(
+        selection,
+        backend.dictionary().names().checkedBy(() -> deadline.check("the search by prefix")));
+  }
+
+  RoaringBitmap numbers() {
+    int[] named =
+        selection.segments().stream().mapToInt(names::find).filter(at -> at >= 0).toArray();
+    return RoaringBitmap.or(
+        RoaringBitmap.bitmapOfUnordered(named), names.withPrefixes(selection.prefixes()));
+  }
+
+  List<String> unknownIds() {
+    return selection.segments().stream().filter(id -> names.find(id) < 0).toList();
+  }
+
+  /// A segment that has lost its pairs keeps its name, so the repeat of a change passes.
+  ///
+  /// @param participle what the change would have done, for the message
+  void refuseUnknown(String participle) {
+    List<String> unknown = new ArrayList<>(unknownIds());
+    unknown.addAll(names.unmatchedPrefixes(selection.prefixes(), _ -> true));
+    if (!unknown.isEmpty()) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          "the cluster never had a segment that matches %s, so nothing was %s; check the spelling, or add known_only=false"
+              .formatted(Limits.quoted(unknown.getFirst()), participle),
+          unknown);
+    }
+  }
+}

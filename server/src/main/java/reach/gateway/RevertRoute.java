@@ -1,0 +1,143 @@
+package reach.gateway;
+
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+import reach.admission.AdmissionQueue;
+import reach.api.RevertReceipt;
+import reach.api.Selection;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.Role;
+import reach.gateway.JsonBody.Fields;
+import reach.log.Saved;
+import reach.manifest.ChangeRequest.CloseLoad;
+import reach.manifest.ChangeRequest.Fate;
+import reach.manifest.LoadContents;
+import reach.manifest.Outcome;
+import reach.manifest.SendWindow;
+import reach.plan.SizeQuery;
+import reach.sketch.Sharding;
+import reach.solver.PastReader;
+
+/// Serves `POST /v1/reverts`. A revert is the commit of a [RevertLoad], which also empties the
+/// chosen segments that had no pairs at the snapshot.
+final class RevertRoute {
+  static final Fields REVERT =
+      new Fields(
+          Map.of(
+              "snapshot",
+              new JsonBody.Whole(0, Long.MAX_VALUE),
+              "segments",
+              ChosenSegments.LIST,
+              "prefixes",
+              ChosenSegments.LIST));
+
+  /// A key keeps one figure, so the pairs added and removed take half of its bits each.
+  private static final long MOST_COUNTED = 0xFFFF_FFFFL;
+
+  private static final long UNCOUNTED = -1;
+
+  private record Order(long snapshot, Selection selection, boolean knownOnly) {}
+
+  /// @param contents what the load holds once it has every page
+  private record Work(List<RevertPage> pages, LoadContents contents, RoaringBitmap emptied) {}
+
+  private final Backend backend;
+  private final Sharding sharding;
+  private final AdmissionQueue bulkWork;
+  private final SendWindow window;
+
+  /// @param bulkWork where a revert holds its memory, so that live batches never queue behind it
+  RevertRoute(Backend backend, Sharding sharding, AdmissionQueue bulkWork) {
+    this.backend = backend;
+    this.sharding = sharding;
+    this.bulkWork = bulkWork;
+    window = new SendWindow(backend.manifest(), SendWindow.Traffic.BULK, Role.GATEWAY);
+  }
+
+  Reply revert(Exchange exchange) {
+    var idempotency = new Idempotency(exchange, backend, ChosenSegments.KNOWN_ONLY);
+    boolean knownOnly = ChosenSegments.knownOnly(exchange);
+    JsonBody body = idempotency.parseLists(REVERT);
+    body.require("snapshot");
+    var order =
+        new Order(body.whole("snapshot", 0), ChosenSegments.selectionIn(body, "revert"), knownOnly);
+    var load = new RevertLoad(backend, sharding.groups(), window, exchange, idempotency);
+    Saved saved;
+    try {
+      saved = idempotency.settled(() -> revert(order, load, exchange, idempotency));
+    } catch (Refusal refusal) {
+      boolean mayBeRepeated =
+          refusal.reason().retryable()
+              || refusal.reason() == Reason.OVERTAKEN
+              || refusal.reason() == Reason.UNAUTHENTICATED;
+      if (!mayBeRepeated || !idempotency.hasKey()) {
+        load.abandon();
+      }
+      throw refusal;
+    }
+    long both = idempotency.agreed(count(saved.snapshot(), exchange.deadline()));
+    return Idempotency.reply(
+        saved,
+        both == UNCOUNTED
+            ? new RevertReceipt(saved.snapshot(), null, null)
+            : new RevertReceipt(saved.snapshot(), both >>> Integer.SIZE, both & MOST_COUNTED));
+  }
+
+  private Saved revert(Order order, RevertLoad load, Exchange exchange, Idempotency idempotency) {
+    Deadline deadline = exchange.deadline();
+    Outcome judged =
+        idempotency.judge(
+            LoadCommit.request(null, idempotency), () -> measure(order, deadline), deadline);
+    long first = judged.verdicts().getFirst().firstSnapshot();
+    if (first > 0) {
+      return new Saved(first, true);
+    }
+    Work work = measure(order, deadline);
+    exchange.reservation().growTo(exchange.reservation().bytes() + RevertLoad.bytesFor(work.pages));
+    if (work.pages.size() > 1) {
+      exchange.moveTo(bulkWork);
+    }
+    var closing = new CloseLoad(load.fill(order.snapshot, work.pages), Fate.COMMITTED);
+    var commit = new LoadCommit(closing, work.contents, work.emptied, /* resetsDays= */ true);
+    Deadline committing = exchange.deadline();
+    // Filling the load may have taken minutes.
+    exchange.checkToken(committing);
+    return LoadCommit.retrying(
+        () -> commit.append(backend, idempotency, committing), backend, committing);
+  }
+
+  private Work measure(Order order, Deadline deadline) {
+    // This comes first, so that the names then include all of that snapshot's.
+    backend.past().requirePinnable(order.snapshot, deadline);
+    ChosenSegments chosen = ChosenSegments.find(order.selection, backend, deadline);
+    RoaringBitmap segments = chosen.numbers();
+    List<RevertPage> pages =
+        RevertPage.cut(backend.past().sizes(order.snapshot, segments, deadline));
+    if (order.knownOnly) {
+      chosen.refuseUnknown("reverted");
+    }
+    RoaringBitmap restored = RoaringBitmap.or(pages.stream().map(RevertPage::segments).iterator());
+    long rows = pages.stream().mapToLong(RevertPage::pairs).sum();
+    SizeQuery.Total now = backend.queries().total(segments, deadline);
+    new ChangeSize(
+            RoaringBitmap.orCardinality(restored, now.present()), rows + now.pairs(), sharding)
+        .check("the revert");
+    return new Work(
+        pages, LoadContents.of(rows, restored), RoaringBitmap.andNot(segments, restored));
+  }
+
+  /// A commit has a snapshot to itself, so all that the snapshot changed is the revert's doing.
+  private long count(long snapshot, Deadline deadline) {
+    try {
+      PastReader.Turnover pairs = backend.past().turnover(snapshot, deadline);
+      return Math.max(pairs.added(), pairs.removed()) > MOST_COUNTED
+          ? UNCOUNTED
+          : pairs.added() << Integer.SIZE | pairs.removed();
+    } catch (Refusal _) {
+      return UNCOUNTED;
+    }
+  }
+}
