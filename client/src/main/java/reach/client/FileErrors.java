@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -29,6 +30,12 @@ public final class FileErrors {
   }
 
   private static @Nullable String cause(IOException failure) {
+    // A parser may have blamed the file's contents for a failure to get them.
+    for (Throwable inner = failure.getCause(); inner != null; inner = inner.getCause()) {
+      if (inner instanceof FileSystemException access) {
+        return cause(access);
+      }
+    }
     if (failure instanceof NoSuchFileException) {
       return "no such file";
     }

@@ -4,6 +4,7 @@ import static picocli.CommandLine.Help.Visibility.NEVER;
 import static reach.base.Checks.require;
 
 import java.io.Console;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -25,7 +26,10 @@ import picocli.CommandLine.Parameters;
 import reach.api.BatchOption;
 import reach.api.Waiver;
 import reach.base.Clock;
+import reach.client.FileErrors;
 import reach.client.ReachClient;
+import reach.io.s3.S3Access;
+import reach.io.s3.S3Files;
 import reach.load.Census;
 import reach.load.LoadReport;
 import reach.load.Loader;
@@ -48,9 +52,9 @@ public final class LoadCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "FILE",
       description =
-          "CSV, TSV or JSON Lines (plain, gzip or zstd), Parquet, a folder, or - for standard input.",
+          "CSV, TSV or JSON Lines (plain, gzip or zstd), Parquet, a folder, s3://bucket/prefix, or - for standard input. S3 is reached with the variables of `reach backup`.",
       showDefaultValue = NEVER)
-  private List<Path> paths = new ArrayList<>();
+  private List<String> paths = new ArrayList<>();
 
   @Option(names = "--check", description = "Read everything and save nothing. Needs no cluster.")
   private boolean check;
@@ -121,10 +125,32 @@ public final class LoadCommand implements Callable<Integer> {
     require(!replace || !options.mayRemove(), "--replace takes neither --remove nor --op-column");
     require(replace || !allowShrink, "--allow-shrink goes with --replace");
     options.setReplacing(replace);
-    if (check) {
-      return report(this::check);
+    if (paths.stream().noneMatch(S3Files::isAddress)) {
+      return loadAndReport(Path::of);
     }
-    Loader loader = loader();
+    try (var s3 = new S3Files(S3Access.of(System.getenv()), Duration.ofSeconds(retrySeconds))) {
+      return loadAndReport(name -> S3Files.isAddress(name) ? open(name, s3) : Path.of(name));
+    }
+  }
+
+  private static Path open(String address, S3Files s3) {
+    try {
+      return s3.open(address);
+    } catch (IOException e) {
+      throw FileErrors.cannotRead(address, e);
+    }
+  }
+
+  private int loadAndReport(Function<String, Path> pathOf) {
+    var loader =
+        new Loader(
+            paths.isEmpty() ? List.of(Path.of("-")) : paths.stream().map(pathOf).toList(),
+            System.in,
+            options);
+    if (check) {
+      return report(bar -> check(loader, bar));
+    }
+
     Duration timeout = Duration.ofSeconds(retrySeconds);
     try (ReachClient client = connection.open();
         var before = new SnapshotBefore(() -> client.snapshot(timeout))) {
@@ -182,9 +208,9 @@ public final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  private Outcome check(LoadBar bar) {
+  private static Outcome check(Loader loader, LoadBar bar) {
     var census = new Census();
-    return new Outcome(loader().check(census, bar), amount -> checked(census, amount));
+    return new Outcome(loader.check(census, bar), amount -> checked(census, amount));
   }
 
   private Outcome load(
@@ -215,10 +241,6 @@ public final class LoadCommand implements Callable<Integer> {
     var receipt = client.ingest(csv, timeout, meant, UUID.randomUUID().toString(), day);
     expired.add(receipt.expired());
     return receipt.snapshot();
-  }
-
-  private Loader loader() {
-    return new Loader(paths.isEmpty() ? List.of(Path.of("-")) : paths, System.in, options);
   }
 
   private String amount(LoadReport report, double seconds) {

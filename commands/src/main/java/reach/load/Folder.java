@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 
 /// Finds a folder's data files. A folder that describes itself is obeyed or refused.
 final class Folder {
@@ -123,11 +124,12 @@ final class Folder {
 
   /// The largest file beside a part whose name differs only in its numbers. It may be that part.
   static Input largestPartLike(Input.Stored part) throws IOException {
-    try (Stream<Path> beside = Files.list(part.path().toAbsolutePath().resolveSibling("."))) {
+    try (Stream<Path> beside =
+        Files.list(Objects.requireNonNull(part.path().toAbsolutePath().getParent()))) {
       Path largest =
           beside
               .filter(file -> series(file).equals(series(part.path())) && Files.isRegularFile(file))
-              .max(Comparator.comparingLong(file -> file.toFile().length()))
+              .max(Comparator.comparingLong(file -> Uncheck.apply(Files::size, file)))
               .orElse(part.path());
       return new Input.Stored(largest.toString(), largest, Files.size(largest), true);
     }

@@ -5,11 +5,12 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /// An input's bytes with random access. A file stays open, so one that is renamed over it is not
-/// mixed in.
+/// mixed in. For one thread.
 interface Ranges extends Closeable {
   /// Fills `into` with the bytes from `offset` on, or throws [EOFException].
   void read(long offset, ByteBuffer into) throws IOException;
@@ -57,16 +58,15 @@ interface Ranges extends Closeable {
   }
 
   static Ranges of(Path path) throws IOException {
-    FileChannel file = FileChannel.open(path);
+    SeekableByteChannel file = Files.newByteChannel(path);
     return new Ranges() {
       @Override
       public void read(long offset, ByteBuffer into) throws IOException {
-        for (long at = offset; into.hasRemaining(); ) {
-          int count = file.read(into, at);
-          if (count < 0) {
+        file.position(offset);
+        while (into.hasRemaining()) {
+          if (file.read(into) < 0) {
             throw new EOFException();
           }
-          at += count;
         }
       }
 

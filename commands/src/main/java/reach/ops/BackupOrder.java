@@ -10,10 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.stream.Stream;
 import reach.archive.Location;
-import reach.archive.S3Access;
 import reach.client.ReachClient;
+import reach.io.s3.S3Access;
 import tools.jackson.databind.JsonNode;
 
 /// The request for a backup or a restore, which is repeated until the work is done.
@@ -39,7 +38,7 @@ final class BackupOrder {
     Map<String, Object> body = new HashMap<>(Map.of("id", UUID.randomUUID().toString()));
     body.put("place", absolute(place));
     if (place.startsWith(S3)) {
-      body.put("s3", s3(environment));
+      body.put("s3", S3Access.of(environment));
     }
     return body;
   }
@@ -58,18 +57,7 @@ final class BackupOrder {
 
   /// The same place, for this machine to use.
   static Location locationOf(String place, Map<String, String> environment) {
-    if (!place.startsWith(S3)) {
-      return new Location(absolute(place), null);
-    }
-    Map<String, String> s3 = s3(environment);
-    return new Location(
-        place,
-        new S3Access(
-            s3.getOrDefault("endpoint", ""),
-            s3.getOrDefault("region", S3Access.DEFAULT_REGION),
-            s3.getOrDefault("access_key_id", ""),
-            s3.getOrDefault("secret_access_key", ""),
-            s3.getOrDefault("session_token", "")));
+    return new Location(absolute(place), place.startsWith(S3) ? S3Access.of(environment) : null);
   }
 
   private static String absolute(String place) {
@@ -80,27 +68,6 @@ final class BackupOrder {
         !place.isEmpty() && !place.matches("\\w+:/.*"),
         "a place is a folder or s3://bucket/prefix, not '%s'".formatted(place));
     return Path.of(place).toAbsolutePath().toString();
-  }
-
-  private static Map<String, String> s3(Map<String, String> environment) {
-    Map<String, String> s3 = new HashMap<>();
-    Map.of(
-            "endpoint", Stream.of("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"),
-            "region", Stream.of("AWS_REGION", "AWS_DEFAULT_REGION"),
-            "access_key_id", Stream.of("AWS_ACCESS_KEY_ID"),
-            "secret_access_key", Stream.of("AWS_SECRET_ACCESS_KEY"),
-            "session_token", Stream.of("AWS_SESSION_TOKEN"))
-        .forEach(
-            (field, variables) ->
-                variables
-                    .map(variable -> environment.getOrDefault(variable, ""))
-                    .filter(value -> !value.isEmpty())
-                    .findFirst()
-                    .ifPresent(value -> s3.put(field, value)));
-    require(
-        s3.containsKey("access_key_id") && s3.containsKey("secret_access_key"),
-        "to use S3, set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
-    return s3;
   }
 
   /// Returns the final answer, and prints each new stage on the way.

@@ -6,13 +6,13 @@ import java.io.IOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import reach.archive.Location;
-import reach.archive.S3Access;
 import reach.backup.JobStatus;
 import reach.backup.Order;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.gateway.JsonBody.Fields;
 import reach.gateway.JsonBody.Text;
+import reach.io.s3.S3Access;
 
 /// Backs up and restores. Both take long, so the client repeats its request while the answer is
 /// 202.

@@ -3,40 +3,27 @@ package reach.archive;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import reach.io.s3.S3Access;
+import reach.io.s3.S3Clients;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.SdkPlugin;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
-import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.services.s3.endpoints.S3EndpointParams;
-import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.utils.Md5Utils;
 
-/// The keys under a prefix of an S3 bucket. It uses the keys and the endpoint that it is given, and
-/// never looks for others on this machine or its network.
+/// The keys under a prefix of an S3 bucket.
 final class S3Place implements Place {
-  private static final int ATTEMPTS = 6;
-  private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(2);
 
   private static final SdkPlugin NO_RETRIES =
       client ->
@@ -55,34 +42,7 @@ final class S3Place implements Place {
   S3Place(String bucket, String prefix, S3Access access) {
     this.bucket = bucket;
     this.prefix = prefix;
-    S3ClientBuilder builder =
-        S3Client.builder()
-            .defaultsMode(DefaultsMode.STANDARD)
-            .httpClientBuilder(UrlConnectionHttpClient.builder())
-            .region(Region.of(access.region()))
-            .credentialsProvider(
-                StaticCredentialsProvider.create(
-                    access.sessionToken().isEmpty()
-                        ? AwsBasicCredentials.create(access.accessKeyId(), access.secretAccessKey())
-                        : AwsSessionCredentials.create(
-                            access.accessKeyId(), access.secretAccessKey(), access.sessionToken())))
-            // Some servers refuse the newer checksums, and all check Content-MD5.
-            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .overrideConfiguration(
-                settings ->
-                    settings
-                        .defaultProfileFile(ProfileFile.aggregator().build())
-                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
-                        .retryStrategy(retries -> retries.maxAttempts(ATTEMPTS)));
-    // Always given, or the library would take one from this machine's variables or profile.
-    if (access.endpoint().isEmpty()) {
-      var region = S3EndpointParams.builder().region(Region.of(access.region())).build();
-      builder.endpointOverride(
-          S3EndpointProvider.defaultProvider().resolveEndpoint(region).join().url());
-    } else {
-      builder.endpointOverride(URI.create(access.endpoint())).forcePathStyle(true);
-    }
-    client = builder.dualstackEnabled(false).fipsEnabled(false).build();
+    client = S3Clients.open(access);
   }
 
   /// Where requests go.

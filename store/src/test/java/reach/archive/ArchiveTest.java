@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 import reach.base.Refusal;
+import reach.io.s3.S3Access;
 
 class ArchiveTest {
   @TempDir Path place;

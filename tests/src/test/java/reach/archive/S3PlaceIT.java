@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.api.DigestSettings;
+import reach.io.s3.S3Access;
 import reach.sketch.SketchSpec;
 import software.amazon.awssdk.core.sync.RequestBody;
 
