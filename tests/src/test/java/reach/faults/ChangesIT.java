@@ -29,6 +29,7 @@ class ChangesIT {
     load.comparers = 1;
     load.restores = 1;
     load.details = true;
+    load.reverts = true;
     Path file = dir.resolve("history.jsonl");
     try (var cluster = new LocalCluster(dir, 6, 600, TestPorts.reserve())) {
       load.record(
@@ -50,6 +51,7 @@ class ChangesIT {
     System.out.println(verdict);
     assertThat(verdict.broken()).as("%s", verdict).isSubsetOf(Promise.SHORT_WAIT);
     assertThat(Checker.only(Event.Restored.class, history)).hasSize(1);
+    assertThat(Checker.only(Event.Undone.class, history)).anyMatch(run -> run.reverts() > 0);
     assertThat(Checker.only(Event.DetailsRead.class, history)).isNotEmpty();
     assertThat(Checker.only(Event.RestoredOlder.class, history)).hasSize(1);
     assertThat(Checker.only(Event.ChangeCall.class, history)).anyMatch(Event.ChangeCall::replayed);

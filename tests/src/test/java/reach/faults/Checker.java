@@ -55,6 +55,11 @@ final class Checker {
       verdict.note("days of expiry: " + aged.days());
       aged.faults().forEach(fault -> verdict.broke(Promise.EXPIRY, fault));
     }
+    for (Event.Undone undone : only(Event.Undone.class, events)) {
+      verdict.note(
+          "reverts: %d, refreshes of a prefix: %d".formatted(undone.reverts(), undone.refreshes()));
+      undone.faults().forEach(fault -> verdict.broke(Promise.DURABILITY, fault));
+    }
     only(Event.Stuck.class, events).forEach(s -> verdict.broke(Promise.PROGRESS, s.detail()));
     List<Call> unjudged = answers.stream().filter(c -> !arrivals.settled(c.snapshot())).toList();
     verdict.note("answers left unjudged: " + unjudged.size());

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.Upgrade.class),
   @JsonSubTypes.Type(Event.Roll.class),
   @JsonSubTypes.Type(Event.Aged.class),
+  @JsonSubTypes.Type(Event.Undone.class),
   @JsonSubTypes.Type(Event.Stuck.class),
   @JsonSubTypes.Type(Event.End.class)
 })
@@ -121,6 +122,11 @@ sealed interface Event {
   ///
   /// @param faults where the cluster differed from the model
   record Aged(int days, List<String> faults) implements Event {}
+
+  /// A [RevertWorkload] has ended.
+  ///
+  /// @param faults where the cluster differed from its sets
+  record Undone(int reverts, int refreshes, List<String> faults) implements Event {}
 
   /// A node stopped by itself, or the cluster made no progress although every fault was healed.
   record Stuck(String detail) implements Event {}

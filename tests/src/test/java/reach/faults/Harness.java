@@ -71,6 +71,11 @@ public final class Harness {
         description = "Adds segments whose names and prices keep changing, and searches them.")
     boolean details;
 
+    @Option(
+        names = "--reverts",
+        description = "Adds a client that refreshes a prefix and reverts segments.")
+    boolean reverts;
+
     private final List<Questions> asked = new ArrayList<>();
 
     /// Set when an older build runs first, since it would refuse the changes.
@@ -106,10 +111,13 @@ public final class Harness {
     void record(Http http, List<String> urls, Path file, Workload.Script faults) throws Exception {
       long first = http.get(urls.getFirst() + "/v1/snapshot").required("snapshot").asLong();
       Dataset data = new Dataset("run" + first + "/", seed, households, longTail);
-      Workload.Script script = details ? DetailWorkload.around(faults, http, urls, data) : faults;
+      Workload.Script described =
+          details ? DetailWorkload.around(faults, http, urls, data) : faults;
+      Workload.Script script =
+          reverts ? RevertWorkload.around(described, http, urls, data) : described;
       try (History history = new History(file, data)) {
         Questions questions =
-            new Questions(data, first == 0 && changes.isEmpty() && !expiry && !details);
+            new Questions(data, first == 0 && changes.isEmpty() && !expiry && !details && !reverts);
         asked.add(questions);
         Workload workload =
             new Workload(http, urls, history, questions, planners, Duration.ofMillis(thinkMillis));
