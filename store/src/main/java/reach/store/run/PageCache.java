@@ -16,11 +16,19 @@ public final class PageCache {
 
   private static final AtomicLong MAPPED_BYTES = new AtomicLong();
 
+  /// The cache is taken to be empty when the node starts.
+  private static final AtomicLong UNFILLED_BYTES = new AtomicLong(CAPACITY_BYTES);
+
   private PageCache() {}
 
   /// @param bytes negative when a run is unmapped
   static void countMapped(long bytes) {
     MAPPED_BYTES.addAndGet(bytes);
+  }
+
+  /// Takes room for a whole run, while reading one pushes nothing out.
+  static boolean tryFill(long bytes) {
+    return UNFILLED_BYTES.getAndUpdate(left -> left < bytes ? left : left - bytes) >= bytes;
   }
 
   public static boolean isOutgrown() {

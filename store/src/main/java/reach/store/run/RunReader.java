@@ -110,7 +110,7 @@ public final class RunReader {
 
   /// Starts all the disk reads together, in a store that outgrows the page cache.
   private static void askDisk(Run run, Probe probe, long span) {
-    if (!run.needsAdvice()) {
+    if (!run.needsAdvice() || run.warmInsteadOf(probe.count())) {
       return;
     }
     int from = 0;

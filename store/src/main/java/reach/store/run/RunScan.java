@@ -7,7 +7,7 @@ import reach.store.record.Records;
 
 /// Reads a whole run in order.
 public final class RunScan extends RecordSource {
-  private static final int PAGES_AHEAD = 32;
+  private static final int PAGES_AHEAD = Run.PAGES_A_REQUEST;
 
   private final Run run;
   private final RunFormat.PageReader page = new RunFormat.PageReader();
