@@ -36,11 +36,6 @@ final class Batches implements AutoCloseable {
                 DEPTH, Thread.ofPlatform().name("read-ahead-", 0).daemon().factory()));
   }
 
-  private static final int MOST_KEPT_PAIRS = 1 << 19;
-
-  /// A scan is too short to repay growing a buffer.
-  private static final ThreadLocal<PairBuffer> BUFFERS = ThreadLocal.withInitial(PairBuffer::new);
-
   private record Lane(SnapshotReader reader, PairBuffer buffer) {}
 
   /// A batch that is read by whichever thread comes to it first.
@@ -85,15 +80,13 @@ final class Batches implements AutoCloseable {
     checkpoint.run();
     int turn = added++ - ahead.after;
     for (int i = 0; turn == 0 && ahead.depth > 1 && i < ahead.depth; i++) {
-      reader.fork().ifPresent(fork -> lanes.add(new Lane(fork, new PairBuffer())));
+      reader.fork().ifPresent(fork -> lanes.add(new Lane(fork, BufferPool.take())));
     }
     if (lanes.isEmpty()) {
-      PairBuffer buffer = BUFFERS.get();
+      PairBuffer buffer = BufferPool.take();
       read.accept(reader, buffer);
-      if (buffer.values.length > MOST_KEPT_PAIRS) {
-        BUFFERS.remove();
-      }
       visit.accept(buffer);
+      BufferPool.giveBack(buffer);
       return;
     }
     if (pending.size() == lanes.size()) {
@@ -136,5 +129,7 @@ final class Batches implements AutoCloseable {
         batch.ended.exceptionally(_ -> null).join();
       }
     }
+    lanes.forEach(lane -> BufferPool.giveBack(lane.buffer));
+    lanes.clear();
   }
 }
