@@ -36,6 +36,11 @@ final class Batches implements AutoCloseable {
                 DEPTH, Thread.ofPlatform().name("read-ahead-", 0).daemon().factory()));
   }
 
+  private static final int MOST_KEPT_PAIRS = 1 << 19;
+
+  /// A scan is too short to repay growing a buffer.
+  private static final ThreadLocal<PairBuffer> BUFFERS = ThreadLocal.withInitial(PairBuffer::new);
+
   private record Lane(SnapshotReader reader, PairBuffer buffer) {}
 
   /// A batch that is read by whichever thread comes to it first.
@@ -80,13 +85,15 @@ final class Batches implements AutoCloseable {
     checkpoint.run();
     int turn = added++ - ahead.after;
     for (int i = 0; turn == 0 && ahead.depth > 1 && i < ahead.depth; i++) {
-      reader.fork().ifPresent(fork -> lanes.add(new Lane(fork, BufferPool.take())));
+      reader.fork().ifPresent(fork -> lanes.add(new Lane(fork, new PairBuffer())));
     }
     if (lanes.isEmpty()) {
-      PairBuffer buffer = BufferPool.take();
+      PairBuffer buffer = BUFFERS.get();
       read.accept(reader, buffer);
+      if (buffer.values.length > MOST_KEPT_PAIRS) {
+        BUFFERS.remove();
+      }
       visit.accept(buffer);
-      BufferPool.giveBack(buffer);
       return;
     }
     if (pending.size() == lanes.size()) {
@@ -129,7 +136,5 @@ final class Batches implements AutoCloseable {
         batch.ended.exceptionally(_ -> null).join();
       }
     }
-    lanes.forEach(lane -> BufferPool.giveBack(lane.buffer));
-    lanes.clear();
   }
 }

@@ -1,9 +1,11 @@
 package reach.store.query;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import reach.sketch.Lists;
 import reach.sketch.Sketch;
-import reach.store.PairBuffer;
 
 /// Builds a sketch from lists. Once that is over its weight, it only goes on weighing.
 final class ColumnCollector implements Scanner.ListVisitor {
@@ -11,10 +13,9 @@ final class ColumnCollector implements Scanner.ListVisitor {
   private final int[] lengths;
   private final HouseholdSet seen;
 
-  /// The lists' pieces as they came, and each one's end and the place of its list.
-  private PairBuffer pieces = BufferPool.take();
+  /// The lists' pieces as they came, and the place of each one's list.
+  private final List<int[]> pieces = new ArrayList<>();
 
-  private final IntArrayList ends = new IntArrayList();
   private final IntArrayList owners = new IntArrayList();
 
   private long pairs;
@@ -33,10 +34,7 @@ final class ColumnCollector implements Scanner.ListVisitor {
     pairs += to - from;
     if (pairs <= maxWeight) {
       lengths[place] += to - from;
-      pieces.reserve(to - from);
-      System.arraycopy(piece, from, pieces.values, pieces.size, to - from);
-      pieces.size += to - from;
-      ends.add(pieces.size);
+      pieces.add(Arrays.copyOfRange(piece, from, to));
       owners.add(place);
     }
   }
@@ -54,18 +52,16 @@ final class ColumnCollector implements Scanner.ListVisitor {
     return seen.toArray();
   }
 
-  /// Each column's places in [#households], ascending. It can be asked only once.
+  /// Each column's places in [#households], ascending.
   Lists columns() {
     Lists columns = Lists.ofLengths(lengths);
     int[] next = columns.starts().clone();
     HouseholdSet.Places places = seen.places();
-    for (int i = 0, from = 0; i < ends.size(); from = ends.getInt(i++)) {
+    for (int i = 0; i < pieces.size(); i++) {
       int owner = owners.getInt(i);
-      places.write(pieces.values, from, ends.getInt(i), columns.entries(), next[owner]);
-      next[owner] += ends.getInt(i) - from;
+      places.write(pieces.get(i), columns.entries(), next[owner]);
+      next[owner] += pieces.get(i).length;
     }
-    BufferPool.giveBack(pieces);
-    pieces = new PairBuffer();
     return columns;
   }
 }

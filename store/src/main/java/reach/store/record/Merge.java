@@ -17,9 +17,6 @@ public enum Merge {
   /// One side is this many times the other when a merge becomes an insertion.
   private static final int UNEVEN = 4;
 
-  /// Beyond this many records, a search and one copy are quicker than a walk.
-  private static final int LONG_STRETCH = 16;
-
   /// The refusal for a pair whose records add up to neither 0 nor 1.
   public static Refusal badSum() {
     return new Refusal(Reason.DAMAGED, "a store holds a change twice, or has lost one");
@@ -133,14 +130,7 @@ public enum Merge {
     int at = start;
     for (int i = fewFrom; i < fewTo; i++) {
       long record = few[i];
-      long pair = record & ~signBit;
-      if (to - next > LONG_STRETCH && many[next + LONG_STRETCH] < pair) {
-        int stop = Records.gallop(many, next + LONG_STRETCH, to, pair);
-        System.arraycopy(many, next, out, at, stop - next);
-        at += stop - next;
-        next = stop;
-      }
-      while (next < to && many[next] < pair) {
+      for (long pair = record & ~signBit; next < to && many[next] < pair; ) {
         out[at++] = many[next++];
       }
       if (next == to || (many[next] ^ record) > signBit) {

@@ -109,11 +109,7 @@ public final class RangeReader {
     piece.starts.start();
     piece.span = width;
     if (piece.addRuns(piece.touchedIn(tree), MOST_IN_A_PIECE)) {
-      if (part.size == 0) {
-        part.exchange(piece.sum);
-      } else {
-        part.addAll(piece.sum.values, 0, piece.sum.size);
-      }
+      part.addAll(piece.sum.values, 0, piece.sum.size);
     } else if (to - from > 1) {
       int middle = (from + to) >>> 1;
       readInPieces(tree, piece, from, middle, skip, width);
