@@ -19,7 +19,14 @@ public final class PageCache {
   /// The cache is taken to be empty when the node starts.
   private static final AtomicLong UNFILLED_BYTES = new AtomicLong(CAPACITY_BYTES);
 
+  private static final AtomicLong ASKED_PAGES = new AtomicLong();
+
   private PageCache() {}
+
+  /// For a new run. The system keeps far more than the last quarter of the cache that was read.
+  static AskedPages askedPages() {
+    return new AskedPages(ASKED_PAGES, CAPACITY_BYTES / 4 / RunFormat.PAGE);
+  }
 
   /// @param bytes negative when a run is unmapped
   static void countMapped(long bytes) {
