@@ -23,6 +23,7 @@ class Refused(Exception):
         super().__init__(problem["detail"])
         self.status = status
         self.bad_rows = problem.get("bad_rows", [])
+        self.unpriced_segments = problem.get("unpriced_segments", [])
 
 
 class Reach:
@@ -132,11 +133,11 @@ class Reach:
             query.update(after=page.get("next"), snapshot=page["snapshot"], cluster=page["cluster"])
 
     def plan(self, **question):
-        """Takes the fields of a plan. With prove=True, give it a long timeout_ms."""
+        """Takes the fields of a plan, such as budget=5000 and impressions=10. With prove=True, give it a long timeout_ms."""
         return self.ask("/v1/plans", question)
 
     def count(self, segments, **question):
-        """Takes the other fields of a count, such as target, skip_unknown and breakdown."""
+        """Takes the other fields of a count, such as target, impressions, skip_unknown and breakdown."""
         return self.ask("/v1/reach", {"segments": segments, **question})
 
     def recount(self, plan, **question):
@@ -185,3 +186,5 @@ if __name__ == "__main__":
     print(plan["reach"], "households in all")
     for part in reach.recount(plan, breakdown=True)["segments"]:
         print("dropping", part["id"], "would lose", part["unique"])
+    plan = reach.plan(k=2, candidates={"prefixes": ["example/"]}, impressions=10, budget=10)
+    print("a budget of 10 reaches", plan["reach"], "households for", plan["cost"])

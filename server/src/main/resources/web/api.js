@@ -8,10 +8,12 @@ const ID_BYTES = 256;
 
 /** A refusal. `status` is 0 when the gateway did not answer. */
 export class Problem extends Error {
-  constructor(status, detail, unknownSegments = []) {
+  constructor(status, detail, { type = "", unknown_segments = [], unpriced_segments = [] } = {}) {
     super(detail);
     this.status = status;
-    this.unknownSegments = unknownSegments;
+    this.type = type.split(":").at(-1);
+    this.unknownSegments = unknown_segments;
+    this.unpricedSegments = unpriced_segments;
   }
 }
 
@@ -41,7 +43,7 @@ async function call(path, body, signal, secret = token.get()) {
   if (response.ok) throw new Problem(0, "The answer did not come from a gateway. A proxy may want you to sign in.");
   const problem = isJson ? JSON.parse(text) : {};
   const detail = problem.detail ?? `The gateway answered with status ${response.status}.`;
-  throw new Problem(response.status, detail, problem.unknown_segments);
+  throw new Problem(response.status, detail, problem);
 }
 
 /** Whether text is short enough to be an ID or a prefix. */

@@ -2,8 +2,8 @@
 
 import * as api from "./api.js";
 import { Picker } from "./picker.js";
-import { downloadPlan, savePlan, showPlan, showUnmatched } from "./plan.js";
-import { fromLink, fromRequest, toLink, toRequest, withLabels } from "./question.js";
+import { downloadPlan, savePlan, showPlan, showUnmatched, unpricedNote } from "./plan.js";
+import { fromLink, fromRequest, pricingOf, SUMS, toLink, toRequest, withLabels } from "./question.js";
 import { overlap, readPlan, replay, showOverlap } from "./saved.js";
 import { announce, byId, columnsHint, count, fill, fillList, printable, quoted } from "./text.js";
 
@@ -28,22 +28,23 @@ let afterSignIn = followAddress;
 
 function readForm() {
   const lists = Object.fromEntries(pickers.map((picker) => [picker.field, picker.entries]));
-  return { k: Number(byId("k").value), lists };
+  return { k: Number(byId("k").value), lists, pricing: pricingOf((name) => byId(name).value) };
 }
 
 function formAsks(question) {
-  const unpinned = ({ k, lists }) => JSON.stringify(toRequest({ k, lists }));
+  const unpinned = ({ k, lists, pricing }) => JSON.stringify(toRequest({ k, lists, pricing }));
   return !pickers.some((picker) => picker.isTyping) && unpinned(question) === unpinned(readForm());
 }
 
 function noteEdit() {
+  byId("impressions").required = byId("budget").value !== "";
   byId("stale").hidden = !answered?.lists || formAsks(answered);
 }
 
 /** Whether the form holds a question that going back to this address would not bring back. */
 function isUnsaved(address) {
   const kept = fromLink(new URLSearchParams(new URL(address).hash.slice(1)));
-  const isBlank = pickers.every((picker) => picker.entries.length === 0 && !picker.isTyping);
+  const isBlank = pickers.every((picker) => picker.entries.length === 0 && !picker.isTyping) && SUMS.every((name) => !byId(name).value);
   return !(kept ? formAsks(kept) : isBlank);
 }
 
@@ -114,6 +115,13 @@ function describe(problem, retry) {
     const detail = `The gateway says that ${problem.message}. ${filledIn}`;
     return { title: "This plan’s snapshot has expired, or is another cluster’s", detail, ...runAnew };
   }
+  if (problem.type === "unpriced-segments") {
+    const title = `${count(problem.unpricedSegments.length, "segment")} without a price`;
+    return { title, detail: "A plan that minds prices needs one for each segment in “Must have”.", listed: problem.unpricedSegments };
+  }
+  if (problem.type === "over-budget") {
+    return { title: "Over the budget", detail: `${problem.message.replace(/^include/, "“Must have”")}.` };
+  }
   if (problem.status === 422) {
     const detail = `The link may be for another cluster. ${filledIn}`;
     return { title: "This plan’s snapshot does not exist", detail, ...runAnew };
@@ -170,12 +178,14 @@ function explainEmptiedPool() {
 function showAnswer(question, answer, isPinned) {
   shown = { question: { ...question, snapshot: answer.snapshot, cluster: answer.cluster }, answer, isPinned };
   // Reloading asks the same of the newest data, unless the plan came from a shared link.
-  const address = question.lists ? toLink(isPinned ? question : { k: question.k, lists: question.lists }) : location.href;
+  const address = question.lists ? toLink(isPinned ? question : { k: question.k, lists: question.lists, pricing: question.pricing }) : location.href;
   history.replaceState(null, "", address.length <= LONGEST_LINK ? address : location.pathname);
   if (question.saved && answer.segments.length === 0) {
     showBlank("No pick of the saved plan has a household now", "Run the plan to pick anew.");
   } else if (answer.comparison.target_households === 0) {
     showBlank("No household is in the target", "Loosen “Whom to reach”, or load some data if the cluster is new.");
+  } else if (answer.segments.length === 0 && answer.unpriced !== undefined) {
+    showBlank("Nothing to pick", `No segment that can be bought reaches the target. Check “What to spend”. ${unpricedNote(answer)}`);
   } else if (answer.segments.length === 0) {
     showBlank("Nothing to pick", "No segment in the pool reaches the target. Check the pool and the exclusions.");
   } else {
@@ -245,8 +255,10 @@ function prove() {
   run(() => ({ ...question, prove: true }), { isPinned, keepsPlan: true });
 }
 
-function fillForm({ k, lists }) {
+function fillForm({ k, lists, pricing }) {
   byId("k").value = k;
+  SUMS.forEach((name) => (byId(name).value = pricing[name] ?? ""));
+  byId("billing").value = pricing.billing ?? "highest";
   pickers.forEach((picker) => picker.reset(lists[picker.field]));
 }
 
@@ -366,6 +378,7 @@ onSubmit("sign-in", () => {
   afterSignIn();
 });
 byId("k").addEventListener("input", noteEdit);
+byId("money").addEventListener("input", noteEdit);
 byId("cancel").addEventListener("click", (event) => {
   // This button appears under the pointer between the two clicks of a double click on Run.
   if (event.detail > 1) return;

@@ -1,31 +1,52 @@
-// The reach curve, with its error band and a line for buying the largest segments instead.
+// The reach curve, with its error band and a line for buying the largest segments instead. It runs
+// along the cost if the plan is priced, and otherwise along the picks.
 
-import { number } from "./text.js";
+import { money, number } from "./text.js";
 
 const HEIGHT = 290;
 const WHOLE_STEPS = [1, 2, 5].flatMap((digit) => Array.from({ length: 11 }, (_, power) => digit * 10 ** power))
   .sort((a, b) => a - b);
-const compact = new Intl.NumberFormat("en-US", { notation: "compact", maximumFractionDigits: 2 });
+const compact = new Intl.NumberFormat("en-US", { notation: "compact", maximumFractionDigits: 2, maximumSignificantDigits: 3, roundingPriority: "morePrecision" });
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 
 /** The legend shows the figures under the pointer, or else the whole plan's. */
-const readout = (plot, value, series) => number(Math.round(value ?? plot.data?.[series].at(-1) ?? 0));
+const readout = (format) => (plot, value, series) => format(value ?? plot.data?.[series].at(-1) ?? 0);
+const whole = readout((value) => number(Math.round(value)));
+
+/** A cheaper pick can lower the cost so far. The curve then leaves out the steps that cost more and reach less. */
+function risingInCost(points) {
+  const kept = [];
+  for (const point of points) {
+    while (kept.length > 1 && kept.at(-1).cost > point.cost) kept.pop();
+    kept.push(point);
+  }
+  return kept;
+}
 
 export class Chart {
+  #root;
   #plot;
 
   constructor(root) {
-    const axis = { stroke: colour("muted"), grid: { stroke: colour("line"), width: 1 }, ticks: { show: false }, incrs: WHOLE_STEPS };
-    const line = (label, stroke, more) => ({ label, stroke: colour(stroke), value: readout, points: { show: false }, ...more });
-    const options = {
-      width: 600,
+    this.#root = root;
+    new ResizeObserver(() => {
+      if (root.clientWidth > 0) this.#plot?.setSize({ width: root.clientWidth, height: HEIGHT });
+    }).observe(root);
+  }
+
+  #options(isPriced) {
+    const axis = { stroke: colour("muted"), grid: { stroke: colour("line"), width: 1 }, ticks: { show: false } };
+    const figures = { ...axis, values: (_, ticks) => ticks.map(compact.format) };
+    const line = (label, stroke, more) => ({ label, stroke: colour(stroke), value: whole, points: { show: false }, ...more });
+    return {
+      width: this.#root.clientWidth,
       height: HEIGHT,
       pxAlign: false,
       cursor: { y: false },
       scales: { x: { time: false }, y: { range: (_, __, most) => [0, most * 1.06] } },
-      axes: [axis, { ...axis, values: (_, ticks) => ticks.map(compact.format) }],
+      axes: [isPriced ? figures : { ...axis, incrs: WHOLE_STEPS }, { ...figures, incrs: WHOLE_STEPS }],
       series: [
-        { label: "Segments", value: readout },
+        isPriced ? { label: "Cost", value: readout(money) } : { label: "Segments", value: whole },
         line("Reach", "accent", { width: 2 }),
         line("Low", "band", { width: 1 }),
         line("High", "band", { width: 1 }),
@@ -33,23 +54,24 @@ export class Chart {
       ],
       bands: [{ series: [3, 2], fill: colour("band") }],
     };
-    this.#plot = new uPlot(options, [[], [], [], [], []], root);
-    new ResizeObserver(() => {
-      if (root.clientWidth > 0) this.#plot.setSize({ width: root.clientWidth, height: HEIGHT });
-    }).observe(root);
   }
 
   /** The answer bounds only the total, so the band keeps the total's relative margin throughout. */
   show(answer, rows, largestReach) {
-    const curve = [0, ...rows.map((row) => row.reach)];
+    const isPriced = answer.cost !== undefined;
+    const steps = [{ rank: 0, reach: 0, cost: 0 }, ...rows];
+    const points = isPriced ? risingInCost(steps) : steps;
+    const curve = points.map((point) => point.reach);
     const scaledTo = (total) => curve.map((reach) => (reach * total) / Math.max(1, answer.reach));
-    this.#plot.setData([
-      curve.map((_, picks) => picks),
+    const data = [
+      points.map((point) => (isPriced ? point.cost : point.rank)),
       curve,
       scaledTo(answer.reach_low),
       scaledTo(answer.reach_high),
       curve.map(() => largestReach),
-    ]);
+    ];
+    this.#plot?.destroy();
+    this.#plot = new uPlot(this.#options(isPriced), data, this.#root);
     this.#plot.setLegend({ idx: null });
   }
 }

@@ -2,7 +2,7 @@
 
 import * as api from "./api.js";
 import { Chart } from "./chart.js";
-import { byId, columnsHint, count, element, fill, fillList, number, price, printable, quoted } from "./text.js";
+import { byId, columnsHint, count, element, fill, fillList, money, number, price, printable, quoted } from "./text.js";
 
 /** How far an estimate of the largest segments' reach may be off. The answer gives no bounds for it. */
 const COMPARISON_ERROR = 0.02;
@@ -48,6 +48,7 @@ function tableRow(row, largestGain, mark, isPriced) {
     gain,
     element("td", "…", "unique"),
     element("td", mark + number(row.reach)),
+    ...(row.cost === undefined ? [] : [element("td", mark + money(row.cost), "cost")]),
   );
   return tr;
 }
@@ -101,19 +102,32 @@ function showOpened(answer, saved, isInForm) {
   fillList("retired-list", answer.retired);
 }
 
+export const unpricedNote = ({ unpriced = 0 }) => (unpriced > 0 ? `Left out: ${count(unpriced, "segment")} with no price.` : "");
+
+function showCost(answer) {
+  const { cost, cost_low: low, cost_high: high, exact, question: { budget } } = answer;
+  byId("plan").classList.toggle("priced", cost !== undefined);
+  byId("unpriced").hidden = !answer.unpriced;
+  fill({ "chart-title": cost === undefined ? "Reach as segments are added" : "Reach against cost", unpriced: unpricedNote(answer) });
+  if (cost === undefined) return;
+  const bounds = exact ? "Counted exactly" : `${money(low)} to ${money(high)}`;
+  fill({ cost: money(cost), "cost-note": budget === undefined ? bounds : `${bounds}, of ${money(budget)}` });
+}
+
 export function showPlan(answer, { k, lists, saved }, isPinned) {
   const rows = rowsOf(answer);
   const { target_households: target, largest_reach: largestReach } = answer.comparison;
   const about = answer.exact ? "" : "about ";
   const share = (100 * answer.reach) / Math.max(1, target);
-  const why = answer.pool_exhausted ? ": the pool has no more" : ": more would add under 0.5%";
+  const hasBudget = answer.question.budget !== undefined;
+  const why = answer.pool_exhausted ? ": the pool has no more" : hasBudget ? " within the budget" : ": more would add under 0.5%";
   fill({
     "plan-title": count(rows.length, "segment") + (rows.length < k ? why : ""),
     reach: number(answer.reach),
     "reach-note": answer.exact ? "Counted exactly" : `${number(answer.reach_low)} to ${number(answer.reach_high)}`,
     "share-reached": `${share.toFixed(1)}%`,
     "share-note": `of ${about}${count(target, "household")}`,
-    "lift-title": `Against the ${number(k)} largest`,
+    "lift-title": hasBudget ? "Against the largest that fit" : `Against the ${number(k)} largest`,
     lift: isTooClose(answer) ? "Too close to tell" : lift(answer.reach, largestReach),
     "lift-note": `They reach ${about}${number(largestReach)}`,
     floor: `These picks reach at least ${(100 * answer.quality_floor).toFixed(1)}% of what the best possible choice would.`,
@@ -124,7 +138,8 @@ export function showPlan(answer, { k, lists, saved }, isPinned) {
   });
   byId("lift").classList.toggle("words", isTooClose(answer));
   byId("exact").setAttribute("aria-disabled", answer.exact);
-  byId("prove").hidden = answer.proved;
+  byId("prove").hidden = answer.proved || hasBudget;
+  showCost(answer);
   byId("estimated").hidden = answer.exact;
   const largestGain = Math.max(1, ...rows.map((row) => row.gain));
   const isPriced = rows.some((row) => row.cpm !== undefined);
@@ -146,10 +161,11 @@ function cell(id) {
 
 export function downloadPlan(answer) {
   const isDescribed = answer.segments.some(({ name, cpm }) => name !== undefined || cpm !== undefined);
+  const isPriced = answer.cost !== undefined;
   const details = ({ name, cpm }) => (isDescribed ? [name && cell(name), cpm] : []);
-  const lines = rowsOf(answer).map((row) => [row.rank, cell(row.id), row.size, row.gain, row.reach, answer.snapshot, !answer.exact, ...details(row)]);
+  const lines = rowsOf(answer).map((row) => [row.rank, cell(row.id), row.size, row.gain, row.reach, answer.snapshot, !answer.exact, ...details(row), ...(isPriced ? [row.cost] : [])]);
   // Without the byte-order mark, Excel does not read the file as UTF-8.
-  const csv = [`\ufeffrank,segment,size,gain,reach,snapshot,estimated${isDescribed ? ",name,cpm" : ""}`, ...lines, ""].join("\r\n");
+  const csv = [`\ufeffrank,segment,size,gain,reach,snapshot,estimated${isDescribed ? ",name,cpm" : ""}${isPriced ? ",cost" : ""}`, ...lines, ""].join("\r\n");
   download(csv, "text/csv", `plan-snapshot-${answer.snapshot}.csv`);
 }
 

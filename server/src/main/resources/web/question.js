@@ -1,13 +1,21 @@
-// A question is {k, lists, snapshot?, cluster?, exact?, prove?}. `lists` maps each field to its entries, and
-// an entry is {text, isPrefix, isWords?}. A field has at most one of words. This file turns one into a request, and into a link and back.
+// A question is {k, lists, pricing, snapshot?, cluster?, exact?, prove?}. `lists` maps each field to its entries, and
+// an entry is {text, isPrefix, isWords?}. A field has at most one of words. `pricing` has the request's fields of money.
+// This file turns one into a request, and into a link and back.
 
 const FIELDS = ["pool", "exclude", "include", "all_of", "any_of", "also_any_of", "none_of"];
+export const SUMS = ["budget", "impressions", "max_cpm"];
 const PREFIX = "_prefix";
 const WORDS = "_words";
 /** A proof can take far longer than a plan, and Cancel ends it sooner. */
 const PROOF_TIMEOUT_MS = 300_000;
 
-export function toRequest({ k, lists, snapshot, cluster, exact, prove }) {
+/** The fields of money that some values give. The usual billing is left out, and so is any without impressions. */
+export function pricingOf(valueOf) {
+  const pricing = Object.fromEntries(SUMS.filter((name) => (valueOf(name) ?? "") !== "").map((name) => [name, Number(valueOf(name))]));
+  return "impressions" in pricing && valueOf("billing") === "lowest" ? { ...pricing, billing: "lowest" } : pricing;
+}
+
+export function toRequest({ k, lists, pricing, snapshot, cluster, exact, prove }) {
   const texts = (field, isPrefix = false) =>
     lists[field].filter((entry) => entry.isPrefix === isPrefix && !entry.isWords).map((entry) => entry.text);
   const words = (field) => lists[field].find((entry) => entry.isWords)?.text;
@@ -19,6 +27,7 @@ export function toRequest({ k, lists, snapshot, cluster, exact, prove }) {
     exclude: selection("exclude"),
     include: texts("include"),
     target: { all_of: [...texts("all_of"), ...alternatives], any_of: texts("any_of"), none_of: texts("none_of") },
+    ...pricing,
     snapshot,
     cluster,
     exact,
@@ -29,7 +38,7 @@ export function toRequest({ k, lists, snapshot, cluster, exact, prove }) {
 }
 
 /** The question that a request asks, or null if its target has more lists than the form has boxes. */
-export function fromRequest({ k, candidates, exclude, include, target: { all_of = [], any_of, none_of } = {} }) {
+export function fromRequest({ k, candidates, exclude, include, target: { all_of = [], any_of, none_of } = {}, ...others }) {
   const entries = (texts = [], isPrefix = false) => texts.map((text) => ({ text, isPrefix }));
   const selection = ({ prefixes, words, segments } = {}) =>
     [...entries(prefixes, true), ...(words ? [{ text: words, isPrefix: false, isWords: true }] : []), ...entries(segments)];
@@ -45,7 +54,7 @@ export function fromRequest({ k, candidates, exclude, include, target: { all_of 
     also_any_of: entries(alternatives[1]),
     none_of: entries(none_of),
   };
-  return { k, lists };
+  return { k, lists, pricing: pricingOf((name) => others[name]) };
 }
 
 /** A user's text in quotes, which is left alone, or else a field of the request with its index. */
@@ -71,8 +80,8 @@ function meansAlternatives(index, lists) {
 }
 
 /** The question goes in the fragment, which a browser sends to no server. */
-export function toLink({ k, lists, snapshot, cluster, exact, prove }) {
-  const fields = new URLSearchParams({ k });
+export function toLink({ k, lists, pricing, snapshot, cluster, exact, prove }) {
+  const fields = new URLSearchParams({ k, ...pricing });
   if (snapshot !== undefined) fields.set("snapshot", snapshot);
   if (cluster) fields.set("cluster", cluster);
   if (exact) fields.set("exact", "true");
@@ -89,12 +98,15 @@ export function toLink({ k, lists, snapshot, cluster, exact, prove }) {
 export function fromLink(fields) {
   const isWhole = (name) => /^\d+$/.test(fields.get(name) ?? "") && Number.isSafeInteger(Number(fields.get(name)));
   if (fields.get("v") !== "1" || !isWhole("k") || (fields.has("snapshot") && !isWhole("snapshot"))) return null;
+  const pricing = pricingOf((name) => fields.get(name));
+  if (SUMS.some((name) => !Number.isFinite(pricing[name] ?? 0))) return null;
   const entries = (name, isPrefix) => fields.getAll(name).map((text) => ({ text, isPrefix }));
   const words = (field) => (["pool", "exclude"].includes(field) ? entries(field + WORDS, false).slice(0, 1) : []);
   return {
     k: Number(fields.get("k")),
     snapshot: fields.has("snapshot") ? Number(fields.get("snapshot")) : undefined,
     cluster: fields.get("cluster") ?? undefined,
+    pricing,
     exact: fields.has("exact"),
     prove: fields.has("prove"),
     lists: Object.fromEntries(

@@ -21,14 +21,17 @@ export async function readPlan(file) {
 
 /**
  * A plan of just the saved picks, in their order. Its `retired` are those that no longer have a household.
- * `fields` may pin it, or make it exact.
+ * `fields` may pin it, or make it exact. A priced plan gets its cost, unless a pick has lost its price.
  */
 export async function replay(saved, fields, signal) {
   const unknown = await api.unknownAmong(picksOf(saved));
   const include = picksOf(saved).filter((id) => !unknown.has(id));
   if (include.length === 0) return { ...saved, segments: [], unmatched: [], retired: [...unknown] };
   const request = { k: include.length, include, candidates: { segments: include }, target: saved.question.target, compare: true };
-  return { ...(await api.plan({ ...request, ...fields }, signal)), retired: [...unknown] };
+  const { impressions, billing } = saved.question;
+  const plan = (pricing) => api.plan({ ...request, ...pricing, ...fields }, signal);
+  const answer = await plan({ impressions, billing }).catch((problem) => (problem.type === "unpriced-segments" ? plan() : Promise.reject(problem)));
+  return { ...answer, retired: [...unknown] };
 }
 
 /** The households in every one of some targets. */

@@ -11,6 +11,9 @@ export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "
 
 export const price = (cpm) => cpm.toLocaleString("en-US", { minimumFractionDigits: 2, maximumFractionDigits: 3 });
 
+/** With two decimals, or all of them for a sum under 1. */
+export const money = (sum) => sum.toLocaleString("en-US", { minimumFractionDigits: 2, maximumFractionDigits: sum < 1 ? 6 : 2 });
+
 /** Spells out the characters that would be invisible, or would reorder the text around them. */
 export function printable(id) {
   return id.replace(UNPRINTABLE, (c) => `\\u${c.charCodeAt(0).toString(16).padStart(4, "0")}`);

@@ -12,6 +12,8 @@ import tools.jackson.databind.annotation.JsonSerialize;
 
 /// A plan: its segments in pick order, and their reach with 99.9% bounds.
 ///
+/// @param cost of a [priced][Pricing#impressions] plan, which also has its 99.9% bounds
+/// @param unpriced the candidates that were left out for want of a price, with any [Pricing]
 /// @param qualityFloor a share of the best possible reach that the picks are shown to have
 /// @param proved whether they are shown to have 95% of exact greedy's reach, and not only tested
 /// @param unmatched the request's prefixes and excluded IDs that match no segment of the snapshot
@@ -23,6 +25,9 @@ public record PlanAnswer(
     long reach,
     long reachLow,
     long reachHigh,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigDecimal cost,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigDecimal costLow,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigDecimal costHigh,
     boolean exact,
     @JsonSetter(nulls = Nulls.AS_EMPTY) double qualityFloor,
     @JsonSetter(nulls = Nulls.AS_EMPTY) boolean proved,
@@ -31,6 +36,7 @@ public record PlanAnswer(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Comparison comparison,
     List<String> unmatched,
     @JsonSetter(nulls = Nulls.AS_EMPTY) boolean poolExhausted,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long unpriced,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cluster,
     @JsonInclude(JsonInclude.Include.NON_NULL)
         @JsonSerialize(converter = QuestionJson.Writer.class)
@@ -57,6 +63,9 @@ public record PlanAnswer(
         reach,
         reachLow,
         reachHigh,
+        /* cost= */ null,
+        /* costLow= */ null,
+        /* costHigh= */ null,
         exact,
         /* qualityFloor= */ 0,
         /* proved= */ false,
@@ -65,6 +74,7 @@ public record PlanAnswer(
         comparison,
         List.of(),
         false,
+        /* unpriced= */ null,
         /* cluster= */ null,
         /* question= */ null);
   }
@@ -99,6 +109,9 @@ public record PlanAnswer(
         reach,
         reachLow,
         reachHigh,
+        cost,
+        costLow,
+        costHigh,
         exact,
         qualityFloor,
         proved,
@@ -107,6 +120,7 @@ public record PlanAnswer(
         comparison,
         unmatched,
         poolExhausted,
+        unpriced,
         cluster,
         question);
   }
@@ -114,15 +128,27 @@ public record PlanAnswer(
   /// @param gain the target households that it adds to the picks before it
   /// @param size all its households, in the target or not
   /// @param cpm the price of a thousand impressions
+  /// @param cost of a priced plan so far, with this pick
   public record Pick(
       String id,
       long gain,
       long size,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String name,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigDecimal cpm) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigDecimal cpm,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigDecimal cost) {
+
+    /// Of a plan that is not priced.
+    public Pick(String id, long gain, long size, @Nullable String name, @Nullable BigDecimal cpm) {
+      this(id, gain, size, name, cpm, null);
+    }
+
     /// With no details.
     public Pick(String id, long gain, long size) {
       this(id, gain, size, null, null);
+    }
+
+    public Pick withDetails(@Nullable String name, @Nullable BigDecimal cpm) {
+      return new Pick(id, gain, size, name, cpm, cost);
     }
   }
 

@@ -19,7 +19,22 @@ public record PlanRequest(
     boolean exact,
     boolean compare,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean prove,
+    Pricing pricing,
     When when) {
+
+  /// A question that ignores prices.
+  public PlanRequest(
+      int k,
+      @Nullable Selection candidates,
+      Selection exclude,
+      List<String> include,
+      Target target,
+      boolean exact,
+      boolean compare,
+      boolean prove,
+      When when) {
+    this(k, candidates, exclude, include, target, exact, compare, prove, Pricing.NONE, when);
+  }
 
   /// A question that asks for no proof.
   public PlanRequest(
@@ -37,6 +52,11 @@ public record PlanRequest(
   /// The same question, asking for a proof.
   public PlanRequest withProof() {
     return new PlanRequest(
-        k, candidates, exclude, include, target, exact, compare, /* prove= */ true, when);
+        k, candidates, exclude, include, target, exact, compare, /* prove= */ true, pricing, when);
+  }
+
+  public PlanRequest withPricing(Pricing pricing) {
+    return new PlanRequest(
+        k, candidates, exclude, include, target, exact, compare, prove, pricing, when);
   }
 }

@@ -11,8 +11,8 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.StdConverter;
 
-/// The body that a plan or a count has over HTTP. The fields of its [When] are at the top level,
-/// and its target's lists of alternatives are inside `all_of`.
+/// The body that a plan or a count has over HTTP. The fields of its [When] and its [Pricing] are at
+/// the top level, and its target's lists of alternatives are inside `all_of`.
 public final class QuestionJson {
   private QuestionJson() {}
 
@@ -26,6 +26,7 @@ public final class QuestionJson {
   /// With `when` still an object of its own.
   private static ObjectNode untimed(Object request) {
     ObjectNode json = Json.MAPPER.valueToTree(request);
+    json.setAll(json.withObjectProperty("pricing")).remove("pricing");
     ObjectNode target = json.withObjectProperty("target");
     target.remove("all_of_any").forEach(target.withArrayProperty("all_of")::add);
     return json;
@@ -69,6 +70,7 @@ public final class QuestionJson {
       target.putArray("all_of_any").addAll(allOf.valueStream().filter(JsonNode::isArray).toList());
       allOf.removeIf(JsonNode::isArray);
       json.withObjectProperty("exclude");
+      json.set("pricing", json.objectNode().setAll(json));
       json.set("when", Json.MAPPER.valueToTree(When.NOW));
       return WITH_DEFAULTS.treeToValue(json, PlanRequest.class);
     }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /// The distinct target households in some segments, with 99.9% bounds. Only the answer to a
 /// [breakdown][ReachRequest#breakdown] has `targetHouseholds`, `depth` and `segments`.
 ///
+/// @param cost of a [priced][Pricing#impressions] count, which also has its 99.9% bounds
 /// @param unmatched the segments that were [skipped][ReachRequest#skipUnknown], if that was asked
 /// @param depth the households in at least 1, 2, … of the segments, up to 10
 /// @param segments in the request's order, once each
@@ -18,6 +19,9 @@ public record ReachAnswer(
     long reach,
     long reachLow,
     long reachHigh,
+    @Nullable BigDecimal cost,
+    @Nullable BigDecimal costLow,
+    @Nullable BigDecimal costHigh,
     boolean exact,
     @Nullable List<String> unmatched,
     @Nullable Long targetHouseholds,
@@ -27,7 +31,9 @@ public record ReachAnswer(
 
   /// The reach alone, of no named cluster.
   public ReachAnswer(long snapshot, long reach, long reachLow, long reachHigh, boolean exact) {
-    this(snapshot, reach, reachLow, reachHigh, exact, null, null, null, null, null);
+    this(
+        snapshot, reach, reachLow, reachHigh, null, null, null, exact, null, null, null, null,
+        null);
   }
 
   public ReachAnswer withCluster(String cluster) {
@@ -42,6 +48,24 @@ public record ReachAnswer(
     return with(unmatched, segments, cluster);
   }
 
+  public ReachAnswer withCost(
+      @Nullable BigDecimal cost, @Nullable BigDecimal low, @Nullable BigDecimal high) {
+    return new ReachAnswer(
+        snapshot,
+        reach,
+        reachLow,
+        reachHigh,
+        cost,
+        low,
+        high,
+        exact,
+        unmatched,
+        targetHouseholds,
+        depth,
+        segments,
+        cluster);
+  }
+
   private ReachAnswer with(
       @Nullable List<String> unmatched, @Nullable List<Part> segments, @Nullable String cluster) {
     return new ReachAnswer(
@@ -49,6 +73,9 @@ public record ReachAnswer(
         reach,
         reachLow,
         reachHigh,
+        cost,
+        costLow,
+        costHigh,
         exact,
         unmatched,
         targetHouseholds,

@@ -17,6 +17,10 @@ public enum Reason {
   TOO_LARGE(413),
   UNKNOWN_SEGMENTS(422),
   FUTURE_SNAPSHOT(422),
+  /// An included or counted segment has no price.
+  UNPRICED_SEGMENTS(422),
+  /// The included segments cost more than the budget.
+  OVER_BUDGET(422),
   /// An idempotency key came with another request before.
   KEY_REUSED(422),
   OVERLOADED(429),

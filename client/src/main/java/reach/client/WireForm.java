@@ -27,6 +27,7 @@ final class WireForm {
       @Nullable String type,
       @Nullable String detail,
       @Nullable List<String> unknownSegments,
+      @Nullable List<String> unpricedSegments,
       @Nullable List<Refusal.BadRow> badRows) {}
 
   static byte[] write(Object body) {
@@ -75,7 +76,9 @@ final class WireForm {
     return new Refusal(
         reason(status, Objects.requireNonNullElse(problem.type(), "")),
         detail,
-        Objects.requireNonNullElse(problem.unknownSegments(), List.of()),
+        Objects.requireNonNullElse(
+            problem.unknownSegments(),
+            Objects.requireNonNullElse(problem.unpricedSegments(), List.of())),
         Objects.requireNonNullElse(problem.badRows(), List.of()));
   }
 
@@ -91,7 +94,7 @@ final class WireForm {
   }
 
   private static Problem problemIn(byte[] body) {
-    var blank = new Problem(null, null, null, null);
+    var blank = new Problem(null, null, null, null, null);
     try {
       return Objects.requireNonNullElse(read(body, Problem.class), blank);
     } catch (Refusal notAProblem) {

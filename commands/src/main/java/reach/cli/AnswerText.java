@@ -40,13 +40,14 @@ public final class AnswerText {
               .orElseThrow();
       int rankWidth = String.valueOf(plan.segments().size()).length();
       String row = "%" + rankWidth + "s" + ("  %" + width + "s").repeat(3) + "  %s";
+      List<SegmentList.Entry> picks =
+          plan.segments().stream()
+              .map(pick -> new SegmentList.Entry(pick.id(), pick.size(), pick.name(), pick.cpm()))
+              .toList();
       List<String> described =
-          DetailText.lines(
-              plan.segments().stream()
-                  .map(
-                      pick ->
-                          new SegmentList.Entry(pick.id(), pick.size(), pick.name(), pick.cpm()))
-                  .toList());
+          plan.cost() == null
+              ? DetailText.lines(picks)
+              : DetailText.after(CostText.column(plan, mark), picks);
       lines.add(row.formatted("#", "size", "gain", "reach", described.getFirst()));
       long reach = 0;
       for (PlanAnswer.Pick pick : plan.segments()) {
@@ -91,12 +92,13 @@ public final class AnswerText {
         new ArrayList<>(
             List.of(
                 "rank,segment,size,gain,reach,snapshot,estimated"
-                    + (described ? ",name,cpm" : "")));
+                    + (described ? ",name,cpm" : "")
+                    + (plan.cost() == null ? "" : ",cost")));
     long reach = 0;
     for (PlanAnswer.Pick pick : plan.segments()) {
       reach += pick.gain();
       lines.add(
-          "%s,%s,%s,%s,%s,%s,%s%s"
+          "%s,%s,%s,%s,%s,%s,%s%s%s"
               .formatted(
                   lines.size(),
                   cell(pick.id()),
@@ -105,7 +107,8 @@ public final class AnswerText {
                   reach,
                   plan.snapshot(),
                   !plan.exact(),
-                  described ? DetailText.cells(pick.name(), pick.cpm()) : ""));
+                  described ? DetailText.cells(pick.name(), pick.cpm()) : "",
+                  pick.cost() == null ? "" : "," + pick.cost().toPlainString()));
     }
     return lines;
   }
@@ -118,9 +121,10 @@ public final class AnswerText {
     return Optional.of(
         String.format(
             Locale.ROOT,
-            "Quality: at least %.1f%% of the best possible reach. 95%% of exact greedy's is %s.",
+            "Quality: at least %.1f%% of the best possible reach. 95%% of exact greedy's is %s%s.",
             100 * plan.qualityFloor(),
-            plan.proved() ? "proved" : "tested. Add --prove for a proof"));
+            plan.proved() ? "proved" : "tested",
+            plan.proved() || CostText.hasBudget(plan) ? "" : ". Add --prove for a proof"));
   }
 
   static String reach(ReachAnswer answer) {
@@ -152,7 +156,9 @@ public final class AnswerText {
       lines.add("Snapshot 0 holds no pairs. Add some with `reach load`.");
     } else if (picked == 0) {
       lines.add(
-          "No candidate reaches a household in the target. Check the prefixes and the target.");
+          plan.unpriced() == null
+              ? "No candidate reaches a household in the target. Check the prefixes and the target."
+              : "No candidate that can be bought reaches the target. Check the prices and the budget.");
     } else if (picked < k) {
       lines.add(
           "Picked %s, not %s: %s."
@@ -161,19 +167,24 @@ public final class AnswerText {
                   grouped(k),
                   plan.poolExhausted()
                       ? "there are no more candidates"
-                      : "more would add under 0.5%"));
+                      : CostText.hasBudget(plan)
+                          ? "more would add little within the budget"
+                          : "more would add under 0.5%"));
     }
     lines.add(
         reach(
             new ReachAnswer(
                 plan.snapshot(), plan.reach(), plan.reachLow(), plan.reachHigh(), plan.exact())));
+    lines.addAll(CostText.summary(plan));
     PlanAnswer.Comparison comparison = plan.comparison();
     if (comparison != null && comparison.targetHouseholds() > 0) {
       lines.add(
-          "%s Buying the %s largest would reach %s%s."
+          "%s Buying the %s would reach %s%s."
               .formatted(
                   shareOfTarget(plan.reach(), comparison.targetHouseholds(), plan.exact()),
-                  grouped(k),
+                  CostText.hasBudget(plan)
+                      ? "largest until the money runs out"
+                      : grouped(k) + " largest",
                   (plan.exact() ? "" : "about ") + grouped(comparison.largestReach()),
                   isTooClose(plan, comparison.largestReach())
                       ? ", which is too close to tell from the plan"

@@ -1,5 +1,6 @@
 package reach.cli;
 
+import static java.util.Objects.requireNonNull;
 import static picocli.CommandLine.Help.Visibility.NEVER;
 import static reach.base.Checks.require;
 
@@ -12,10 +13,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import reach.api.Overlap;
+import reach.api.Pricing;
 import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
 import reach.api.Target;
 import reach.base.Json;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.cli.OutputOptions.Form;
 import reach.client.ReachClient;
 
@@ -51,6 +55,9 @@ public final class CountCommand implements Callable<Integer> {
 
   @Mixin private OutputOptions output;
 
+  /// A priced plan is counted with its cost, unless a pick has lost its price since.
+  private boolean keepsSavedPricing = true;
+
   @Override
   public Integer call() {
     return Terminal.run(this::count);
@@ -66,27 +73,42 @@ public final class CountCommand implements Callable<Integer> {
     require(planFiles.size() < 2 || form != Form.CSV, "--csv takes one plan at a time");
     List<SavedPlan> plans = planFiles.stream().map(SavedPlan::read).toList();
     try (ReachClient client = connection.open()) {
-      if (plans.size() == 2) {
-        compare(client, plans.getFirst(), plans.getLast(), ids);
-        return 0;
-      }
-      ReachRequest request =
-          plans.isEmpty() ? request(ids, question.target()) : request(plans.getFirst(), ids);
-      switch (form) {
-        case JSON -> Terminal.json(client.reachJson(request));
-        case CSV -> {
-          ReachAnswer answer = client.reach(request);
-          CountText.skipped(answer).ifPresent(Terminal::note);
-          CountText.csv(answer).forEach(Terminal::result);
+      try {
+        print(client, plans, ids);
+      } catch (Refusal refusal) {
+        if (refusal.reason() != Reason.UNPRICED_SEGMENTS || question.isPriced()) {
+          throw refusal;
         }
-        case TABLE -> {
-          ReachAnswer answer = client.reach(request);
-          plans.forEach(plan -> Terminal.result(plan.heading()));
-          CountText.table(answer).forEach(Terminal::result);
-        }
+        Terminal.note("The cost is left out: " + Terminal.printable(refusal.detail()));
+        keepsSavedPricing = false;
+        print(client, plans, ids);
       }
     }
     return 0;
+  }
+
+  private void print(ReachClient client, List<SavedPlan> plans, List<String> ids) {
+    if (plans.size() == 2) {
+      compare(client, plans.getFirst(), plans.getLast(), ids);
+      return;
+    }
+    ReachRequest request =
+        plans.isEmpty()
+            ? request(ids, question.target(), Pricing.NONE)
+            : request(plans.getFirst(), ids);
+    switch (output.form()) {
+      case JSON -> Terminal.json(client.reachJson(request));
+      case CSV -> {
+        ReachAnswer answer = client.reach(request);
+        CountText.skipped(answer).ifPresent(Terminal::note);
+        CountText.csv(answer).forEach(Terminal::result);
+      }
+      case TABLE -> {
+        ReachAnswer answer = client.reach(request);
+        plans.forEach(plan -> Terminal.result(plan.heading()));
+        CountText.table(answer).forEach(Terminal::result);
+      }
+    }
   }
 
   private void compare(ReachClient client, SavedPlan first, SavedPlan second, List<String> ids) {
@@ -111,16 +133,18 @@ public final class CountCommand implements Callable<Integer> {
     ReachRequest saved = plan.answer().recount();
     return request(
         Stream.concat(saved.segments().stream(), more.stream()).toList(),
-        saved.target().and(question.target()));
+        saved.target().and(question.target()),
+        keepsSavedPricing ? requireNonNull(plan.answer().question()).pricing() : Pricing.NONE);
   }
 
-  private ReachRequest request(List<String> ids, Target target) {
+  private ReachRequest request(List<String> ids, Target target, Pricing saved) {
     return new ReachRequest(
         ids,
         target,
         question.exact(),
         skipUnknown || !planFiles.isEmpty(),
         breakdown || output.form() == Form.CSV,
+        question.pricing(saved),
         question.when());
   }
 }

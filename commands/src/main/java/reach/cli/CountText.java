@@ -28,6 +28,7 @@ final class CountText {
       }
     }
     lines.add(AnswerText.reach(count));
+    CostText.summary(count).ifPresent(lines::add);
     long target = requireNonNullElse(count.targetHouseholds(), 0L);
     if (target > 0) {
       lines.add(AnswerText.shareOfTarget(count.reach(), target, count.exact()));

@@ -3,6 +3,7 @@ package reach.cli;
 import static picocli.CommandLine.Help.Visibility.NEVER;
 import static reach.base.Checks.require;
 
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
+import reach.api.Pricing;
 import reach.api.SearchWords;
 import reach.api.Selection;
 import reach.cli.OutputOptions.Form;
@@ -106,6 +108,18 @@ public final class PlanCommand implements Callable<Integer> {
       showDefaultValue = NEVER)
   private List<Path> includeFiles = new ArrayList<>();
 
+  @Option(
+      names = "--max-cpm",
+      paramLabel = "PRICE",
+      description = "Pick only segments whose CPM is at most this.")
+  private @Nullable BigDecimal maxCpm;
+
+  @Option(
+      names = "--budget",
+      paramLabel = "MONEY",
+      description = "The most that the plan may cost. It needs --impressions.")
+  private @Nullable BigDecimal budget;
+
   @Mixin private QuestionOptions question;
 
   @Option(
@@ -150,6 +164,7 @@ public final class PlanCommand implements Callable<Integer> {
             IdLists.decoded(prefixes),
             IdLists.of(candidate, candidateFiles),
             given("--words", words));
+    Pricing billed = question.pricing();
     return new PlanRequest(
         k,
         candidates.equals(Selection.NONE) ? null : candidates,
@@ -162,6 +177,7 @@ public final class PlanCommand implements Callable<Integer> {
         question.exact(),
         compare,
         prove,
+        new Pricing(maxCpm, billed.impressions(), billed.billing(), budget),
         question.when());
   }
 
@@ -194,6 +210,7 @@ public final class PlanCommand implements Callable<Integer> {
         request.exact(),
         request.compare(),
         request.prove(),
+        request.pricing(),
         request.when());
   }
 }

@@ -9,6 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import reach.api.Billing;
+import reach.api.Pricing;
 import reach.api.Target;
 import reach.api.When;
 
@@ -63,6 +65,19 @@ final class QuestionOptions {
       showDefaultValue = NEVER)
   private List<Path> noneOfFiles = new ArrayList<>();
 
+  @Option(
+      names = "--impressions",
+      paramLabel = "N",
+      description = "Give the cost of showing each household this many impressions.")
+  private @Nullable Integer impressions;
+
+  @Option(
+      names = "--billing",
+      paramLabel = "RULE",
+      description =
+          "Whether a household in several segments pays their highest or lowest CPM. Default: highest.")
+  private @Nullable Billing billing;
+
   @Mixin private PinOptions pin;
 
   @Option(
@@ -89,6 +104,23 @@ final class QuestionOptions {
     List<String> ids = List.of(text.split(",", -1));
     require(!ids.contains(""), "--all-of-any has an empty ID in \"%s\"".formatted(text));
     return ids;
+  }
+
+  boolean isPriced() {
+    return impressions != null || billing != null;
+  }
+
+  Pricing pricing() {
+    return pricing(Pricing.NONE);
+  }
+
+  /// @param saved has the impressions and the billing for which there is no option
+  Pricing pricing(Pricing saved) {
+    return new Pricing(
+        /* maxCpm= */ null,
+        impressions == null ? saved.impressions() : impressions,
+        billing == null ? saved.billing() : billing,
+        /* budget= */ null);
   }
 
   When when() {

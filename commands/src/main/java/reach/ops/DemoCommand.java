@@ -2,6 +2,7 @@ package reach.ops;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
@@ -12,8 +13,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
+import reach.api.Pricing;
 import reach.api.Selection;
 import reach.api.Target;
 import reach.api.When;
@@ -30,6 +31,8 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int NODES = 3;
   private static final int BATCH_HOUSEHOLDS = DemoMarket.HOUSEHOLDS / 10;
   private static final int PICKS = 10;
+  private static final int IMPRESSIONS = 10;
+  private static final int BUDGET = 400;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   @Spec private CommandSpec spec;
@@ -70,7 +73,12 @@ public final class DemoCommand implements Callable<Integer> {
       out.printf(
           "Five providers sell much the same audiences. Which %d segments reach the most?%n%n",
           PICKS);
-      AnswerText.table(plan(client), PICKS).forEach(out::println);
+      AnswerText.table(client.plan(brief()), PICKS).forEach(out::println);
+      out.printf(
+          "%nData is billed for each impression. What does a budget of %,d buy, at %d impressions a household?%n%n",
+          BUDGET, IMPRESSIONS);
+      Pricing pricing = Pricing.ofImpressions(IMPRESSIONS).withBudget(BigDecimal.valueOf(BUDGET));
+      AnswerText.table(client.plan(brief().withPricing(pricing)), PICKS).forEach(out::println);
     }
     if (stay) {
       out.printf(
@@ -90,17 +98,16 @@ public final class DemoCommand implements Callable<Integer> {
     return pairs;
   }
 
-  private static PlanAnswer plan(ReachClient client) {
-    return client.plan(
-        new PlanRequest(
-            PICKS,
-            null,
-            Selection.NONE,
-            List.of(),
-            new Target(List.of(DemoMarket.HOMEOWNERS), List.of(), List.of(DemoMarket.CUSTOMERS)),
-            /* exact= */ false,
-            /* compare= */ true,
-            When.NOW));
+  private static PlanRequest brief() {
+    return new PlanRequest(
+        PICKS,
+        null,
+        Selection.NONE,
+        List.of(),
+        new Target(List.of(DemoMarket.HOMEOWNERS), List.of(), List.of(DemoMarket.CUSTOMERS)),
+        /* exact= */ false,
+        /* compare= */ true,
+        When.NOW);
   }
 
   private synchronized void cleanUp(ClusterFolder folder) {

@@ -77,6 +77,9 @@ final class Breakdown {
         reach,
         Math.min(reach, counts.low()),
         Math.min(most, counts.high()),
+        /* cost= */ null,
+        /* costLow= */ null,
+        /* costHigh= */ null,
         counts.exact(),
         /* unmatched= */ null,
         targetIsKnown

@@ -18,7 +18,7 @@ public record Counts(long[] known, long[] sampled, double rate) {
   public static final long RELIABLE = 95_000;
 
   /// Standard deviations for 99.9% confidence.
-  private static final double Z = 3.29;
+  static final double Z = 3.29;
 
   public static Counts exact(long[] counts) {
     return new Counts(counts, new long[counts.length], 1);

@@ -38,14 +38,7 @@ public final class Named {
     List<String> unknown =
         Stream.of(lists).flatMap(list -> list.unknown(sizes)).distinct().toList();
     if (!unknown.isEmpty()) {
-      throw new Refusal(
-          Reason.UNKNOWN_SEGMENTS,
-          "the snapshot has no pair for %d of the named segments: %s%s"
-              .formatted(
-                  unknown.size(),
-                  unknown.stream().limit(QUOTED_NAMES).collect(joining("\", \"", "\"", "\"")),
-                  unknown.size() > QUOTED_NAMES ? ", ..." : ""),
-          unknown);
+      throw lacking(Reason.UNKNOWN_SEGMENTS, "pair", unknown);
     }
   }
 
@@ -55,5 +48,18 @@ public final class Named {
     return IntStream.range(0, numbers.length)
         .filter(i -> sizes.sizeOf(numbers[i]) == 0)
         .mapToObj(ids::get);
+  }
+
+  /// Refuses a request for naming segments that lack something.
+  static Refusal lacking(Reason reason, String what, List<String> ids) {
+    return new Refusal(
+        reason,
+        "the snapshot has no %s for %d of the named segments: %s%s"
+            .formatted(
+                what,
+                ids.size(),
+                ids.stream().limit(QUOTED_NAMES).collect(joining("\", \"", "\"", "\"")),
+                ids.size() > QUOTED_NAMES ? ", ..." : ""),
+        ids);
   }
 }

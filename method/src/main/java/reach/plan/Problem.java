@@ -1,6 +1,8 @@
 package reach.plan;
 
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.List;
+import java.util.stream.Stream;
 import reach.question.Audience;
 
 /// A plan request in segment numbers, with what the size table says of it.
@@ -42,5 +44,18 @@ public record Problem(
   /// never far under the bound.
   public double guessHouseholds() {
     return Math.max(targetGuess, targetBound / 16);
+  }
+
+  public Problem withPool(Candidates other) {
+    return new Problem(
+        k, include, includeSizes, other, audience, population, targetBound, targetGuess, byName);
+  }
+
+  /// The same, among only the households of the included segments.
+  public Problem withinIncluded() {
+    List<int[]> clauses = Stream.concat(audience.anyOf().stream(), Stream.of(include)).toList();
+    Audience within = new Audience(audience.allOf(), clauses, audience.noneOf());
+    return new Problem(
+        k, include, includeSizes, pool, within, population, targetBound, targetGuess, byName);
   }
 }

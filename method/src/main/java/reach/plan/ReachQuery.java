@@ -3,7 +3,9 @@ package reach.plan;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import reach.api.Pricing;
 import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
 import reach.question.Audience;
@@ -17,11 +19,24 @@ public final class ReachQuery implements Query<ReachAnswer> {
   private final Named segments;
   private final NamedTarget target;
 
+  /// Null unless the request is priced.
+  private final @Nullable Tariff tariff;
+
   public ReachQuery(ReachRequest request, Names names) {
+    this(request, names, Prices.Finder.UNPRICED);
+  }
+
+  public ReachQuery(ReachRequest request, Names names, Prices.Finder prices) {
     this.request = request;
     this.names = names;
     segments = new Named(request.segments(), names);
     target = new NamedTarget(request.target(), names);
+    tariff =
+        request.pricing().equals(Pricing.NONE)
+            ? null
+            : new Tariff(
+                request.pricing(),
+                prices.find(RoaringBitmap.bitmapOfUnordered(segments.numbers())));
   }
 
   @Override
@@ -45,6 +60,9 @@ public final class ReachQuery implements Query<ReachAnswer> {
 
   private Job<ReachAnswer> countKnown(SizeTable sizes) {
     int[] numbers = Arrays.stream(segments.numbers()).filter(n -> sizes.sizeOf(n) > 0).toArray();
+    if (tariff != null) {
+      tariff.requirePriced(numbers, names);
+    }
     int[] noted = Arrays.stream(numbers).map(sizes::sizeOf).toArray();
     Audience audience = target.audience(sizes);
     double guess =
@@ -65,16 +83,38 @@ public final class ReachQuery implements Query<ReachAnswer> {
                 ? source.sizes(numbers)
                 : () -> Arrays.stream(noted).asLongStream().toArray();
         Counts counts = counter.count(breakdown::gainsOn, request.exact() ? 0 : guess);
-        return breakdown.answer(setting.snapshot(), counts, exactSizes.get(), names);
+        ReachAnswer answer = breakdown.answer(setting.snapshot(), counts, exactSizes.get(), names);
+        return tariff == null
+            ? answer
+            : priced(
+                answer, bill(counter, tariff, numbers, counts.exact() ? 0 : guess), tariff, most);
+      }
+      if (tariff != null) {
+        Bill bill = bill(counter, tariff, numbers, request.exact() ? 0 : guess);
+        return priced(answer(setting.snapshot(), bill.counts(), most), bill, tariff, most);
       }
       Segments all = new Segments.Pool(RoaringBitmap.bitmapOfUnordered(numbers));
       Counts counts = request.exact() ? counter.exactly(all) : counter.count(all, guess);
-      return new ReachAnswer(
-          setting.snapshot(),
-          Math.min(most, counts.reach()),
-          Math.min(most, counts.low()),
-          Math.min(most, counts.high()),
-          counts.exact());
+      return answer(setting.snapshot(), counts, most);
     };
+  }
+
+  private static ReachAnswer answer(long snapshot, Counts counts, long most) {
+    return new ReachAnswer(
+        snapshot,
+        Math.min(most, counts.reach()),
+        Math.min(most, counts.low()),
+        Math.min(most, counts.high()),
+        counts.exact());
+  }
+
+  private static Bill bill(ReachCounter counter, Tariff tariff, int[] numbers, double guess) {
+    var costs = new CostCounter(counter, tariff);
+    return costs.count(costs.inBillingOrder(numbers), guess);
+  }
+
+  private static ReachAnswer priced(ReachAnswer answer, Bill bill, Tariff tariff, long most) {
+    Costs costs = Costs.of(bill, tariff, Math.min(most, bill.reach()));
+    return answer.withCost(costs.total(), costs.low(), costs.high());
   }
 }

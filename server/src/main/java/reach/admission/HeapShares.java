@@ -1,5 +1,6 @@
 package reach.admission;
 
+import java.util.concurrent.atomic.AtomicLong;
 import reach.plan.WorkLimit;
 import reach.store.engine.SharedHeap;
 
@@ -7,9 +8,12 @@ import reach.store.engine.SharedHeap;
 public final class HeapShares {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
+  /// What the tables of prices take. A gateway has none until a query needs one.
+  public static final AtomicLong PRICE_BYTES = new AtomicLong();
+
   /// All requests, their answers and the work on them. With the default heap it holds the longest
   /// plan together with the most that a plan may work with. The households of a shard role on the
-  /// same node come out of it.
+  /// same node come out of it, and so do the prices.
   public static final MemoryPool REQUESTS =
       new MemoryPool(HeapShares::requestBytes, WorkLimit.MAX_BYTES);
 
@@ -20,6 +24,7 @@ public final class HeapShares {
   private HeapShares() {}
 
   static long requestBytes() {
-    return Math.max(HEAP_BYTES / 8, HEAP_BYTES / 16 * 10 - SharedHeap.householdBytes());
+    return Math.max(
+        HEAP_BYTES / 8, HEAP_BYTES / 16 * 10 - SharedHeap.householdBytes() - PRICE_BYTES.get());
   }
 }

@@ -7,6 +7,7 @@ import static reach.gateway.Limits.quoted;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.math.BigDecimal;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,6 +45,8 @@ final class JsonBody {
   sealed interface Shape {}
 
   record Whole(long min, long max) implements Shape {}
+
+  record Decimal() implements Shape {}
 
   record Flag() implements Shape {}
 
@@ -92,6 +95,10 @@ final class JsonBody {
 
   long whole(String path, long absent) {
     return (Long) values.getOrDefault(path, absent);
+  }
+
+  @Nullable BigDecimal decimal(String path) {
+    return (BigDecimal) values.get(path);
   }
 
   boolean flag(String path) {
@@ -175,6 +182,14 @@ final class JsonBody {
                   .formatted(path, grouped(min), grouped(max)));
         }
         yield parser.getLongValue();
+      }
+      case Decimal() -> {
+        expect(token.isNumeric(), "must be a number");
+        try {
+          yield parser.getDecimalValue();
+        } catch (NumberFormatException _) {
+          throw malformed(path + " has too many digits");
+        }
       }
       case Flag() -> {
         expect(token.isBoolean(), "must be true or false");

@@ -22,6 +22,7 @@ record Problem(
     int status,
     String detail,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unknownSegments,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unpricedSegments,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Refusal.BadRow> badRows) {
   private static final Logger LOG = LoggerFactory.getLogger(Problem.class);
 
@@ -49,6 +50,7 @@ record Problem(
               status,
               detail,
               List.of(),
+              List.of(),
               List.of());
     };
   }
@@ -57,12 +59,14 @@ record Problem(
     Reason reason = refusal.reason().published();
     String name = reason.name().toLowerCase(Locale.ROOT);
     String title = reason.name().charAt(0) + name.substring(1).replace('_', ' ');
+    boolean unpriced = reason == Reason.UNPRICED_SEGMENTS;
     return new Problem(
         "urn:reach:problem:" + name.replace('_', '-'),
         title,
         reason.status(),
         refusal.detail(),
-        refusal.segments(),
+        unpriced ? List.of() : refusal.segments(),
+        unpriced ? refusal.segments() : List.of(),
         refusal.badRows());
   }
 

@@ -5,13 +5,16 @@ import static reach.base.Words.grouped;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import reach.api.Billing;
 import reach.api.PlanRequest;
+import reach.api.Pricing;
 import reach.api.ReachRequest;
 import reach.api.SearchWords;
 import reach.api.Selection;
@@ -19,6 +22,7 @@ import reach.api.Target;
 import reach.api.When;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.gateway.JsonBody.Decimal;
 import reach.gateway.JsonBody.Fields;
 import reach.gateway.JsonBody.Flag;
 import reach.gateway.JsonBody.Ids;
@@ -48,6 +52,10 @@ final class Questions {
               IDS,
               "compare",
               new Flag(),
+              "max_cpm",
+              new Decimal(),
+              "budget",
+              new Decimal(),
               "prove",
               new Flag()));
   static final Fields REACH =
@@ -73,7 +81,11 @@ final class Questions {
             body.flag("exact"),
             body.flag("compare"),
             body.flag("prove"),
+            pricing(body),
             when(body));
+    require(
+        !(request.prove() && body.has("budget")),
+        "prove and budget cannot be given together, since a proof follows greedy without costs");
     checkInclude(request);
     return request;
   }
@@ -94,6 +106,7 @@ final class Questions {
         body.flag("exact"),
         body.flag("skip_unknown"),
         body.flag("breakdown"),
+        pricing(body),
         when(body));
   }
 
@@ -149,6 +162,21 @@ final class Questions {
         body.innerLists("target.all_of"));
   }
 
+  private static Pricing pricing(JsonBody body) {
+    return new Pricing(
+        body.decimal("max_cpm"),
+        body.has("impressions") ? (int) body.whole("impressions", 0) : null,
+        body.has("billing") ? billing(body.text("billing")) : null,
+        body.decimal("budget"));
+  }
+
+  private static Billing billing(String name) {
+    return Arrays.stream(Billing.values())
+        .filter(billing -> billing.toString().equals(name))
+        .findAny()
+        .orElseThrow(() -> new Refusal(Reason.MALFORMED, "billing must be highest or lowest"));
+  }
+
   private static When when(JsonBody body) {
     require(
         !(body.has("snapshot") && body.has("min_snapshot")),
@@ -166,6 +194,8 @@ final class Questions {
     all.put("min_snapshot", SNAPSHOT);
     all.put("cluster", new Text());
     all.put("exact", new Flag());
+    all.put("impressions", new Whole(1, Pricing.MAX_IMPRESSIONS));
+    all.put("billing", new Text());
     all.put("timeout_ms", new Whole(1, Long.MAX_VALUE));
     return new Fields(Map.copyOf(all));
   }

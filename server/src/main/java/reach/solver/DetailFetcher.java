@@ -30,6 +30,9 @@ final class DetailFetcher implements Shards.Filter {
   /// Looking up more candidates than this takes the shards longer than a round for the picks.
   private static final int MAX_CANDIDATES = 2_000;
 
+  /// A longer count is no plan's, and so has no details in its answer.
+  private static final int MAX_PICKS = 10_000;
+
   private final Shards shards;
   private final RoaringBitmap asked = new RoaringBitmap();
   private final Int2ObjectMap<byte[]> names = new Int2ObjectOpenHashMap<>();
@@ -51,8 +54,11 @@ final class DetailFetcher implements Shards.Filter {
     var likely = new RoaringBitmap();
     for (Question question : questions) {
       if (question instanceof Question.Count count
-          && count.segments() instanceof Segments.Ranked(int[] picks)) {
+          && count.segments() instanceof Segments.Ranked(int[] picks)
+          && picks.length <= MAX_PICKS) {
         likely.add(picks);
+      } else if (question instanceof Question.Bill bill) {
+        likely.add(bill.segments());
       } else if (question instanceof Question.Overlaps overlaps) {
         likely.add(overlaps.segments());
       } else if (question instanceof Question.ColumnsOf columns
@@ -98,10 +104,7 @@ final class DetailFetcher implements Shards.Filter {
     Usage usage = usage();
     return plan.withSegments(
         plan.segments().stream()
-            .map(
-                pick ->
-                    new PlanAnswer.Pick(
-                        pick.id(), pick.gain(), pick.size(), nameOf(pick.id()), cpmOf(pick.id())))
+            .map(pick -> pick.withDetails(nameOf(pick.id()), cpmOf(pick.id())))
             .toList(),
         new PlanAnswer.Effort(
             before.spec(),

@@ -62,6 +62,7 @@ class OpenApiTest extends WithGateway {
     String type =
         switch (shape) {
           case JsonBody.Whole _ -> "integer";
+          case JsonBody.Decimal _ -> "number";
           case JsonBody.Flag _ -> "boolean";
           case JsonBody.Text _ -> "string";
           case JsonBody.Ids _ -> "array";

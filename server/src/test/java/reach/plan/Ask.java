@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
+import reach.api.Pricing;
 import reach.api.Selection;
 import reach.api.Target;
 import reach.api.When;
@@ -19,6 +20,7 @@ public final class Ask {
   private boolean exact;
   private boolean compare;
   private boolean prove;
+  private Pricing pricing = Pricing.NONE;
   private When when = When.NOW;
 
   private Ask(int k) {
@@ -111,12 +113,18 @@ public final class Ask {
     return this;
   }
 
+  public Ask priced(Pricing wanted) {
+    pricing = wanted;
+    return this;
+  }
+
   public Ask when(When wanted) {
     when = wanted;
     return this;
   }
 
   public PlanRequest request() {
-    return new PlanRequest(k, candidates, exclude, include, target, exact, compare, prove, when);
+    return new PlanRequest(
+        k, candidates, exclude, include, target, exact, compare, prove, pricing, when);
   }
 }

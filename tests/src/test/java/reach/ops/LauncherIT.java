@@ -30,6 +30,10 @@ class LauncherIT {
     assertThat(reaches.find()).isTrue();
     assertThat(Double.parseDouble(reaches.group(1)))
         .isGreaterThan(1.3 * Double.parseDouble(reaches.group(2)));
+    assertThat(printed).containsPattern("Cost: 3\\d\\d\\.\\d\\d .* of a budget of 400.00");
+    assertThat(reaches.find()).isTrue();
+    assertThat(Double.parseDouble(reaches.group(1)))
+        .isGreaterThan(1.5 * Double.parseDouble(reaches.group(2)));
     Matcher folder = Pattern.compile("nodes in (.+) \\.\\.\\.").matcher(printed);
     assertThat(folder.find()).isTrue();
     assertThat(Path.of(folder.group(1))).doesNotExist();

@@ -692,6 +692,57 @@ class PageIT {
     browser.awaitText("[data-field=pool] .chips", "Of the prefixes, only those with “lectric”");
   }
 
+  @Test
+  @Order(Order.DEFAULT + 3) // its prices would show in the other tests' tables
+  void aBudgetIsTypedOnAPhoneAndItsPlanDrawsReachAgainstCost() {
+    ingest(
+        rows("ads/dear", 0, 100)
+            + rows("ads/cheap", 0, 40)
+            + rows("ads/fair", 30, 60)
+            + rows("ads/unpriced", 0, 9));
+    long snapshot = describe("ads/dear,,30\nads/cheap,,5\nads/fair,,10\n");
+    browser.onPhone(
+        () -> {
+          browser.find("#pool").sendKeys("ads/", Keys.ENTER);
+          browser.find("#none_of").sendKeys(Keys.TAB);
+          browser.press("50.5", Keys.ENTER);
+          // The browser has moved to the impressions, which a budget needs.
+          browser.press("100", Keys.TAB, "30", Keys.TAB, Keys.ARROW_DOWN, Keys.TAB, Keys.ENTER);
+          browser.awaitText("#cost-note", "of 50.50");
+          assertThat(browser.texts("#reach, #cost, #chart-title, #unpriced, #picks .cost"))
+              .containsExactly(
+                  "60",
+                  "40.00",
+                  "Reach against cost",
+                  "Left out: 1 segment with no price.",
+                  "20.00",
+                  "40.00");
+          assertThat(browser.texts("#chart .u-value")).startsWith("40.00", "60");
+          browser.script("arguments[0].scrollIntoView({block: 'center'})", browser.find(".picks"));
+          assertThat(List.of("#picks .id", "#picks .cost")).allMatch(browser::shows);
+          assertThat(browser.fits("html")).isTrue();
+        });
+    browser.find("#download").sendKeys(Keys.ENTER);
+    Path csv = folder.resolve("plan-snapshot-" + snapshot + ".csv");
+    eventually(() -> assertThat(Files.readString(csv)).contains("cpm,cost\r\n", ",10,40\r\n"));
+
+    Path saved = save();
+    browser.find("#share").sendKeys(Keys.ENTER);
+    String link = browser.find("#link").getDomProperty("value");
+    describe("ads/fair,,20\n");
+    browser.open(link);
+    browser.awaitText("#cost", "40.00");
+    browser.open(page);
+    choose("#open", saved);
+    browser.awaitText("#cost", "60.00");
+    assertThat(browser.find("#budget").getDomProperty("value")).isEqualTo("50.5");
+
+    browser.open(page + "#k=2&include=ads/dear&impressions=100&budget=5&v=1");
+    browser.awaitText("#problem", "“Must have” costs 300, but the budget is 5.");
+    browser.open(page + "#k=2&include=ads/unpriced&max_cpm=5&v=1");
+    browser.awaitText("#problem", "1 segment without a price");
+  }
+
   private static long describe(String rows) {
     return client.describe(("segment,name,cpm\n" + rows).getBytes(UTF_8)).snapshot();
   }

@@ -19,11 +19,13 @@ import reach.bench.check.Audit;
 import reach.bench.drive.BulkLoad;
 import reach.bench.drive.NodeWatch;
 import reach.bench.drive.OwnCluster;
+import reach.bench.drive.RateCardLoad;
 import reach.bench.drive.Traffic;
 import reach.bench.history.History;
 import reach.bench.history.Run;
 import reach.bench.history.RunFile;
 import reach.bench.report.Report;
+import reach.bench.workload.Mix;
 import reach.cli.ConnectionOptions;
 import reach.client.ReachClient;
 import reach.generate.DataOptions;
@@ -169,6 +171,11 @@ public final class BenchCommand implements Callable<Integer> {
     }
     if (!phases.contains(Phase.PLAN)) {
       return List.of();
+    }
+    if (traffic.mix() == Mix.PRICED) {
+      try (ReachClient client = connection.open()) {
+        report.rateCard(RateCardLoad.run(generator, client));
+      }
     }
     History earlier = history();
     Path file = History.nextFile(historyFolder(), load.part);

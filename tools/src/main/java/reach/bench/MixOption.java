@@ -11,7 +11,7 @@ final class MixOption {
   @Option(
       names = "--mix",
       description =
-          "The questions: standard, warm or new-targets. The classic shapes have their own mix.")
+          "The questions: standard, warm, priced or new-targets. The classic shapes have their own mix.")
   private @Nullable Mix mix;
 
   Mix forShape(Shape shape) {

@@ -20,6 +20,7 @@ import reach.generate.Generator;
 import reach.generate.PairSource;
 import reach.plan.Budgets;
 import reach.plan.Names;
+import reach.plan.Prices;
 import reach.plan.ReachQuery;
 import reach.plan.loop.PlanQuery;
 import reach.sketch.Household;
@@ -98,6 +99,10 @@ public final class Lab implements AutoCloseable {
 
   public PlanAnswer plan(PlanRequest request, SketchSpec spec, Budgets budgets) {
     return product.answer(new PlanQuery(request, names, _ -> budgets), spec);
+  }
+
+  public PlanAnswer plan(PlanRequest request, SketchSpec spec, Budgets budgets, Prices prices) {
+    return product.answer(new PlanQuery(request, names, _ -> prices, _ -> budgets), spec);
   }
 
   public ReachAnswer reach(ReachRequest request, SketchSpec spec) {

@@ -3,7 +3,9 @@ package reach.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.plan.Ask.plan;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,7 +19,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
+import reach.api.Billing;
 import reach.api.PlanAnswer;
+import reach.api.Pricing;
 import reach.change.PairBatch;
 import reach.names.FixedNames;
 import reach.plan.loop.PlanQuery;
@@ -42,7 +46,9 @@ class DeterminismTest {
           plan(60).from("s/1").allOf("s/2"),
           plan(500).anyOf("s/5", "s/6").noneOf("s/1"),
           plan(20).noneOf("s/0", "s/1"),
-          plan(200).noneOf("s/0").proved());
+          plan(200).noneOf("s/0").proved(),
+          plan(200).priced(new Pricing(null, 10, Billing.HIGHEST, BigDecimal.valueOf(60))),
+          plan(80).allOf("s/0").priced(new Pricing(null, 10, Billing.LOWEST, BigDecimal.TEN)));
   private static final List<Budgets> BUDGETS =
       List.of(Ask.SMALL_BUDGETS, Budgets.of(SketchSpec.DEFAULT));
 
@@ -185,6 +191,13 @@ class DeterminismTest {
     return table;
   }
 
+  /// A few levels, so that many segments tie.
+  private Prices pricesOf(Names names) {
+    var prices = new Int2IntOpenHashMap();
+    IntStream.range(0, segments).forEach(i -> prices.put(names.find("s/" + i), 500 + i % 4 * 300));
+    return new Prices.Listed(prices);
+  }
+
   private List<Object> answers(List<Pair> pairs, Sharding sharding, int parts, Random random)
       throws IOException {
     List<String> numbering =
@@ -204,7 +217,8 @@ class DeterminismTest {
       batches.subList(parts / 2, parts).forEach(batch -> product.add(List.of(batch)));
       for (Budgets budgets : allBudgets) {
         for (Ask ask : questions) {
-          Query<PlanAnswer> query = new PlanQuery(ask.request(), names, _ -> budgets);
+          Query<PlanAnswer> query =
+              new PlanQuery(ask.request(), names, _ -> pricesOf(names), _ -> budgets);
           PlanAnswer answer = product.answer(parts == 7 ? pinned(query) : query, Ask.seeded(5));
           answers.add(
               List.of(

@@ -124,7 +124,11 @@ class LimitsTest {
                     new SearchRequest("s/", "", 3), NAMES, WordMatches.Finder.inIdsOf(NAMES), late),
             () ->
                 PlanQuery.within(
-                    late, Ask.plan(3).request(), NAMES, WordMatches.Finder.inIdsOf(NAMES)))) {
+                    late,
+                    Ask.plan(3).request(),
+                    NAMES,
+                    WordMatches.Finder.inIdsOf(NAMES),
+                    Prices.Finder.UNPRICED))) {
       reservedBytes = 0;
       assertThatThrownBy(() -> query.get().survey(sizes))
           .hasFieldOrPropertyWithValue("reason", Reason.UNAVAILABLE);

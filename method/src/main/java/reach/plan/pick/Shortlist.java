@@ -51,7 +51,7 @@ public final class Shortlist {
 
   /// With no target, an exact size corrects the sampled one. With a target it must not even cap it,
   /// as that would hold back only segments that lie wholly inside.
-  static Shortlist of(Context context, Sample sample, int[] segments, int[][] columns) {
+  public static Shortlist of(Context context, Sample sample, int[] segments, int[][] columns) {
     float[] weights = new float[segments.length];
     Arrays.fill(weights, 1);
     if (isSized(context, sample)) {

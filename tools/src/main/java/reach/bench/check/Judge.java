@@ -1,7 +1,9 @@
 package reach.bench.check;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -11,16 +13,20 @@ import reach.api.PlanRequest;
 import reach.bench.exact.ExactGreedy;
 import reach.bench.exact.LivePairs;
 import reach.bench.exact.PairIndex;
+import reach.bench.exact.Pool;
+import reach.bench.exact.Yardstick;
 import reach.bench.history.Exchange;
 import reach.bench.history.Exchange.Answer;
 import reach.bench.history.History;
 import reach.bench.history.Run;
 import reach.bench.workload.Mix;
+import reach.bench.workload.RateCard;
 import reach.bench.workload.Workload;
 import reach.generate.Generator;
 import reach.generate.LiveFeed;
 
-/// Compares recorded answers with exact greedy on the pairs of their snapshots.
+/// Compares recorded answers with exact greedy on the pairs of their snapshots, and priced ones
+/// with the [Yardstick].
 ///
 /// An answer is judged on the batches that its snapshot must hold. Only if it fails there are the
 /// batches in doubt let in, so doubt can excuse a failure but does not flatter the usual figures.
@@ -36,12 +42,14 @@ public final class Judge {
   private static final int MOST_TRIED_IN_TURN = 6;
 
   /// @param filled the reach of the picks once greedy has added to them up to `k`
-  private record Truth(long reach, long greedy, long filled) {}
+  /// @param cost 0 unless the question is priced
+  private record Truth(long reach, long greedy, long filled, double cost) {}
 
   private final History history;
   private final Generator data;
   private final Map<Mix, Workload> workloads = new ConcurrentHashMap<>();
   private final ExactGreedy exact;
+  private final int[] prices;
 
   /// Makes every pair again, and indexes it.
   public Judge(History history) {
@@ -51,6 +59,9 @@ public final class Judge {
     PairIndex loaded = new PairIndex(data);
     LiveFeed feed = first.recipe().feed(data, first.batchRows());
     exact = new ExactGreedy(loaded, new LivePairs(loaded, feed, history.nextBatch()));
+    boolean priced =
+        history.exchanges().stream().anyMatch(exchange -> exchange.mix() == Mix.PRICED);
+    prices = priced ? new RateCard(data).prices() : new int[0];
   }
 
   /// @param exchange one whose answer has its picks
@@ -63,7 +74,10 @@ public final class Judge {
     BitSet certain = history.certainlyIn(answer.snapshot());
     BitSet possible = history.possiblyIn(answer.snapshot());
     Truth truth = truth(exact.at(certain), request, picks);
-    double largest = Verdict.quality(exact.at(certain).largest(request).reach(), truth.greedy());
+    double largest =
+        request.pricing().impressions() != null
+            ? Double.NaN
+            : Verdict.quality(exact.at(certain).largest(request).reach(), truth.greedy());
     Verdict verdict = verdict(exchange, request.k(), truth, truth, largest, true);
     if (verdict.broken().isEmpty() || certain.equals(possible)) {
       return verdict;
@@ -88,7 +102,13 @@ public final class Judge {
     return verdict(exchange, request.k(), fewestPairs, mostPairs, largest, enclosed);
   }
 
-  private static Truth truth(ExactGreedy snapshot, PlanRequest request, List<String> picks) {
+  private Truth truth(ExactGreedy snapshot, PlanRequest request, List<String> picks) {
+    if (request.pricing().impressions() != null) {
+      Yardstick yardstick = snapshot.yardstick(request, prices);
+      Yardstick.Bought bought = yardstick.count(Pool.known(data, picks));
+      return new Truth(
+          bought.reach(), yardstick.reach(), bought.reach(), bought.cost().doubleValue());
+    }
     long reach = snapshot.reach(picks, request.target());
     PlanRequest rest =
         new PlanRequest(
@@ -101,7 +121,7 @@ public final class Judge {
             false,
             request.when());
     long filled = picks.size() < request.k() ? snapshot.plan(rest).reach() : reach;
-    return new Truth(reach, snapshot.plan(request).reach(), filled);
+    return new Truth(reach, snapshot.plan(request).reach(), filled, 0);
   }
 
   /// Judges by whatever is kindest from one truth to the other.
@@ -122,6 +142,14 @@ public final class Judge {
     if (error > MOST_ERROR || (answer.exact() && enclosed && error > 0)) {
       String claim = answer.exact() ? "exact reach" : "reach";
       broken.add("%s is %d and the truth %d".formatted(claim, answer.reach(), reach));
+    }
+    double cost = requireNonNullElse(answer.cost(), BigDecimal.ZERO).doubleValue();
+    double trueCost =
+        Math.clamp(cost, Math.min(one.cost(), other.cost()), Math.max(one.cost(), other.cost()));
+    double costError = cost == trueCost ? 0 : Math.abs(cost - trueCost) / trueCost;
+    // A batch can also move a household to a cheaper pick, so only one truth binds an exact cost.
+    if (costError > MOST_ERROR || (answer.exact() && one.equals(other) && costError > 0)) {
+      broken.add("cost is %s and the truth %s".formatted(cost, trueCost));
     }
     if (quality < LEAST_QUALITY) {
       String claim = answer.proved() ? "the picks are called proved, but" : "the picks";
@@ -148,7 +176,7 @@ public final class Judge {
                 answer.snapshot());
     return new Verdict(
         quality,
-        error,
+        Math.max(error, costError),
         largest,
         answer.reachLow() <= reach && reach <= answer.reachHigh(),
         broken.stream().map(where::concat).toList());

@@ -1,11 +1,15 @@
 package reach.bench.check;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
+import reach.api.Pricing;
 import reach.api.Selection;
 import reach.bench.exact.Pool;
 
@@ -46,6 +50,37 @@ public final class Rules {
         .sorted()
         .findFirst()
         .ifPresent(id -> broken.add(id + " may not be picked"));
+    if (request.pricing().impressions() != null) {
+      broken.addAll(brokenCosts(request.pricing(), answer, included));
+    }
+    return broken;
+  }
+
+  private static List<String> brokenCosts(Pricing pricing, PlanAnswer answer, int included) {
+    BigDecimal cost = answer.cost();
+    BigDecimal low = answer.costLow();
+    BigDecimal high = answer.costHigh();
+    if (cost == null || low == null || high == null) {
+      return List.of("a priced answer has no cost");
+    }
+    List<String> broken = new ArrayList<>();
+    List<PlanAnswer.Pick> picks = answer.segments();
+    if (low.compareTo(cost) > 0 || cost.compareTo(high) > 0) {
+      broken.add("cost is outside its own bounds");
+    }
+    if (high.compareTo(requireNonNullElse(pricing.budget(), high)) > 0) {
+      broken.add("cost_high is %s and the budget %s".formatted(high, pricing.budget()));
+    }
+    if (!picks.isEmpty()
+        && cost.compareTo(requireNonNullElse(picks.getLast().cost(), BigDecimal.ZERO)) != 0) {
+      broken.add("the last pick's cost is not the plan's");
+    }
+    BigDecimal most = requireNonNullElse(pricing.maxCpm(), BigDecimal.valueOf(Pricing.MAX_CPM));
+    picks.stream()
+        .skip(included)
+        .filter(pick -> pick.cpm() == null || pick.cpm().compareTo(most) > 0)
+        .findFirst()
+        .ifPresent(pick -> broken.add(pick.id() + " may not be picked at a cpm of " + pick.cpm()));
     return broken;
   }
 

@@ -5,8 +5,8 @@ import java.util.List;
 /// How one answer compares with the truth.
 ///
 /// @param quality the true reach of its picks over that of exact greedy
-/// @param error how far its reported reach is from the true one, as a share of the true one
-/// @param largest the quality of taking the largest candidates instead
+/// @param error how far its reported reach or cost is from the true one, as a share of the true one
+/// @param largest the quality of taking the largest candidates instead; NaN for a priced question
 /// @param inBounds whether the true reach is within the answer's own bounds
 public record Verdict(
     double quality, double error, double largest, boolean inBounds, List<String> broken) {

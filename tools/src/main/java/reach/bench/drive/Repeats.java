@@ -2,11 +2,13 @@ package reach.bench.drive;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.When;
@@ -101,13 +103,16 @@ public final class Repeats {
   }
 
   /// All but the effort, which caches change.
-  private static List<Object> promised(PlanAnswer plan) {
-    return List.of(
+  private static List<@Nullable Object> promised(PlanAnswer plan) {
+    return Arrays.asList(
         plan.snapshot(),
         plan.segments(),
         plan.reach(),
         plan.reachLow(),
         plan.reachHigh(),
+        plan.costLow(),
+        plan.costHigh(),
+        plan.unpriced(),
         plan.exact(),
         plan.qualityFloor(),
         plan.proved(),
@@ -124,6 +129,7 @@ public final class Repeats {
         plan.exact(),
         plan.compare(),
         plan.prove(),
+        plan.pricing(),
         new When(snapshot, null, plan.when().timeoutMs()));
   }
 }

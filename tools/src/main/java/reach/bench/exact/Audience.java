@@ -1,5 +1,6 @@
 package reach.bench.exact;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -92,6 +93,29 @@ public final class Audience {
       }
     }
     return count;
+  }
+
+  int households() {
+    return live.households();
+  }
+
+  /// Whether a segment was loaded with a pair, or is in any live batch.
+  boolean mayHavePairs(int segment) {
+    return loaded.members(segment).length + live.entries(segment).length > 0;
+  }
+
+  /// A segment's open households, once each. The caller must not change the array.
+  int[] openMembers(int segment) {
+    IntArrayList members = new IntArrayList();
+    forEachMember(
+        segment,
+        household -> {
+          if (openBit(household) == 1 && (members.isEmpty() || members.topInt() != household)) {
+            members.add(household);
+          }
+        });
+    int[] all = loaded.members(segment);
+    return members.equals(IntArrayList.wrap(all)) ? all : members.toIntArray();
   }
 
   public void cover(int segment) {

@@ -82,6 +82,11 @@ public final class ExactGreedy {
     return new Audience(loaded, live, batches, removing, target);
   }
 
+  /// @param prices each segment's, in thousandths of a CPM, and negative for none
+  public Yardstick yardstick(PlanRequest request, int[] prices) {
+    return new Yardstick(loaded, audience(request.target()), request, prices);
+  }
+
   public Plan plan(PlanRequest request) {
     Audience audience = audience(request.target());
     IntArrayList picks = included(request);

@@ -1,8 +1,10 @@
 package reach.bench.history;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reach.api.PlanAnswer;
@@ -26,6 +28,7 @@ public record Exchange(
     @Nullable Answer answer) {
 
   /// @param qualityFloor 0 from a release that claims none
+  /// @param cost null unless the question was priced
   /// @param picks segment numbers; null if they were dropped to keep the history small
   public record Answer(
       long snapshot,
@@ -35,6 +38,7 @@ public record Exchange(
       boolean exact,
       @JsonSetter(nulls = Nulls.AS_EMPTY) double qualityFloor,
       @JsonSetter(nulls = Nulls.AS_EMPTY) boolean proved,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigDecimal cost,
       PlanAnswer.Effort effort,
       @Nullable List<Integer> picks) {
 
@@ -47,13 +51,14 @@ public record Exchange(
           plan.exact(),
           plan.qualityFloor(),
           plan.proved(),
+          plan.cost(),
           plan.sketch(),
           IntArrayList.toList(plan.segments().stream().mapToInt(pick -> source.find(pick.id()))));
     }
 
     Answer withoutPicks() {
       return new Answer(
-          snapshot, reach, reachLow, reachHigh, exact, qualityFloor, proved, effort, null);
+          snapshot, reach, reachLow, reachHigh, exact, qualityFloor, proved, cost, effort, null);
     }
   }
 

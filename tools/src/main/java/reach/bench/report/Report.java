@@ -46,6 +46,11 @@ public final class Report {
     print(summary.getLast());
   }
 
+  public void rateCard(double seconds) {
+    summary.add("rate card: sent in %s s".formatted(brief(seconds)));
+    print(summary.getLast());
+  }
+
   /// @param first whether these are the first plans since the load
   public void traffic(Traffic traffic, Traffic.Result result, boolean first) {
     Run run = result.run();

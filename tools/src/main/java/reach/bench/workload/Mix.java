@@ -31,6 +31,9 @@ public enum Mix {
   /// The standard mix's classes and themes, with every question warm.
   WARM(STANDARD.rota.stream().map(turn -> new Turn(turn.kind(), Novelty.WARM))),
 
+  /// The standard mix's questions with prices, and nine in ten with a budget.
+  PRICED(STANDARD.rota.stream()),
+
   /// Every target is a new list of places.
   NEW_TARGETS(
       share(QueryClass.MANY_PLACES, 0, 0, 33),

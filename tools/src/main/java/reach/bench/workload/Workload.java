@@ -12,6 +12,7 @@ import reach.api.When;
 import reach.bench.workload.Pools.Pool;
 import reach.generate.Dice;
 import reach.generate.Generator;
+import reach.generate.LayeredGenerator;
 import reach.generate.Shape;
 import reach.generate.Zipf;
 
@@ -115,11 +116,13 @@ public final class Workload {
     excluded.add(data.name(Math.floorMod(number * 1_000_003, data.segments())));
     excluded.removeAll(include);
     Selection exclude = new Selection(pool.barred(), List.copyOf(excluded));
+    PlanRequest plain =
+        new PlanRequest(
+            k, pool.candidates(), exclude, include, theme.target(), false, false, When.NOW);
     return new Question(
         number,
         kind,
-        new PlanRequest(
-            k, pool.candidates(), exclude, include, theme.target(), false, false, When.NOW));
+        mix == Mix.PRICED ? new Briefs((LayeredGenerator) data).priced(plain, kind, dice) : plain);
   }
 
   private Theme warmTheme(QueryClass kind, Dice dice) {

@@ -2,11 +2,13 @@ package reach.bench.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import reach.api.PlanAnswer;
 import reach.api.PlanAnswer.Pick;
+import reach.api.Pricing;
 import reach.bench.PlainModel;
 import reach.bench.history.Batch;
 import reach.bench.history.Exchange;
@@ -15,6 +17,7 @@ import reach.bench.history.Run;
 import reach.bench.workload.Mix;
 import reach.bench.workload.QueryClass;
 import reach.bench.workload.Question;
+import reach.bench.workload.RateCard;
 import reach.bench.workload.Workload;
 import reach.generate.Chunks;
 import reach.generate.Generator;
@@ -87,11 +90,54 @@ class JudgeTest {
     var effort = new PlanAnswer.Effort(1, 1, 0, 0, 0, 0);
     var plan =
         new PlanAnswer(
-            SNAPSHOT, reach, reach, reach, true, floor, proved, picks, effort, null, List.of(),
-            false, null, null);
+            SNAPSHOT, reach, reach, reach, null, null, null, true, floor, proved, picks, effort,
+            null, List.of(), false, null, null, null);
     var answer = Exchange.Answer.of(plan, data);
     return judge
         .judge(new Exchange(Mix.STANDARD, question.number(), question.kind(), 0, 0, answer))
         .broken();
+  }
+
+  @Test
+  void aPricedPlanIsHeldToItsTrueCostItsBudgetAndTheYardstick() {
+    Workload workload = new Workload(data, Mix.PRICED);
+    Question question = workload.question(longPlan().number());
+    int[] prices = new RateCard(data).prices();
+    String id =
+        data.name(IntStream.range(0, prices.length).filter(s -> prices[s] > 0).min().orElseThrow());
+    var cost = new BigDecimal("1e9");
+    var plan =
+        new PlanAnswer(
+            1,
+            1,
+            1,
+            1,
+            cost,
+            cost,
+            cost,
+            false,
+            0,
+            false,
+            List.of(new Pick(id, 1, 1)),
+            new PlanAnswer.Effort(1, 1, 0, 0, 0, 0),
+            null,
+            List.of(),
+            false,
+            0L,
+            null,
+            null);
+    var exchange =
+        new Exchange(
+            Mix.PRICED, question.number(), question.kind(), 0, 0, Exchange.Answer.of(plan, data));
+    var run =
+        new Run(RECIPE, BATCH_ROWS, true, 0, 1, 0, 0, List.of(), List.of(exchange), List.of());
+    assertThat(new Judge(new History(List.of(run))).judge(exchange).broken())
+        .anyMatch(promise -> promise.contains("cost is 1.0E9"))
+        .anyMatch(promise -> promise.contains("the picks reach"));
+    var request =
+        question.request().withPricing(Pricing.ofImpressions(1).withBudget(BigDecimal.TEN));
+    assertThat(Rules.broken(request, plan, 0))
+        .contains(
+            "cost_high is 1E+9 and the budget 10", id + " may not be picked at a cpm of null");
   }
 }

@@ -19,7 +19,7 @@ import reach.generate.Shape;
 class HistoryTest {
   private static final Exchange.Answer ANSWER =
       new Exchange.Answer(
-          6, 100, 99, 101, false, 0, false, new Effort(1, 2, 3, 4, 5, 6), List.of(7, 8));
+          6, 100, 99, 101, false, 0, false, null, new Effort(1, 2, 3, 4, 5, 6), List.of(7, 8));
   private static final Run RUN =
       new Run(
           new Recipe(Shape.CLASSIC_DEEP, 3, 1000),

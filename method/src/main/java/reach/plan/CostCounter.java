@@ -1,0 +1,121 @@
+package reach.plan;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import reach.api.Billing;
+import reach.question.Charges;
+import reach.question.Question;
+import reach.question.Segments;
+import reach.sketch.Arc;
+
+/// Counts what priced segments reach and cost: on a sample where that is reliable for both, and
+/// otherwise exactly. The more the prices differ, the larger the sample must be.
+public record CostCounter(ReachCounter counter, Tariff tariff) {
+  /// A sample that was too small is followed by one for at most this share of the households.
+  private static final double SECOND_GUESS = 0.9;
+
+  /// One arc's households by step, and its running sums as in [Bill].
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  private record Sums(long[] households, long[] costs, double[] squares) {}
+
+  /// Some segments in the order in which each household pays for the first that holds it.
+  public int[] inBillingOrder(int[] segments) {
+    int[] ordered = segments.clone();
+    int sign = tariff.billing() == Billing.LOWEST ? 1 : -1;
+    IntArrays.radixSort(
+        Arrays.stream(tariff.pricesOf(ordered)).map(price -> sign * price).toArray(), ordered);
+    return ordered;
+  }
+
+  public Bill exactly(int[] segments) {
+    return count(segments, 0);
+  }
+
+  /// Counts segments that no sample chose.
+  public Bill count(int[] segments, double guess) {
+    return beyond(segments, counter.circle().withLength(0), guess);
+  }
+
+  /// Counts segments that the households on the start of the circle chose.
+  ///
+  /// @param guess at their reach, or less if their prices differ
+  public Bill beyond(int[] segments, Arc start, double guess) {
+    Arc rest = counter.after(start);
+    Arc arc = ReachCounter.sampleOf(rest, guess, Counts.RELIABLE);
+    int[] prices = tariff.pricesOf(segments);
+    Supplier<Sums> asked = sums(segments, prices, start);
+    Sums sampled = sums(segments, prices, arc).get();
+    Sums known = asked.get();
+    double rate = arc.equals(rest) ? 1 : arc.rate() / rest.rate();
+    return reliable(
+        new Bill(
+            segments,
+            new Counts(known.households, sampled.households, rate),
+            known.costs,
+            sampled.costs,
+            sampled.squares,
+            Arrays.stream(prices).max().orElse(0)),
+        start);
+  }
+
+  /// The most of some segments, from the first on, that fit the budget. No sample chose them.
+  public Bill withinBudget(int[] segments, double guess) {
+    return withinBudget(count(segments, guess), counter.circle().withLength(0));
+  }
+
+  /// The most of a bill's first steps that fit the budget.
+  public Bill withinBudget(Bill bill, Arc start) {
+    Bill kept = bill;
+    while (kept.high() > tariff.budget()) {
+      kept = reliable(kept.first(kept.stepsWithin(tariff.budget())), start);
+    }
+    return kept;
+  }
+
+  /// A bill itself if it is precise enough to report, and otherwise a new one of its segments.
+  private Bill reliable(Bill bill, Arc start) {
+    Counts counts = bill.counts();
+    if (counts.exact()) {
+      return bill;
+    }
+    if (!ReachCounter.mayEstimate((double) counts.reach())) {
+      return beyond(bill.segments(), start, 0);
+    }
+    double sample = bill.effectiveSample();
+    return sample >= Counts.RELIABLE * (1 - counts.rate())
+        ? bill
+        : beyond(
+            bill.segments(), start, SECOND_GUESS * sample / counts.rate() / (1 - start.rate()));
+  }
+
+  /// Where no step changes an earlier one's price, a plain count tells all, in a fifth of the room.
+  private Supplier<Sums> sums(int[] segments, int[] prices, Arc arc) {
+    Billing billing = tariff.billing();
+    if (arc.length() == 0
+        || IntStream.range(1, prices.length)
+            .allMatch(step -> billing.of(prices[step - 1], prices[step]) == prices[step - 1])) {
+      var counted = counter.source().count(counter.audience(), new Segments.Ranked(segments), arc);
+      return () -> atOwnPrices(counted.get(), prices);
+    }
+    var counted =
+        counter
+            .source()
+            .bill(new Question.Bill(counter.audience(), segments, prices, billing, arc));
+    return () -> {
+      var sums = new Charges.Sums(counted.get(), prices);
+      return new Sums(sums.households(), sums.costs(), sums.squares());
+    };
+  }
+
+  private static Sums atOwnPrices(long[] households, int[] prices) {
+    long[] costs = new long[prices.length + 1];
+    double[] squares = new double[prices.length + 1];
+    for (int step = 0; step < prices.length; step++) {
+      costs[step + 1] = costs[step] + households[step] * prices[step];
+      squares[step + 1] = squares[step] + (double) households[step] * prices[step] * prices[step];
+    }
+    return new Sums(households, costs, squares);
+  }
+}

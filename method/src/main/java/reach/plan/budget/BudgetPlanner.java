@@ -1,0 +1,340 @@
+package reach.plan.budget;
+
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import reach.api.Billing;
+import reach.plan.Bill;
+import reach.plan.Budgets;
+import reach.plan.Candidates;
+import reach.plan.Context;
+import reach.plan.CostCounter;
+import reach.plan.Memory;
+import reach.plan.Outcome;
+import reach.plan.Problem;
+import reach.plan.ReachCounter;
+import reach.plan.SegmentLists;
+import reach.plan.Tariff;
+import reach.plan.Unchecked;
+import reach.plan.check.Guard;
+import reach.plan.pick.Sample;
+import reach.plan.pick.Sampler;
+import reach.plan.pick.Shortlist;
+
+/// Chooses the sketches of a plan with a budget. It draws one and searches it, until the list lacks
+/// no segment that matters and the sample is large enough. [Fitter] then counts the picks. For one
+/// plan.
+final class BudgetPlanner {
+  /// A small pool is read whole if it has no more segments than this.
+  private static final int SMALL_POOL = 5_000;
+
+  /// No rival is looked for if the target or the budget leaves only this share to gain.
+  private static final double NO_ROOM = 0.01;
+
+  /// All rivals are listed if they cost no more than so many times [Budgets#cheapPairs].
+  private static final double AFFORDABLE = 6;
+
+  /// Ties matter once they may have cost this share of the reach.
+  private static final double AT_STAKE = 0.04;
+
+  /// The rivals are then read whole for up to so many times [Budgets#heldPairs], look-ups included.
+  private static final double WHOLE_COLUMNS = 1;
+
+  /// A screen that may have missed less than this share of the reach is the last.
+  private static final double MISSED = 0.012;
+
+  /// A pick counts for at least one part in so many of the reach.
+  private static final int MANY_PICKS = 300;
+
+  /// The plan that ignores costs is the answer if it fits, unless it is this share behind.
+  private static final double BEHIND = 0.02;
+
+  /// If it costs less than so many budgets, its picks join the list.
+  private static final int NEARLY_FITS = 4;
+
+  /// A sample with less than this share of its aim is never the last.
+  private static final double THIN = 0.6;
+
+  /// A sample grows at most this much at once, as a thin one says little of the reach.
+  private static final double MAX_GROWTH = 30;
+
+  /// The most by which a sample may overstate what the money buys.
+  private static final double MAX_OVERFIT = 0.03;
+
+  /// A sample that overstated it by more is followed by one this many times as large.
+  private static final double AFTER_OVERFIT = 2.5;
+
+  private static final int MAX_TURNS = 40;
+
+  private final Context context;
+  private final Problem problem;
+  private final Budgets budgets;
+  private final Tariff tariff;
+  private final CostCounter counter;
+  private final Scout scout;
+  private final Bill included;
+  private final Fitter fitter;
+  private final Function<Candidates, Outcome> ordinary;
+
+  /// The most households that the budget could buy.
+  private final double affordable;
+
+  /// The sampled households that the picks should cover.
+  private double aim;
+
+  /// Whether a screen has left little to find.
+  private boolean settled;
+
+  /// Whether ties have been dealt with, and whether searches run the yardstick's own bisection.
+  private boolean guarded;
+
+  private boolean thorough;
+
+  /// A guess at the worth that spends the budget.
+  private double worth = Double.POSITIVE_INFINITY;
+
+  /// Segments that may lower what the included ones cost. Every list has them.
+  private int[] undercutters = {};
+
+  private int turns;
+
+  private BudgetPlanner(
+      Context context,
+      CostCounter counter,
+      PriceBands bands,
+      Bill included,
+      Function<Candidates, Outcome> ordinary) {
+    this.ordinary = ordinary;
+    this.context = context;
+    this.counter = counter;
+    this.included = included;
+    problem = context.problem;
+    budgets = context.budgets;
+    tariff = counter.tariff();
+    fitter = new Fitter(context, counter, bands.worths(), included);
+    scout = new Scout(context, tariff, bands, fitter);
+    aim = budgets.aim(problem.k());
+    int least =
+        Arrays.stream(tariff.pricesOf(problem.include())).reduce(bands.leastPrice(), Math::min);
+    affordable =
+        least == 0 ? Double.POSITIVE_INFINITY : (double) Math.floorDiv(tariff.budget(), least);
+    context.ceiling.limitBest(affordable);
+  }
+
+  /// @param ordinary makes a pool's plan that ignores costs
+  static PricedPlan plan(
+      Context context,
+      CostCounter counter,
+      PriceBands bands,
+      Function<Candidates, Outcome> ordinary) {
+    Bill included = included(context.problem, counter);
+    if (context.problem.slots() == 0 || context.problem.pool().count() == 0) {
+      return new PricedPlan(
+          included.outcome(0, 0), included, counter.tariff(), /* followsYardstick= */ true);
+    }
+    return new BudgetPlanner(context, counter, bands, included, ordinary).run();
+  }
+
+  private static Bill included(Problem problem, CostCounter counter) {
+    Tariff tariff = counter.tariff();
+    double guess = ReachCounter.guess(problem.includeSizes(), problem.guessHouseholds());
+    Bill bill = counter.count(problem.include(), Math.min(guess, problem.targetBound()));
+    // A refusal must be certain, so it takes twice the usual margin or an exact count.
+    if (bill.high() > tariff.budget() && 2 * bill.low() - bill.cost() <= tariff.budget()) {
+      bill = counter.exactly(problem.include());
+    }
+    tariff.requireAffordable(bill);
+    return bill;
+  }
+
+  private PricedPlan run() {
+    PricedDraft draft = first();
+    Optional<PricedPlan> plain = Optional.empty();
+    if (draft.search().isLoose()) {
+      PricedPlan made =
+          PricedPlan.billed(context, counter, ordinary.apply(problem.pool()), /* exact= */ false);
+      plain = Optional.of(made).filter(plan -> plan.bill().high() <= tariff.budget());
+      if (plain.isPresent() && (double) made.bill().reach() >= (1 - BEHIND) * draft.reach()) {
+        return new PricedPlan(made.outcome(), made.bill(), tariff, isSmallPool());
+      }
+      draft =
+          made.bill().high() / NEARLY_FITS < tariff.budget() ? with(made.outcome(), draft) : draft;
+    }
+    if (!isSmallPool()
+        && tariff.billing() == Billing.LOWEST
+        && (double) included.cost() > NO_ROOM * fitter.money()) {
+      Shortlist list = draft.list();
+      undercutters = scout.undercutters(draft, nextRate(draft));
+      draft = draw(list.segments, list.sample.rate(), list);
+    }
+    while (true) {
+      draft = guarded(widened(draft));
+      Fitter.Fitted fitted = fitter.fit(draft);
+      Sample sample = draft.list().sample;
+      if (fitted.overfit() <= MAX_OVERFIT || !canGrow(draft)) {
+        Bill bill = fitted.bill();
+        Outcome outcome = bill.outcome((int) sample.households(), (int) draft.list().pairs());
+        return plain
+            .filter(plan -> (double) plan.bill().reach() >= (1 - BEHIND) * (double) bill.reach())
+            .orElse(new PricedPlan(outcome, bill, tariff, isSmallPool()));
+      }
+      settled = false;
+      aim = AFTER_OVERFIT * Math.max(aim, draft.reach() * sample.rate());
+    }
+  }
+
+  /// Where tied picks overlap, a lead of one household may start the yardstick on a family of
+  /// segments that do not. If the rivals' whole columns fit, the yardstick itself runs on them.
+  /// Otherwise the ordinary planner, whose challenge looks for such families, plans among them.
+  private PricedDraft guarded(PricedDraft draft) {
+    if (guarded || !isContested(draft)) {
+      return draft;
+    }
+    guarded = true;
+    Shortlist list = draft.list();
+    Optional<int[]> all =
+        scout.allRivals(
+            draft.lowerBars(), list.sample.open(), 1, WHOLE_COLUMNS * budgets.heldPairs());
+    if (all.isEmpty()) {
+      return with(ordinary.apply(scout.pool(draft.bars())), draft);
+    }
+    thorough = true;
+    return draw(SegmentLists.join(draft.search().contenders(), all.get()), 1, list);
+  }
+
+  /// A household that two picks hold is paid for once, so an overlap loses only its score.
+  private boolean isContested(PricedDraft draft) {
+    Run run = draft.search().best();
+    double score = 1 - run.cost() / run.gain() / draft.bars().getFirst().worth();
+    return run.steps().size() == problem.slots()
+        && room(draft) > AT_STAKE
+        && score * Guard.stake(context, draft.list().followSegments(draft.picks())) > AT_STAKE;
+  }
+
+  /// A draft whose list also has an ordinary plan's picks, or only those if that is better.
+  private PricedDraft with(Outcome plan, PricedDraft draft) {
+    Shortlist list = draft.list();
+    PricedDraft joined =
+        list.unlisted(plan.picks()).length == 0
+            ? draft
+            : draw(SegmentLists.join(list.segments, plan.picks()), list.sample.rate(), list);
+    PricedDraft alone = fitter.search(joined.list().only(plan.picks()), worth, thorough);
+    return alone.reach() > joined.reach() ? alone : joined;
+  }
+
+  private boolean isSmallPool() {
+    Candidates pool = problem.pool();
+    return pool.pairsIfFew() <= budgets.cheapPairs()
+        && pool.count() <= SMALL_POOL
+        && Arrays.stream(problem.includeSizes()).asLongStream().sum() <= budgets.cheapPairs();
+  }
+
+  private PricedDraft first() {
+    if (isSmallPool()) {
+      guarded = true;
+      thorough = true;
+      return draw(problem.pool().all().toArray(), 1, null);
+    }
+    Scout.Start start = scout.first(fitter.money());
+    worth = start.worth();
+    double rate = aim / (0.8 * start.reach() + (double) included.reach() + 1);
+    // In a target, sizes say little, and a screen is likely to replace the list.
+    double pairs = (problem.audience().isSelective() ? 0.3 : 1.5) * budgets.cheapPairs();
+    return draw(
+        start.list(),
+        Math.min(rate, pairs / (scout.pairs(start.list(), problem.guessHouseholds()) + 1)),
+        null);
+  }
+
+  /// Draws sketches until one has the segments that matter, on a sample that is large enough.
+  private PricedDraft widened(PricedDraft start) {
+    PricedDraft draft = start;
+    while (true) {
+      Shortlist list = draft.list();
+      double rate = nextRate(draft);
+      if (settled || room(draft) <= NO_ROOM || scout.hasAllRivals(list, draft.bars())) {
+        if (THIN * growth(draft) <= 1 || !canGrow(draft)) {
+          return draft;
+        }
+        draft = draw(list.segments, rate, list);
+        continue;
+      }
+      int[] kept = draft.search().contenders();
+      Optional<int[]> all =
+          scout.allRivals(
+              draft.lowerBars(), list.sample.open(), rate, AFFORDABLE * budgets.cheapPairs());
+      if (all.isPresent()) {
+        // Bars move with the picks, so a list that only grows is the one that must come to an end.
+        draft = draw(SegmentLists.join(turns > 1 ? list.segments : kept, all.get()), rate, list);
+      } else {
+        Scout.Suspects suspects = scout.suspects(draft, rate);
+        draft = draw(SegmentLists.join(kept, suspects.segments()), rate, list);
+        settled = settles(suspects, kept, draft);
+        context.memory.hold(Memory.Use.SCREEN, 0);
+      }
+    }
+  }
+
+  /// Whether a screen leaves little to find. What it missed is what it added, times the odds of
+  /// missing. It counts as having added one better pick at least, so that a screen which could see
+  /// little does not pass for having found little.
+  ///
+  /// @param kept the part of a draft's list that the screen did not name
+  private boolean settles(Scout.Suspects suspects, int[] kept, PricedDraft draft) {
+    Sighting seen = suspects.seen();
+    double odds = seen.oddsOfMissing(draft);
+    if (odds <= MISSED) {
+      return true;
+    }
+    Shortlist before = draft.list().only(SegmentLists.join(problem.include(), kept));
+    double added =
+        Math.max(
+            0, 1 - fitter.search(before, worth, /* thorough= */ false).reach() / draft.reach());
+    double onePick = (Sighting.BETTER - 1) / Math.clamp(draft.picks().length, 1, MANY_PICKS);
+    boolean fullest =
+        suspects.searched()
+            && (seen.cutShort() || seen.rate() >= THIN * draft.list().sample.rate());
+    return (added + onePick) * odds <= MISSED || (fullest && added <= MISSED);
+  }
+
+  private double nextRate(PricedDraft draft) {
+    return Math.min(1, draft.list().sample.rate() * Math.clamp(growth(draft), 1, MAX_GROWTH));
+  }
+
+  /// The factor by which a draft's sample falls short of the aim.
+  private double growth(PricedDraft draft) {
+    return aim / (draft.reach() * draft.list().sample.rate());
+  }
+
+  private boolean canGrow(PricedDraft draft) {
+    Sample sample = draft.list().sample;
+    return !sample.isWhole()
+        && !sample.cutShort()
+        && draft.reach() * sample.rate() < budgets.maxCovered();
+  }
+
+  /// The share that the target and the budget leave a draft to gain.
+  private double room(PricedDraft draft) {
+    double most = Math.min(affordable, draft.list().sample.open());
+    return (most - (double) included.reach() - draft.search().best().gain()) / draft.reach();
+  }
+
+  /// No pick is fixed, as later ones may change what its households pay.
+  private PricedDraft draw(int[] list, double rate, @Nullable Shortlist last) {
+    if (++turns > MAX_TURNS) {
+      throw Unchecked.because("%d sketches kept finding better segments".formatted(MAX_TURNS));
+    }
+    double households = last == null ? problem.guessHouseholds() : last.sample.open();
+    Shortlist drawn =
+        new Sampler(context, new int[0], households)
+            .columns(
+                SegmentLists.join(problem.include(), list, undercutters),
+                rate > THIN ? 1 : rate,
+                budgets.heldPairs(),
+                last);
+    PricedDraft draft = fitter.search(drawn, worth, thorough);
+    worth = draft.search().worth();
+    return draft;
+  }
+}

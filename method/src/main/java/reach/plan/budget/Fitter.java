@@ -1,0 +1,130 @@
+package reach.plan.budget;
+
+import java.util.Arrays;
+import reach.plan.Bill;
+import reach.plan.Context;
+import reach.plan.CostCounter;
+import reach.plan.SegmentLists;
+import reach.plan.pick.Shortlist;
+
+/// Fits a draft to the budget. A sample misjudges the cost, so the picks are counted on other
+/// households. Those that do not fit are dropped from the end. If that loses much, or much money is
+/// left, the sample is searched again with a corrected sum. For one plan.
+final class Fitter {
+  /// Another count is made for this share of the reach.
+  private static final double WORTH_A_COUNT = 0.012;
+
+  /// Losing this much more reach than money shows that one pick only just failed to fit.
+  private static final double CLIFF = 0.02;
+
+  private static final int MAX_COUNTS = 6;
+
+  /// @param overfit the share by which the sample overstated what the money buys
+  record Fitted(Bill bill, double overfit) {}
+
+  private final Context context;
+  private final CostCounter counter;
+  private final Worths worths;
+  private final Bill included;
+  private final long budget;
+
+  /// @param included within the budget
+  Fitter(Context context, CostCounter counter, Worths worths, Bill included) {
+    this.worths = worths;
+    this.context = context;
+    this.counter = counter;
+    this.included = included;
+    budget = counter.tariff().budget();
+  }
+
+  /// What the included segments leave of the budget.
+  double money() {
+    return (double) (budget - included.cost());
+  }
+
+  /// What they leave of the yardstick's.
+  private double yardstick() {
+    return Math.max(0, WorthSearch.YARDSTICK * (double) budget - (double) included.cost());
+  }
+
+  /// The first search spends the whole budget and leaves no margin for the count. That is its room
+  /// for the sample's error, so that it passes over no segment that the yardstick can afford.
+  ///
+  /// @param guess at the worth
+  /// @param thorough whether to make all of the yardstick's runs too, whatever that takes
+  PricedDraft search(Shortlist list, double guess, boolean thorough) {
+    var greedy = new PricedGreedy(context, counter.tariff(), list);
+    var search = new WorthSearch(greedy, worths, money(), guess);
+    if (thorough) {
+      search.followYardstick(yardstick(), Long.MAX_VALUE);
+    }
+    return new PricedDraft(list, greedy, search, included, context.problem.slots());
+  }
+
+  Fitted fit(PricedDraft draft) {
+    Bill best = included;
+    Run run = draft.search().best();
+    double hoped = reachWithin(run, yardstick());
+    for (int counts = 0; counts < MAX_COUNTS && run.picks().length > 0; counts++) {
+      Bill bill = count(run);
+      Bill cut = cut(bill);
+      best = cut.reach() > best.reach() ? cut : best;
+      double added = (double) (bill.high() - included.cost());
+      double corrected = added > 0 && run.cost() > 0 ? 0.998 * run.cost() * money() / added : 0;
+      if (shortfall(bill, best, corrected) <= WORTH_A_COUNT * (double) best.reach()) {
+        break;
+      }
+      Run next = again(draft, corrected);
+      if (bill.high() > budget && next.gain() < (corrected / run.cost() - CLIFF) * run.gain()) {
+        if (bill.low() <= WorthSearch.YARDSTICK * (double) budget) {
+          cut = cut(counter.exactly(bill.segments()));
+          best = cut.reach() > best.reach() ? cut : best;
+        }
+        next = counts < MAX_COUNTS / 2 ? again(draft, 0.9999 * run.cost()) : next;
+      }
+      if (Arrays.equals(next.picks(), run.picks())
+          || next.gain() / run.gain() * (double) (bill.reach() - included.reach())
+              <= (double) (best.reach() - included.reach())) {
+        break;
+      }
+      run = next;
+      hoped = Math.min(hoped, reachWithin(run, yardstick()));
+    }
+    return new Fitted(
+        best, draft.list().sample.isWhole() ? 0 : 1 - (double) best.reach() / Math.max(1, hoped));
+  }
+
+  /// About what a run reaches if it may spend only so much.
+  private double reachWithin(Run run, double most) {
+    return (double) included.reach() + run.gain() * (run.cost() > most ? most / run.cost() : 1);
+  }
+
+  /// About how many more households than the best so far the yardstick's money would buy.
+  ///
+  /// @param corrected what the budget comes to on the sample
+  private double shortfall(Bill bill, Bill best, double corrected) {
+    double gain = (double) (bill.reach() - included.reach());
+    double share = yardstick() / Math.max(1, (double) (bill.cost() - included.cost()));
+    // Money that was left on the sample too is no loss.
+    double usable = bill.high() > budget ? 1 : corrected / Math.max(1, money());
+    return gain * Math.min(share, usable) - (double) (best.reach() - included.reach());
+  }
+
+  private Run again(PricedDraft draft, double money) {
+    return new WorthSearch(draft.greedy(), worths, money, draft.search().worth()).best();
+  }
+
+  private Bill count(Run run) {
+    double reach = (double) included.reach() + run.gain();
+    return counter.beyond(
+        SegmentLists.join(included.segments(), run.picks()),
+        context.chosenOn(),
+        run.evenness() * reach);
+  }
+
+  /// The most of a bill's first picks that fit.
+  private Bill cut(Bill bill) {
+    Bill cut = counter.withinBudget(bill, context.chosenOn());
+    return cut.segments().length > included.segments().length ? cut : included;
+  }
+}

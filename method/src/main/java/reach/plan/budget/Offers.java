@@ -1,0 +1,174 @@
+package reach.plan.budget;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import reach.plan.Best;
+import reach.plan.SizeTable;
+import reach.plan.pick.Shortlist;
+
+/// Segments with their prices and a guess at the households that each would add, from which a
+/// shortlist is chosen. Their order never shows.
+///
+/// @param kinds equal for likely copies; empty if those are not known
+/// @param byName breaks ties
+@SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+record Offers(int[] segments, int[] prices, float[] households, int[] kinds, IntComparator byName) {
+  static final int BYTES_EACH = 40;
+
+  /// A guess may be too high, so a segment seems to fit up to this many times the money.
+  private static final double MAY_FIT = 1.05;
+
+  /// A list ends once its segments would cost this many times the money, but not before it has the
+  /// fewest.
+  private static final double MOST_SPENT = 10;
+
+  private static final int FEWEST = 24;
+
+  /// A ladder goes down from the budget by so many rungs, with these for each halving of the cost.
+  private static final int RUNGS = 24;
+
+  private static final int RUNGS_PER_HALVING = 3;
+  private static final int ON_A_RUNG = 3;
+  private static final int FORECASTS = 8;
+
+  /// What a plan might be.
+  record Forecast(double worth, double reach) {}
+
+  Offers withHouseholds(IntToDoubleFunction ofSegment) {
+    float[] others = new float[segments.length];
+    for (int place = 0; place < others.length; place++) {
+      others[place] = (float) ofSegment.applyAsDouble(segments[place]);
+    }
+    return new Offers(segments, prices, others, kinds, byName);
+  }
+
+  /// Up to `count` that seem to fit, by falling score.
+  int[] best(Bar bar, int count) {
+    return segmentsAt(withinMeans(bestPlaces(bar, count), bar));
+  }
+
+  /// The same, however much they would cost together.
+  int[] many(Bar bar, int count) {
+    return segmentsAt(bestPlaces(bar, count));
+  }
+
+  /// As [#best], with only the best of each kind, so that copies leave room for others.
+  int[] bestKinds(Bar bar, int count) {
+    IntComparator order = byScore(bar);
+    Int2IntOpenHashMap bestOfKind = new Int2IntOpenHashMap();
+    for (int place = 0; place < kinds.length; place++) {
+      if (isOfUse(place, bar)) {
+        bestOfKind.mergeInt(kinds[place], place, (a, b) -> order.compare(a, b) < 0 ? a : b);
+      }
+    }
+    Best best = new Best(count, order);
+    bestOfKind.values().forEach((int place) -> best.offer(place));
+    return segmentsAt(withinMeans(best.take(), bar));
+  }
+
+  /// The highest score of those that seem to fit and are not on a list, or 0.
+  double bestScoreOff(Shortlist list, Bar bar) {
+    double best = 0;
+    for (int place = 0; place < segments.length; place++) {
+      double score = bar.scoreOf(households[place], prices[place]);
+      if (score > best && isOfUse(place, bar) && list.placeOf(segments[place]) < 0) {
+        best = score;
+      }
+    }
+    return best;
+  }
+
+  private int[] bestPlaces(Bar bar, int count) {
+    // The bits of floats that are not negative sort as the floats do.
+    int[] scores = new int[segments.length];
+    for (int place = 0; place < scores.length; place++) {
+      float score = isOfUse(place, bar) ? (float) bar.scoreOf(households[place], prices[place]) : 0;
+      scores[place] = Float.floatToRawIntBits(score);
+    }
+    int least = Math.max(1, SizeTable.sizeAtRank(scores, scores.length, count));
+    Best best =
+        new Best(
+            count,
+            (a, b) ->
+                scores[a] != scores[b]
+                    ? scores[b] - scores[a]
+                    : byName.compare(segments[a], segments[b]));
+    for (int place = 0; place < scores.length; place++) {
+      if (scores[place] >= least) {
+        best.offer(place);
+      }
+    }
+    return best.take();
+  }
+
+  private boolean isOfUse(int place, Bar bar) {
+    return prices[place] < bar.worth() && cost(place) <= MAY_FIT * bar.money();
+  }
+
+  private IntComparator byScore(Bar bar) {
+    return (a, b) -> {
+      int order =
+          Double.compare(
+              bar.scoreOf(households[b], prices[b]), bar.scoreOf(households[a], prices[a]));
+      return order != 0 ? order : byName.compare(segments[a], segments[b]);
+    };
+  }
+
+  private int[] withinMeans(int[] places, Bar bar) {
+    int count = 0;
+    for (double spent = 0;
+        count < places.length && (count < FEWEST || spent < MOST_SPENT * bar.money()); ) {
+      spent += cost(places[count++]);
+    }
+    return Arrays.copyOf(places, count);
+  }
+
+  /// For each of many sums of money up to a bar's, the largest segments that cost about so much.
+  /// They spend whatever the best picks leave.
+  int[] ladder(Bar bar) {
+    IntComparator largest = byScore(bar.withWorth(Double.POSITIVE_INFINITY));
+    Best[] rungs = new Best[RUNGS];
+    Arrays.setAll(rungs, _ -> new Best(ON_A_RUNG, largest));
+    double[] ends = new double[RUNGS + 1];
+    Arrays.setAll(
+        ends, rung -> bar.money() * StrictMath.pow(2, (rung - RUNGS) / (double) RUNGS_PER_HALVING));
+    for (int place = 0; place < segments.length; place++) {
+      if (cost(place) > ends[0] && cost(place) <= ends[RUNGS]) {
+        int found = Arrays.binarySearch(ends, cost(place));
+        rungs[(found < 0 ? ~found : found) - 1].offer(place);
+      }
+    }
+    return segmentsAt(Arrays.stream(rungs).map(Best::take).flatMapToInt(Arrays::stream).toArray());
+  }
+
+  /// The worth at which the best segments would spend a bar's money if they were unrelated.
+  ///
+  /// @param open the households that they are drawn from
+  Forecast forecast(Bar bar, Worths all, double open) {
+    Worths worths = all;
+    double worth = Double.POSITIVE_INFINITY;
+    double reach = 0;
+    for (int i = 0; i < FORECASTS; i++) {
+      double middle = worths.middle();
+      int[] picks = bestPlaces(bar.withWorth(middle), bar.slots());
+      double held = Arrays.stream(picks).mapToDouble(place -> households[place]).sum();
+      double covered = -open * StrictMath.expm1(-held / (open + 1));
+      double cost = Arrays.stream(picks).mapToDouble(this::cost).sum() * covered / (held + 1e-9);
+      worths = worths.next(cost > bar.money());
+      worth = cost > bar.money() ? middle : worth;
+      reach = Math.max(reach, cost > bar.money() ? covered * bar.money() / cost : covered);
+    }
+    return new Forecast(worth, reach);
+  }
+
+  private double cost(int place) {
+    return (double) households[place] * prices[place];
+  }
+
+  private int[] segmentsAt(int[] places) {
+    return IntStream.of(places).map(place -> segments[place]).toArray();
+  }
+}

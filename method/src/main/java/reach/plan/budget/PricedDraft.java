@@ -1,0 +1,49 @@
+package reach.plan.budget;
+
+import java.util.List;
+import reach.plan.Bill;
+import reach.plan.SegmentLists;
+import reach.plan.pick.Shortlist;
+
+/// The best run on a shortlist, after the included segments. Its figures are of all households.
+///
+/// @param slots how many segments it could pick
+record PricedDraft(
+    Shortlist list, PricedGreedy greedy, WorthSearch search, Bill included, int slots) {
+
+  /// Segments that could add less than this share of the reach between them are no rivals.
+  private static final double NEGLIGIBLE = 0.007;
+
+  int[] picks() {
+    return SegmentLists.join(included.segments(), search.best().picks());
+  }
+
+  /// The picks that another plan is likely to start with. Where single picks are much of the
+  /// budget, the later ones only spend what is left.
+  int[] firstPicks() {
+    int unbarred = search.best().unbarred().picks();
+    return search.isClose() || unbarred == 0
+        ? picks()
+        : SegmentLists.first(picks(), included.segments().length + unbarred);
+  }
+
+  /// At least 1, since shares of it are taken.
+  double reach() {
+    return Math.max(1, (double) included.reach() + search.best().gain());
+  }
+
+  /// The standard deviation of [#reach].
+  double noise() {
+    double rate = list.sample.rate();
+    return Math.sqrt(reach() * (1 - rate) / rate);
+  }
+
+  List<Bar> bars() {
+    return search.bars(slots, NEGLIGIBLE * reach());
+  }
+
+  /// The same, with room for what the next sample may show.
+  List<Bar> lowerBars() {
+    return bars().stream().map(Bar::lowered).toList();
+  }
+}

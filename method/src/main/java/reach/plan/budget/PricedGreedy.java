@@ -1,0 +1,263 @@
+package reach.plan.budget;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import reach.api.Billing;
+import reach.plan.Context;
+import reach.plan.Memory;
+import reach.plan.Tariff;
+import reach.plan.pick.Shortlist;
+import reach.sketch.Lists;
+
+/// Greedy by score on one shortlist, for any worth and budget.
+///
+/// A pick changes what its households would cost in other segments, so a score can rise, and lazy
+/// greedy would miss that. Every column's gain and cost are therefore kept current, through the
+/// rows. Columns go by rising price and then by name, so a row ends at the first that is too dear.
+final class PricedGreedy {
+  private static final int UNREACHED = -1;
+  private static final int BYTES_PER_COLUMN = 48;
+  private static final int BYTES_PER_HOUSEHOLD = 16;
+
+  /// The front has the columns whose scores may be this share of the best.
+  private static final double FRONT = 0.8;
+
+  /// What each household pays, and what each column would add to that.
+  ///
+  /// @param rebilled the change in the cost of a column's households that are reached already
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record State(int[] paid, int[] gains, long[] rebilled) {
+    State copy() {
+      return new State(paid.clone(), gains.clone(), rebilled.clone());
+    }
+  }
+
+  private final Context context;
+  private final Billing billing;
+  private final Shortlist list;
+  private final int[] prices;
+  private final Lists rows;
+  private final State afterIncluded;
+
+  /// A segment that is cheaper than this may lower what the included ones cost.
+  private final int undercuts;
+
+  private long work;
+
+  /// @param sketch with the included segments' columns
+  PricedGreedy(Context context, Tariff tariff, Shortlist sketch) {
+    this.context = context;
+    billing = tariff.billing();
+    int[] segments = sketch.segments.clone();
+    IntArrays.quickSort(segments, context.problem.byName());
+    list = sketch.only(segments);
+    prices = tariff.pricesOf(segments);
+    int households = list.sample.numbered();
+    // The last sketch's rows are still held while these are made.
+    context.memory.holdAtLeast(
+        Memory.Use.PRICED,
+        2 * Integer.BYTES * list.pairs()
+            + 2
+                * ((long) BYTES_PER_COLUMN * segments.length
+                    + (long) BYTES_PER_HOUSEHOLD * households));
+    rows = rowsOf(list);
+    afterIncluded =
+        new State(new int[households], new int[segments.length], new long[segments.length]);
+    Arrays.fill(afterIncluded.paid, UNREACHED);
+    Arrays.setAll(afterIncluded.gains, column -> list.column(column).length);
+    int[] include = context.problem.include();
+    for (int segment : list.only(include).segments) {
+      take(afterIncluded, list.placeOf(segment), segments.length);
+    }
+    undercuts =
+        billing == Billing.LOWEST ? Arrays.stream(tariff.pricesOf(include)).max().orElse(0) : 0;
+  }
+
+  private static Lists rowsOf(Shortlist list) {
+    int[] lengths = new int[list.sample.numbered()];
+    for (int column = 0; column < list.size(); column++) {
+      for (int household : list.column(column)) {
+        lengths[household]++;
+      }
+    }
+    Lists rows = Lists.ofLengths(lengths);
+    int[] next = rows.starts().clone();
+    for (int column = 0; column < list.size(); column++) {
+      for (int household : list.column(column)) {
+        rows.entries()[next[household]++] = column;
+      }
+    }
+    return rows;
+  }
+
+  /// How many pairs and columns all its runs have visited.
+  long work() {
+    return work;
+  }
+
+  /// @param money the most that the picks may add to the cost
+  /// @param barredByAny whether a segment that would not fit even as the first pick can bar the run
+  Run run(double worth, double money, boolean barredByAny) {
+    context.memory.checkpoint();
+    return new Picker(worth, money * list.sample.rate(), barredByAny).run();
+  }
+
+  /// Picks a column, and updates those before `end`.
+  private void take(State state, int column, int end) {
+    int price = prices[column];
+    for (int household : list.column(column)) {
+      int before = state.paid[household];
+      if (before == UNREACHED) {
+        state.paid[household] = price;
+        reach(state, household, price, end);
+      } else if (billing.of(before, price) != before) {
+        state.paid[household] = price;
+        rebill(state, household, before, price, end);
+      }
+    }
+  }
+
+  private void reach(State state, int household, int price, int end) {
+    int[] entries = rows.entries();
+    int at = rows.start(household);
+    for (int last = rows.end(household); at < last && entries[at] < end; at++) {
+      int column = entries[at];
+      state.gains[column]--;
+      state.rebilled[column] += billing.of(price, prices[column]) - price;
+    }
+    work += at - rows.start(household);
+  }
+
+  private void rebill(State state, int household, int before, int price, int end) {
+    int[] entries = rows.entries();
+    int at = rows.start(household);
+    for (int last = rows.end(household); at < last && entries[at] < end; at++) {
+      int own = prices[entries[at]];
+      state.rebilled[entries[at]] +=
+          billing.of(price, own) - price - billing.of(before, own) + before;
+    }
+    work += at - rows.start(household);
+  }
+
+  /// One run. Its figures are of the sample.
+  private final class Picker {
+    private final State state = afterIncluded.copy();
+    private final double worth;
+    private final double money;
+    private final boolean barredByAny;
+
+    /// No column from this one on can have a positive score.
+    private final int end;
+
+    /// The columns whose scores may be over `floor`, ascending. Only those are looked at.
+    private int[] front = {};
+
+    private double floor = Double.POSITIVE_INFINITY;
+    private double spent;
+
+    /// The score of the first segment that was the best and did not fit, or 0.
+    private double barred;
+
+    Picker(double worth, double money, boolean barredByAny) {
+      this.worth = worth;
+      this.money = money;
+      this.barredByAny = barredByAny;
+      end = (int) Arrays.stream(prices).filter(price -> price < Math.max(worth, undercuts)).count();
+    }
+
+    Run run() {
+      double rate = list.sample.rate();
+      List<Run.Step> picks = new ArrayList<>();
+      Run.Start unbarred = new Run.Start(0, 0, 0);
+      double gain = 0;
+      double score = 0;
+      for (int column; picks.size() < context.problem.slots() && (column = next()) >= 0; ) {
+        double added = (double) list.weight(column) * state.gains[column];
+        picks.add(new Run.Step(list.segments[column], added / rate, prices[column]));
+        score = score(column);
+        gain += added;
+        spent += cost(state, column);
+        unbarred = barred > 0 ? unbarred : new Run.Start(picks.size(), gain / rate, spent / rate);
+        take(state, column, end);
+      }
+      int slots = context.problem.slots();
+      double last = (barred > 0 ? barred : picks.size() == slots ? score : 0) / rate;
+      return new Run(
+          worth,
+          picks,
+          gain / rate,
+          spent / rate,
+          last,
+          unbarred.gain()
+              + (money / rate - unbarred.cost()) / worth
+              + (slots - unbarred.picks()) * last,
+          barred > 0,
+          unbarred);
+    }
+
+    /// The column with the highest positive score that fits, or -1.
+    private int next() {
+      while (true) {
+        int best = -1;
+        double bestScore = 0;
+        double barredScore = 0;
+        for (int column : front) {
+          double score = score(column);
+          if (score <= bestScore) {
+            continue;
+          }
+          if (spent + cost(state, column) <= money) {
+            best = column;
+            bestScore = score;
+          } else if (barredByAny || cost(afterIncluded, column) <= money) {
+            barredScore = Math.max(barredScore, score);
+          }
+        }
+        work += front.length;
+        if (bestScore > floor || floor == 0) {
+          barred = barred == 0 && barredScore > bestScore ? barredScore : barred;
+          return best;
+        }
+        widenFront();
+      }
+    }
+
+    private void widenFront() {
+      double[] bounds = new double[end];
+      double highest = 0;
+      for (int column = 0; column < end; column++) {
+        double most = mostScore(column);
+        bounds[column] = most;
+        highest = most <= floor && most > highest ? most : highest;
+      }
+      floor = FRONT * highest;
+      IntArrayList wider = new IntArrayList();
+      for (int column = 0; column < end; column++) {
+        if (bounds[column] > floor) {
+          wider.add(column);
+        }
+      }
+      front = wider.toIntArray();
+      work += end;
+    }
+
+    private double cost(State at, int column) {
+      return list.weight(column)
+          * (double) ((long) prices[column] * at.gains[column] + at.rebilled[column]);
+    }
+
+    private double score(int column) {
+      return (double) list.weight(column) * state.gains[column] - cost(state, column) / worth;
+    }
+
+    /// A bound on a column's score from now on: it leaves out whatever counts against it.
+    private double mostScore(int column) {
+      double saved = (double) Math.max(0, -state.rebilled[column]) / worth;
+      return list.weight(column)
+          * (Math.max(0, 1 - prices[column] / worth) * state.gains[column] + saved);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package reach.plan.budget;
+
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import reach.plan.Problem;
+import reach.plan.SizeTable;
+import reach.plan.Tariff;
+
+/// What a survey notes for a request that minds prices.
+///
+/// @param unpriced how many candidates have no price
+/// @param bands null if there is no budget
+public record PricedPool(Tariff tariff, long unpriced, @Nullable PriceBands bands, long setBytes) {
+  /// @param offered the candidates before any is left out for its price
+  public PricedPool(Tariff tariff, RoaringBitmap offered, SizeTable sizes, Problem problem) {
+    this(
+        tariff,
+        RoaringBitmap.andNotCardinality(offered, tariff.prices().priced()),
+        tariff.hasBudget() ? new PriceBands(sizes, problem, tariff) : null,
+        // The pool that is left, and a screen's rivals among it.
+        2 * problem.pool().all().getLongSizeInBytes());
+  }
+
+  public long bytes() {
+    return setBytes + (bands == null ? 0 : bands.bytes());
+  }
+}

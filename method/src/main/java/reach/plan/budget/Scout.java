@@ -1,0 +1,244 @@
+package reach.plan.budget;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.roaringbitmap.RoaringBitmap;
+import reach.plan.Bill;
+import reach.plan.Candidates;
+import reach.plan.Context;
+import reach.plan.Prices;
+import reach.plan.Problem;
+import reach.plan.SegmentLists;
+import reach.plan.Tariff;
+import reach.plan.pick.Sampler;
+import reach.plan.pick.Shortlist;
+
+/// Names the segments for a plan's shortlists: from sizes and prices, or from a *screen*, which is
+/// a sample of rows cut to the *rivals*. Those are the segments that are large and cheap enough to
+/// pass a [Bar]. For one plan.
+final class Scout {
+  /// A list has this many for each slot, and these besides.
+  private static final double LISTED_PER_SLOT = 2.5;
+
+  private static final int LISTED_BESIDES = 64;
+
+  /// Looking up a list in every group costs about as much as this many pairs.
+  private static final double LIST_COST = 800;
+
+  /// A screen has so many of the plan's households for each slot, and these besides.
+  private static final double HITS_PER_SLOT = 10;
+
+  private static final double HITS_BESIDES = 300;
+
+  /// From the third screen on, each has this many times the households of the last, so often.
+  private static final double MORE_EFFORT = 4;
+
+  private static final int MOST_RAISES = 4;
+
+  /// Single picks matter in a plan of up to so many.
+  private static final int FEW_PICKS = 40;
+
+  /// Greedy runs on so many of a screen's segments for each slot, and these more with each screen.
+  private static final int SEARCHED_PER_SLOT = 8;
+
+  private static final int SEARCHED_BESIDES = 2_500;
+
+  /// Related segments overlap more than a forecast has it, and so leave money for dearer ones.
+  private static final double OVERLAPPING = 1.2;
+
+  private final Context context;
+  private final Problem problem;
+  private final Tariff tariff;
+  private final PriceBands bands;
+  private final Screener screener;
+  private final Fitter fitter;
+  private int screens;
+
+  /// A first list, and what it may reach at which worth.
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  record Start(int[] list, double reach, double worth) {}
+
+  /// The segments that a screen named, and what it showed.
+  ///
+  /// @param searched whether greedy ran on its sample
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  record Suspects(int[] segments, Sighting seen, boolean searched) {}
+
+  Scout(Context context, Tariff tariff, PriceBands bands, Fitter fitter) {
+    this.fitter = fitter;
+    this.context = context;
+    this.tariff = tariff;
+    this.bands = bands;
+    problem = context.problem;
+    screener = new Screener(context, tariff, bands);
+  }
+
+  /// As if each segment had its fair share of the target.
+  Start first(double money) {
+    double households = problem.guessHouseholds();
+    Offers offers = bySize(households);
+    Bar bar = new Bar(Double.POSITIVE_INFINITY, 0, money, problem.slots());
+    Offers.Forecast forecast = offers.forecast(bar, bands.worths(), households);
+    int[] list =
+        SegmentLists.join(
+            choose(offers, List.of(bar.withWorth(OVERLAPPING * forecast.worth())), 1),
+            offers.best(bar.withWorth(forecast.worth()), problem.slots()),
+            offers.best(bar.withWorth(2 * forecast.worth()), problem.slots() / 2),
+            Double.isFinite(forecast.worth())
+                ? new int[0]
+                : offers.best(bar.withWorth(bands.worths().middle()), problem.slots()));
+    return new Start(list, forecast.reach(), forecast.worth());
+  }
+
+  private Offers bySize(double households) {
+    return bands.offers(Math.min(1, households / (double) problem.population()), problem.byName());
+  }
+
+  /// A guess at the pairs that some segments have among so many households.
+  double pairs(int[] segments, double households) {
+    long sizes = Arrays.stream(segments).mapToLong(bands::sizeAtMost).sum();
+    return (double) sizes * Math.min(1, households / (double) problem.population());
+  }
+
+  /// Every rival, if they are all noted and reading them at this rate costs at most so many pairs.
+  Optional<int[]> allRivals(List<Bar> bars, double households, double rate, double most) {
+    if (bands.dearestUnnotedRival(bars) != Prices.NONE) {
+      return Optional.empty();
+    }
+    int[] rivals = bands.notedRivals(bars);
+    double cost = LIST_COST * rivals.length + pairs(rivals, households) * rate;
+    return cost <= most ? Optional.of(rivals) : Optional.empty();
+  }
+
+  /// The noted rivals, as a pool of their own.
+  Candidates pool(List<Bar> bars) {
+    int[] rivals = bands.notedRivals(bars);
+    int[] sizes = Arrays.stream(rivals).map(bands::sizeAtMost).toArray();
+    return new Candidates(rivals, sizes, Candidates.ranked(problem.k()), problem.byName());
+  }
+
+  /// Whether a list has every rival.
+  boolean hasAllRivals(Shortlist list, List<Bar> bars) {
+    return bands.dearestUnnotedRival(bars) == Prices.NONE
+        && list.unlisted(bands.notedRivals(bars)).length == 0;
+  }
+
+  /// Screens a draft's rivals among all of the target, which shows cheaper ways to the households
+  /// that it has, and among those that it leaves.
+  ///
+  /// Copies of a few segments can fill any ranking. So where single picks matter, or an earlier
+  /// screen left doubt, greedy also runs on the screen's own sample.
+  ///
+  /// @param most the highest rate of any sample
+  Suspects suspects(PricedDraft draft, double most) {
+    boolean first = screens == 0;
+    double effort = StrictMath.pow(MORE_EFFORT, Math.clamp(screens++ - 1, 0, MOST_RAISES));
+    boolean searched =
+        !first || !draft.search().isClose() || draft.search().best().steps().size() <= FEW_PICKS;
+    List<Bar> bars = draft.bars();
+    double households = draft.list().sample.open();
+    double hits = effort * (HITS_PER_SLOT * problem.slots() + HITS_BESIDES);
+    RoaringBitmap rivals = rivals(draft.lowerBars());
+    int[] kept = SegmentLists.join(problem.include(), draft.search().contenders());
+    List<int[]> lists = new ArrayList<>();
+    if (problem.audience().isEveryone()) {
+      lists.add(afresh(bySize(households), bars, households, 0.5));
+    }
+    if (searched || !problem.audience().isEveryone()) {
+      Sighting seen =
+          screener.screen(
+              draft,
+              new Sampler(context, searched ? new int[0] : problem.include(), households),
+              searched ? RoaringBitmap.or(rivals, RoaringBitmap.bitmapOfUnordered(kept)) : rivals,
+              Math.min(most, hits / draft.reach()));
+      lists.add(afresh(seen.offers(), bars, households, first ? 1 : 0.5));
+      if (searched) {
+        lists.add(picksOn(seen, kept, draft));
+      }
+      if (first && draft.search().isClose() && draft.reach() <= households / 2) {
+        return new Suspects(SegmentLists.join(lists.toArray(int[][]::new)), seen, searched);
+      }
+    }
+    rivals.andNot(RoaringBitmap.bitmapOfUnordered(kept));
+    double open = Math.max(1, households - draft.reach()) + draft.noise();
+    double rate = Math.min(most, hits / Math.min(draft.reach(), open));
+    Sighting seen =
+        screener.screen(draft, new Sampler(context, draft.firstPicks(), open), rivals, rate);
+    lists.add(choose(seen.offers(), bars, Math.sqrt(effort)));
+    return new Suspects(SegmentLists.join(lists.toArray(int[][]::new)), seen, searched);
+  }
+
+  /// The segments that hold most of the included ones' households at a lower price. They may pass
+  /// no bar, and still free money for others.
+  ///
+  /// @param most the highest rate of any sample
+  int[] undercutters(PricedDraft draft, double most) {
+    Bill included = draft.included();
+    Context within =
+        new Context(
+            problem.withinIncluded(),
+            context.budgets,
+            context.source,
+            context.memory,
+            context.circle);
+    double households = (double) included.reach();
+    double hits = HITS_PER_SLOT * problem.slots() + HITS_BESIDES;
+    Sighting seen =
+        screener.screen(
+            draft,
+            new Sampler(within, new int[0], households),
+            tariff.prices().atMost(included.highest() - 1, problem.pool().all()),
+            Math.min(most, hits / households));
+    Bar bar = new Bar(included.highest(), 0, (double) tariff.budget(), problem.slots());
+    // Those that win back little may still fit for it, and then count by all that they add.
+    double share = Math.min(1, draft.list().sample.open() / (double) problem.population());
+    Offers whole = seen.offers().withHouseholds(segment -> share * bands.sizeAtMost(segment));
+    return SegmentLists.join(choose(seen.offers(), List.of(bar), 1), whole.ladder(bar));
+  }
+
+  /// What a search picks on a screen's own sample, of far more segments than a list could have.
+  private int[] picksOn(Sighting seen, int[] kept, PricedDraft draft) {
+    List<int[]> lists = new ArrayList<>(List.of(kept, choose(seen.offers(), draft.bars(), 1)));
+    int count = SEARCHED_BESIDES * screens + SEARCHED_PER_SLOT * problem.slots();
+    draft.lowerBars().forEach(bar -> lists.add(seen.offers().many(bar, count)));
+    return seen.columns()
+        .map(columns -> columns.apply(SegmentLists.join(lists.toArray(int[][]::new))))
+        .map(list -> fitter.search(list, draft.search().worth(), /* thorough= */ false))
+        .map(found -> found.search().contenders())
+        .orElse(new int[0]);
+  }
+
+  /// Better segments lower the worth, so most are chosen for the one that they forecast.
+  private int[] afresh(Offers offers, List<Bar> bars, double households, double breadth) {
+    Bar bar = bars.getFirst();
+    double worth =
+        Math.min(
+            bar.worth(), OVERLAPPING * offers.forecast(bar, bands.worths(), households).worth());
+    return SegmentLists.join(
+        choose(offers, List.of(bar.withWorth(worth)), breadth), choose(offers, bars, 1 / 3.0));
+  }
+
+  private RoaringBitmap rivals(List<Bar> bars) {
+    RoaringBitmap rivals = RoaringBitmap.bitmapOf(bands.notedRivals(bars));
+    int dearest = bands.dearestUnnotedRival(bars);
+    if (dearest != Prices.NONE) {
+      RoaringBitmap cheap = tariff.prices().atMost(dearest, problem.pool().all());
+      cheap.andNot(bands.noted());
+      rivals.or(cheap);
+    }
+    return rivals;
+  }
+
+  private static int[] choose(Offers offers, List<Bar> bars, double breadth) {
+    List<int[]> lists = new ArrayList<>();
+    for (Bar bar : bars) {
+      int count = (int) (breadth * (LISTED_PER_SLOT * bar.slots() + LISTED_BESIDES));
+      lists.add(offers.best(bar, count));
+      lists.add(offers.bestKinds(bar, count / 2));
+      lists.add(offers.ladder(bar));
+    }
+    return SegmentLists.join(lists.toArray(int[][]::new));
+  }
+}

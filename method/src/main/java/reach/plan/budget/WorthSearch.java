@@ -1,0 +1,168 @@
+package reach.plan.budget;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import reach.plan.SegmentLists;
+
+/// Runs greedy on one shortlist for several worths, and keeps the run that reaches most.
+///
+/// Each run also [suggests a ceiling][Run#ceiling] for all worths, so the search mostly ends after
+/// two or three. Where single picks are much of the budget, no run comes near that. Luck then
+/// decides which spends the money best, and more are tried.
+final class WorthSearch {
+  /// The share of the budget that the yardstick gets.
+  static final double YARDSTICK = 0.98;
+
+  private static final int BISECTIONS = 10;
+
+  /// The search ends once the best run is within this share of the ceiling.
+  private static final double GAP = 0.005;
+
+  /// The worth first moves by this factor, and then by its square and so on, until it is enclosed.
+  private static final double FIRST_STEP = 1.12;
+
+  /// Worths within this factor count as one.
+  private static final double SAME = 1.006;
+
+  /// So many more worths are tried, each this many times the last, for up to this much work.
+  private static final int MORE_WORTHS = 12;
+
+  private static final double WORTH_STEP = 1.25;
+  private static final long MORE_WORK = 2_000_000;
+
+  /// They are also tried while a whole search takes no more than this.
+  private static final long SPARE_WORK = 150_000;
+
+  private final PricedGreedy greedy;
+  private final Worths worths;
+  private final double money;
+  private double ceiling;
+  private Run best;
+
+  /// The barred run of least worth, or `below` if none was barred.
+  private Run above;
+
+  /// The unbarred run of greatest worth, or `above` if all were barred.
+  private Run below;
+
+  /// @param money the most that the picks may add to the cost
+  /// @param guess at the worth that spends it, which may be infinite
+  WorthSearch(PricedGreedy greedy, Worths worths, double money, double guess) {
+    this.greedy = greedy;
+    this.worths = worths;
+    this.money = money;
+    long start = greedy.work();
+    best = greedy.run(guess, money, /* barredByAny= */ false);
+    above = best;
+    below = best;
+    ceiling = best.ceiling();
+    enclose();
+    while (!isClose() && below.barred() != above.barred() && enclosed().ratio() > SAME) {
+      attempt(enclosed().middle());
+    }
+    long until = isClose() ? start + SPARE_WORK : greedy.work() + MORE_WORK;
+    followYardstick(YARDSTICK * money, until);
+    double least = Math.min(above.worth(), worths.middle());
+    for (int i = 0; i < MORE_WORTHS && (greedy.work() < until || (i == 0 && isLoose())); i++) {
+      var _ = run(least * StrictMath.pow(WORTH_STEP, i), money, /* barredByAny= */ false);
+    }
+  }
+
+  private void enclose() {
+    for (double step = FIRST_STEP; !isClose() && below.barred() == above.barred(); step *= step) {
+      double worth = above.barred() ? above.worth() / step : above.worth() * step;
+      if (above.barred() ? above.worth() <= SAME * worths.low() : isLoose()) {
+        return;
+      }
+      if (worth > worths.high()) {
+        worth = above.barred() ? worths.middle() : Double.POSITIVE_INFINITY;
+      }
+      attempt(Math.max(worth, SAME * worths.low()));
+    }
+  }
+
+  private Worths enclosed() {
+    return new Worths(below.worth(), Math.min(above.worth(), worths.high()));
+  }
+
+  /// A segment that can never fit says nothing of the worth, so it bars no run here.
+  private void attempt(double worth) {
+    Run run = run(worth, money, /* barredByAny= */ false);
+    ceiling = Math.min(ceiling, run.ceiling());
+    above = run.barred() || !above.barred() ? run : above;
+    below = !run.barred() || below.barred() ? run : below;
+  }
+
+  private Run run(double worth, double most, boolean barredByAny) {
+    Run run = greedy.run(worth, most, barredByAny);
+    best = run.beats(best) ? run : best;
+    return run;
+  }
+
+  /// Whether the best run is near the ceiling, as it is unless single picks are much of the budget.
+  boolean isClose() {
+    return best.gain() >= (1 - GAP) * ceiling;
+  }
+
+  /// Makes the yardstick's own runs, until greedy has done so much work in all.
+  ///
+  /// @param most the yardstick's money
+  void followYardstick(double most, long until) {
+    Worths left = worths;
+    for (int i = 0; i <= BISECTIONS && greedy.work() < until; i++) {
+      Run run =
+          run(i == 0 ? Double.POSITIVE_INFINITY : left.middle(), most, /* barredByAny= */ true);
+      left = i == 0 ? left : left.next(run.barred());
+    }
+  }
+
+  Run best() {
+    return best;
+  }
+
+  /// About that which spends the money.
+  double worth() {
+    return isClose() && below.ceiling() < above.ceiling() ? below.worth() : above.worth();
+  }
+
+  /// Whether the budget made no difference to the run that ignored price.
+  boolean isLoose() {
+    return !above.barred() && Double.isInfinite(above.worth());
+  }
+
+  /// The picks of the runs that came closest.
+  int[] contenders() {
+    return SegmentLists.join(best.picks(), below.picks(), above.picks());
+  }
+
+  /// What another segment must pass to improve on the best run: one bar for its picks, and one for
+  /// any money that some first picks leave to lesser ones.
+  ///
+  /// @param negligible households that all the slots together may miss
+  List<Bar> bars(int slots, double negligible) {
+    Run run = worth() == below.worth() ? below : above;
+    // A run that was barred with many slots left has little use for a slot.
+    double score = run.unbarred().picks() >= 0.9 * slots ? run.lastScore() : 0;
+    if (run.barred() && !below.barred()) {
+      score = below.lastScore();
+    }
+    List<Bar> bars = new ArrayList<>();
+    bars.add(new Bar(worth(), Math.max(score, negligible / slots), money, slots));
+    Stream.of(best, above, below)
+        .map(Run::unbarred)
+        .filter(start -> !isClose() && start.picks() < slots && start.cost() < YARDSTICK * money)
+        .map(start -> after(start, slots - start.picks(), negligible))
+        .max(Comparator.comparingDouble(Bar::worth))
+        .ifPresent(bars::add);
+    return bars;
+  }
+
+  /// What it takes to beat the best run from some first picks.
+  private Bar after(Run.Start start, int spare, double negligible) {
+    double left = money - start.cost();
+    return new Bar(
+        left / (best.gain() + negligible - start.gain()), negligible / spare, left, spare);
+  }
+}

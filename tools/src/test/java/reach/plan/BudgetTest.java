@@ -1,0 +1,230 @@
+package reach.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static reach.plan.Ask.ids;
+import static reach.plan.Ask.plan;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import reach.api.Billing;
+import reach.api.PlanAnswer;
+import reach.api.PlanRequest;
+import reach.api.Pricing;
+import reach.base.Reason;
+import reach.generate.PairSource;
+import reach.study.Lab;
+
+/// Priced plans. A segment's ID ends in its price in thousandths, as in `cars@1500`. With 1,000
+/// impressions, a household costs its CPM.
+class BudgetTest {
+  private static final Pricing PRICED = Pricing.ofImpressions(1_000);
+
+  @TempDir Path dir;
+  private final SetSystem data = new SetSystem();
+
+  private static PlanRequest within(double budget, Billing billing, Ask ask) {
+    return ask.request()
+        .withPricing(PRICED.withBilling(billing).withBudget(BigDecimal.valueOf(budget)));
+  }
+
+  private void inLab(Consumer<PricedLab> steps) throws IOException {
+    PairSource source = data.source();
+    try (Lab lab = new Lab(source, dir)) {
+      steps.accept(
+          PricedLab.of(
+              lab,
+              source,
+              id -> id.contains("@") ? Integer.parseInt(id.substring(id.indexOf('@') + 1)) : -1));
+    }
+  }
+
+  private static List<Double> costs(PlanAnswer plan) {
+    return plan.segments().stream().map(pick -> pick.cost().doubleValue()).toList();
+  }
+
+  @Test
+  void aHouseholdInSeveralPicksPaysTheirHighestOrLowestPrice() throws IOException {
+    int[] shared = data.fresh(40);
+    data.add("a@2000", shared, data.fresh(60)).add("b@500", shared, data.fresh(10));
+    data.add("c@3000", shared, data.fresh(1));
+    inLab(
+        lab -> {
+          PlanRequest request = plan(3).request();
+          assertThat(costs(lab.plan(request.withPricing(PRICED))))
+              .containsExactly(200., 205., 248.);
+          assertThat(costs(lab.plan(request.withPricing(PRICED.withBilling(Billing.LOWEST)))))
+              .containsExactly(200., 145., 148.);
+        });
+  }
+
+  @Test
+  void onlyPricedSegmentsUpToMaxCpmArePickedAndTheCheaperWinsATie() throws IOException {
+    int[] same = data.fresh(50);
+    data.add("a@2000", same).add("b@1999", same).add("dear@2001", data.fresh(80));
+    data.add("free@0", data.fresh(5)).add("unpriced", data.fresh(90)).add("barred", same);
+    inLab(
+        lab -> {
+          Pricing pricing = Pricing.NONE.withMaxCpm(new BigDecimal("2.0009"));
+          PlanAnswer plan = lab.plan(plan(5).excluding("barred").request().withPricing(pricing));
+          assertThat(ids(plan)).containsExactly("b@1999", "free@0");
+          assertThat(plan.unpriced()).isEqualTo(1);
+          assertThat(plan.cost()).isNull();
+          PlanAnswer none = lab.plan(plan(5).from("unp").request().withPricing(PRICED));
+          assertThat(none.unmatched()).isEmpty();
+          assertThat(none.cost()).isZero();
+        });
+  }
+
+  @Test
+  void includeMustHaveAPriceAndMayCostExactlyTheBudget() throws IOException {
+    data.add("giant@1000", data.fresh(600_000)).add("unpriced", data.fresh(9));
+    data.add("small@1", data.fresh(9)).add("free@0", data.fresh(7));
+    inLab(
+        lab -> {
+          assertThatThrownBy(
+                  () -> lab.plan(plan(2).including("unpriced").request().withPricing(PRICED)))
+              .hasFieldOrPropertyWithValue("reason", Reason.UNPRICED_SEGMENTS)
+              .hasFieldOrPropertyWithValue("segments", List.of("unpriced"));
+          Ask ask = plan(3).including("giant@1000");
+          assertThatThrownBy(() -> lab.plan(within(599_999.999, Billing.HIGHEST, ask)))
+              .hasFieldOrPropertyWithValue("reason", Reason.OVER_BUDGET);
+          lab.score(within(600_000, Billing.HIGHEST, ask)).expectThePromise("a full budget");
+        });
+  }
+
+  @Test
+  void aBudgetThatBuysNothingGetsAnEmptyPlanAndOneThatBarsNothingChangesNoPick()
+      throws IOException {
+    int[] all = data.fresh(300_000);
+    var random = new SplittableRandom(1);
+    for (int i = 0; i < 100; i++) {
+      data.add(i + "@" + random.nextInt(500, 3_000), SetSystem.some(all, 8_000 + 10 * i, random));
+    }
+    inLab(
+        lab -> {
+          assertThat(lab.plan(within(0.4, Billing.LOWEST, plan(30).compared())).segments())
+              .isEmpty();
+          assertThat(ids(lab.plan(within(1e30, Billing.HIGHEST, plan(30)))))
+              .isEqualTo(ids(lab.plan(plan(30).request().withPricing(PRICED))));
+        });
+  }
+
+  /// The small ones are nowhere near the largest of any price, and only a screen shows the local
+  /// ones.
+  @ParameterizedTest
+  @EnumSource
+  void cheapSmallSegmentsBeatDearLargeOnesAndTheirResoldCopies(Billing billing) throws IOException {
+    int[] target = data.fresh(60_000);
+    int[] others = data.fresh(100_000);
+    var random = new SplittableRandom(2);
+    data.add("target", target);
+    for (int i = 0; i < 30; i++) {
+      data.add("large/" + i + "@4000", SetSystem.some(target, 9_000, random));
+    }
+    for (int i = 0; i < 22_000; i++) {
+      data.add("far/" + i + "@" + random.nextInt(300, 600), SetSystem.some(others, 70, random));
+    }
+    for (int i = 0; i < 200; i++) {
+      for (int price : List.of(450, 700, 1_100)) {
+        data.add("local/" + i + "@" + price, Arrays.copyOfRange(target, 50 * i, 50 * i + 50));
+      }
+    }
+    inLab(
+        lab -> {
+          PlanRequest request = within(4_000, billing, plan(300).allOf("target"));
+          PlanAnswer plan = lab.score(request).expectThePromise("the local plan");
+          assertThat(ids(plan)).hasSize(177).allMatch(id -> id.matches("local/.*@450"));
+          lab.score(within(3_000, billing, plan(300))).expectThePromise("the plan for everyone");
+        });
+  }
+
+  /// The copy is far dearer than any household that the budget goes on to buy.
+  @Test
+  void aResoldCopyOfADearIncludedSegmentFreesMoneyUnderLowestBilling() throws IOException {
+    int[] owned = data.fresh(300);
+    data.add("owned@9000", owned).add("copy@3000", owned);
+    for (int i = 0; i < 5_200; i++) {
+      data.add("other/" + i + "@" + (100 + i), data.fresh(i < 200 ? 100 : 2 + i % 400));
+    }
+    inLab(
+        lab -> {
+          PlanRequest request = within(3_000, Billing.LOWEST, plan(300).including("owned@9000"));
+          assertThat(ids(lab.score(request).expectThePromise("the plan"))).contains("copy@3000");
+        });
+  }
+
+  @Test
+  void planFindsTheFamilyThatTheYardstickWinsByATie() throws IOException {
+    Ask ask = HardCatalog.CROWDED_HALVES.build(data).getLast();
+    PairSource source = data.source();
+    try (Lab plain = new Lab(source, dir)) {
+      PricedLab lab = PricedLab.of(plain, source, Card.TWO_LEVELS, 1);
+      double full = lab.plan(within(1e9, Billing.LOWEST, ask)).cost().doubleValue();
+      lab.score(within(0.73 * full, Billing.LOWEST, ask)).expectThePromise("the plan");
+    }
+  }
+
+  /// A sample of the reach would hold two or three of the dear households.
+  @Test
+  void costIsWithin2PercentWhenAFewDearHouseholdsAreMuchOfIt() throws IOException {
+    data.add("giant@10", data.fresh(900_000)).add("dear@1000000", data.fresh(12));
+    inLab(
+        lab -> {
+          PlanRequest request = plan(2).including("giant@10", "dear@1000000").request();
+          for (long seed = 0; seed < 8; seed++) {
+            lab.score(request.withPricing(PRICED), seed, Budgets.of(Ask.seeded(seed)))
+                .expectThePromise("seed " + seed);
+          }
+        });
+  }
+
+  /// Any other pick reaches far fewer, so misjudging what fits by a percent would cost the promise.
+  @Test
+  void aGiantThatOnlyJustFitsIsPickedAndOneThatOnlyJustFailsIsNot() throws IOException {
+    data.add("fits@1000", data.fresh(391_900)).add("over@1000", data.fresh(400_400));
+    data.add("small@1000", data.fresh(50_000)).add("bought", data.fresh(10));
+    inLab(
+        lab -> {
+          for (long seed = 0; seed < 12; seed++) {
+            Ask ask = seed % 2 == 0 ? plan(1) : plan(1).exact();
+            lab.score(
+                    within(400_000, Billing.HIGHEST, ask.noneOf("bought")),
+                    seed,
+                    Budgets.of(Ask.seeded(seed)))
+                .expectThePromise("seed " + seed);
+          }
+        });
+  }
+
+  @Test
+  void plansKeepThePromiseOnAnyShapeAndRateCard() throws IOException {
+    for (long seed = 0; seed < 12; seed++) {
+      RandomCatalog catalog = new RandomCatalog(seed, 200_000);
+      PairSource source = catalog.data.source();
+      var random = new SplittableRandom(seed);
+      try (Lab plain = new Lab(source, dir.resolve("catalog-" + seed))) {
+        for (Card card : Card.values()) {
+          PricedLab lab = PricedLab.of(plain, source, card, seed);
+          Billing billing = random.nextBoolean() ? Billing.HIGHEST : Billing.LOWEST;
+          PlanRequest request = catalog.ask.request();
+          PlanAnswer full = lab.plan(request.withPricing(PRICED.withBilling(billing)));
+          double included = request.include().isEmpty() ? 0 : 1.05 * costs(full).getFirst();
+          double budget =
+              1 + included + full.cost().doubleValue() / Math.pow(100, random.nextDouble());
+          lab.score(within(budget, billing, catalog.ask), seed, Ask.SMALL_BUDGETS)
+              .expectThePromise("catalog %d at %s prices".formatted(seed, card));
+        }
+      }
+    }
+  }
+}
