@@ -1,6 +1,7 @@
 package reach.store.engine;
 
 import static reach.store.SnapshotReader.ABSENT;
+import static reach.store.table.HouseholdTable.STAGE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -39,7 +40,6 @@ import reach.store.tree.TreeName;
 /// since each change sets pairs whatever they were, and only the last part closes loads.
 final class Draft implements AutoCloseable {
 
-  private static final int STAGE = 1024;
   private static final RoaringBitmap NO_SEGMENTS = new RoaringBitmap();
 
   private final Views views;
@@ -128,7 +128,15 @@ final class Draft implements AutoCloseable {
     for (int from = 0; from < count; from += STAGE) {
       int to = Math.min(count, from + STAGE);
       households.findMost(pairs.households(), from, to, numbers);
+      boolean together =
+          pairs.day() == Days.NONE && work.net().size() + starts[to] - starts[from] < partRecords;
+      if (together) {
+        work.net().offerAll(numbers, pairs, from, to, allNew);
+      }
       for (int i = from; i < to; i++) {
+        if (together && numbers[i - from] != ABSENT) {
+          continue;
+        }
         int number = numbers[i - from] == ABSENT ? numberOf(pairs, i) : numbers[i - from];
         if (number != ABSENT) {
           offer(number, pairs, starts[i], starts[i + 1], allNew);

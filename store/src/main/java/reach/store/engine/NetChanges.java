@@ -1,6 +1,9 @@
 package reach.store.engine;
 
+import static reach.store.SnapshotReader.ABSENT;
+
 import java.util.function.BiConsumer;
+import reach.change.Change;
 import reach.store.record.Longs;
 import reach.store.record.Probe;
 import reach.store.record.RadixSort;
@@ -36,6 +39,9 @@ final class NetChanges {
 
   private static final int EMPTY_SHARE = 4;
 
+  /// Checking this many changes costs no more than the sample, whose cache misses do not overlap.
+  private static final int ALWAYS_CHECKED = 1024;
+
   private final Tables tables;
   private final RadixSort sorter = new RadixSort();
   private final Longs changes = new Longs();
@@ -57,12 +63,35 @@ final class NetChanges {
   /// @param absent whether the pairs are known not to be in the store
   void offer(int household, int[] entries, int from, int to, boolean absent) {
     changes.reserve(to - from);
-    long base = Records.of(household, 0) << 1 | (absent ? SETTLED : 0);
     for (int i = from; i < to; i++) {
-      int removes = entries[i] >> 31;
-      changes.values[changes.size++] =
-          base | (long) (entries[i] ^ removes) << 2 | (removes & REMOVE);
+      changes.values[changes.size++] = changeOf(household, entries[i], absent);
     }
+  }
+
+  /// The same for the households in `[from, to)`, whose numbers are given from index 0. It passes
+  /// over those that are `ABSENT`.
+  void offerAll(int[] numbers, Change.Pairs pairs, int from, int to, boolean absent) {
+    int[] starts = pairs.starts();
+    int[] entries = pairs.entries();
+    changes.reserve(starts[to] - starts[from]);
+    long[] values = changes.values;
+    int size = changes.size;
+    for (int at = starts[from], end = starts[to], household = from - 1; at < end; at++) {
+      while (starts[household + 1] <= at) {
+        household++;
+      }
+      int number = numbers[household - from];
+      values[size] = changeOf(number, entries[at], absent);
+      size += number == ABSENT ? 0 : 1;
+    }
+    changes.size = size;
+  }
+
+  private static long changeOf(int household, int entry, boolean absent) {
+    int removes = entry >> 31;
+    return Records.of(household, entry ^ removes) << 1
+        | (removes & REMOVE)
+        | (absent ? SETTLED : 0);
   }
 
   /// The net effect of what was offered since the last call.
@@ -121,22 +150,30 @@ final class NetChanges {
   /// An add to a segment without pairs needs no look-up. Finding those costs a cache miss for each
   /// scattered change, so a sample first shows whether there are many.
   private void askLists() {
-    long[] values = changes.values;
-    int stride = Math.max(1, changes.size / SAMPLE);
-    int empty = 0;
-    for (int i = 0; i < changes.size; i += stride) {
-      empty += isAddToEmptySegment(values[i]) ? 1 : 0;
-    }
-    if (stride == 1 || EMPTY_SHARE * empty >= SAMPLE) {
-      for (int i = 0; i < changes.size; i++) {
-        values[i] |= isAddToEmptySegment(values[i]) ? SETTLED : 0;
-      }
+    if (changes.size <= ALWAYS_CHECKED || manyAddToEmptySegments()) {
+      long[] values = changes.values;
+      tables
+          .sizes()
+          .forEachEmpty(
+              values,
+              changes.size,
+              Integer.SIZE + 1,
+              (from, to) -> {
+                for (int i = from; i < to; i++) {
+                  values[i] |= ~values[i] >>> 1 & SETTLED;
+                }
+              });
     }
     ask(0, changes.size);
   }
 
-  private boolean isAddToEmptySegment(long change) {
-    return (change & ~PAIR) == 0 && tables.sizes().of(majorOf(change)) == 0;
+  private boolean manyAddToEmptySegments() {
+    int empty = 0;
+    for (int i = 0; i < changes.size; i += changes.size / SAMPLE) {
+      long change = changes.values[i];
+      empty += (change & ~PAIR) == 0 && tables.sizes().of(majorOf(change)) == 0 ? 1 : 0;
+    }
+    return EMPTY_SHARE * empty >= SAMPLE;
   }
 
   private void ask(int from, int to) {

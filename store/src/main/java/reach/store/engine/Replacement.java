@@ -98,13 +98,13 @@ final class Replacement {
     }
   }
 
-  /// Consumes a segment's staged records through a household, and adds the pairs of those that have
-  /// not been erased. It stops early once `wanted` has `most`, and returns the household reached.
+  /// Consumes a segment's staged records through a household, and adds their pairs. It stops early
+  /// once `wanted` has `most`, and returns the household reached.
   private int take(int segment, int last, int most, Longs wanted) {
     long end = Records.of(segment, last) | Records.REMOVAL;
     while (staged.has(1) && staged.records[staged.at] <= end) {
       long record = staged.records[staged.at++];
-      if (Records.sign(record) > 0 && !tables.households().isErased(Records.minor(record))) {
+      if (Records.sign(record) > 0) {
         wanted.add(record);
         if (wanted.size >= most) {
           return Records.minor(record);
@@ -114,7 +114,8 @@ final class Replacement {
     return last;
   }
 
-  private static long[] sum(Longs removals, Longs wanted) {
+  private long[] sum(Longs removals, Longs wanted) {
+    tables.households().dropErased(wanted);
     long[] changes = new long[removals.size + wanted.size];
     int size =
         Merge.SUM.merge(

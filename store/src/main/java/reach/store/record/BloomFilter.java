@@ -125,14 +125,23 @@ public final class BloomFilter {
     }
   }
 
+  /// The words are found first, so that the loop which misses the cache is as short as can be.
   public void addInAnyOrder(long[] records) {
-    for (int from = 0; from < records.length; from += hashes.length) {
-      add(records, from, Math.min(hashes.length, records.length - from), 0);
+    int[] places = new int[Math.min(records.length, hashes.length)];
+    for (int from = 0; from < records.length; from += places.length) {
+      int count = Math.min(places.length, records.length - from);
+      for (int i = 0; i < count; i++) {
+        long hash = hash(records[from + i]);
+        places[i] = wordOf(hash);
+        hashes[i] = patternOf(hash);
+      }
+      for (int i = 0; i < count; i++) {
+        words[places[i]] |= hashes[i];
+      }
     }
   }
 
-  /// The compiler vectorises the hashing, and the second loop is short enough for its cache misses
-  /// to overlap.
+  /// The compiler vectorises the hashing.
   private void add(long[] records, int from, int count, int firstWord) {
     long[] staged = hashes;
     System.arraycopy(records, from, staged, 0, count);
@@ -147,14 +156,16 @@ public final class BloomFilter {
 
   /// Lists the indexes in `[from, to)` of the ascending [probes][Probe#keys] that may have been
   /// added, and counts them.
-  int select(long[] keys, int from, int to, int[] selected, long[] scratch) {
+  ///
+  /// @param keyHashes each key's [#hash]
+  int select(long[] keys, long[] keyHashes, int from, int to, int[] selected, long[] scratch) {
     long[] starts = firsts.values;
     int last = firsts.size - 1;
     for (int i = from, piece = 0; i < to; i++) {
       if (piece < last && starts[piece + 1] <= keys[i]) {
         piece = Records.gallop(starts, piece + 2, last + 1, keys[i] + 1) - 1;
       }
-      selected[i] = piece * pieceWords + wordOf(hash(keys[i]));
+      selected[i] = piece * pieceWords + wordOf(keyHashes[i]);
     }
     for (int i = from; i < to; i++) {
       scratch[i] = words[selected[i]];
@@ -162,7 +173,7 @@ public final class BloomFilter {
     int count = 0;
     for (int i = from; i < to; i++) {
       selected[count] = i;
-      count += (Long.bitCount(patternOf(hash(keys[i])) & ~scratch[i]) - 1) >>> 31;
+      count += (Long.bitCount(patternOf(keyHashes[i]) & ~scratch[i]) - 1) >>> 31;
     }
     return count;
   }
@@ -171,7 +182,7 @@ public final class BloomFilter {
     return (int) (((hash >>> 32) * pieceWords) >>> 32);
   }
 
-  private static long hash(long record) {
+  static long hash(long record) {
     long mixed = (record >>> 1) * 0x9E3779B97F4A7C15L;
     return (mixed ^ (mixed >>> 32)) * 0xD6E8FEB86659FD93L;
   }

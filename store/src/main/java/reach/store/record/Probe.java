@@ -23,6 +23,9 @@ public final class Probe {
   private long[] scratch = new long[0];
   private int[] leaders = new int[0];
 
+  /// For the Bloom filters.
+  private long[] hashes = new long[0];
+
   /// Begins a look-up of the [#keys].
   public void start() {
     if (sums.length < keys.size) {
@@ -32,6 +35,10 @@ public final class Probe {
       places = new int[capacity];
       scratch = new long[capacity];
       leaders = new int[capacity];
+      hashes = new long[capacity];
+    }
+    for (int i = 0; i < keys.size; i++) {
+      hashes[i] = BloomFilter.hash(keys.values[i]);
     }
     Arrays.fill(sums, 0, keys.size, (byte) 0);
   }
@@ -43,6 +50,11 @@ public final class Probe {
 
   public long key(int selection) {
     return keys.values[selected[selection]];
+  }
+
+  /// A selected key's index among the [#keys].
+  public int index(int selection) {
+    return selected[selection];
   }
 
   /// The result of [#locate].
@@ -67,13 +79,19 @@ public final class Probe {
   /// Selects the keys in `[from, to)` that pass a filter.
   public void select(@Nullable BloomFilter filter, int from, int to) {
     if (filter != null) {
-      count = filter.select(keys.values, from, to, selected, scratch);
+      count = filter.select(keys.values, hashes, from, to, selected, scratch);
       return;
     }
     count = to - from;
     for (int i = 0; i < count; i++) {
       selected[i] = from + i;
     }
+  }
+
+  /// Selects the keys at some ascending indexes.
+  public void selectOnly(int[] indexes, int from, int to) {
+    count = to - from;
+    System.arraycopy(indexes, from, selected, 0, count);
   }
 
   /// Looks the selected keys up in an array of records.

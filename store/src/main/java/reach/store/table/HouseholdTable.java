@@ -17,6 +17,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.sketch.Households;
 import reach.store.HouseholdNumbers;
+import reach.store.record.Longs;
 import reach.store.record.Records;
 
 /// Every household that a group has seen and not forgotten: its [number][HouseholdNumbers],
@@ -25,9 +26,10 @@ import reach.store.record.Records;
 /// Readers take no lock. A grown array is published only when it is complete, and a number that is
 /// being given or freed has no pair at any snapshot that can be read.
 public final class HouseholdTable {
+  public static final int STAGE = 256;
+
   private static final int SLOTS = (1 << SLOT_BITS) - 1;
   private static final long ERASED = Long.MIN_VALUE;
-  private static final int STAGE = 1024;
 
   /// Two longs a household: its position and [#ERASED]; then its placement and its degree.
   private final long[][] buckets = new long[BUCKETS][2];
@@ -56,6 +58,11 @@ public final class HouseholdTable {
 
   /// In the order of their erasure.
   private final IntArrayList erased = new IntArrayList();
+
+  /// What the thread that applies is about to read: buckets, and a place in an array of each.
+  private final int[] stagedBuckets = new int[STAGE];
+
+  private final int[] stagedPlaces = new int[STAGE];
 
   /// Keeps the loads that only warm the processor's cache from being optimised away.
   @SuppressWarnings("UnusedVariable")
@@ -113,34 +120,55 @@ public final class HouseholdTable {
     return ABSENT;
   }
 
-  /// Finds the households in `[from, to)` with their cache misses overlapped. It gives the numbers
-  /// of nearly all that are known and not erased, and `ABSENT` for the rest. Only for the thread
-  /// that applies.
+  /// Finds the households in `[from, to)`, at most a [#STAGE] of them, with their cache misses
+  /// overlapped. It gives the numbers of nearly all that have a pair, and `ABSENT` for the rest.
+  /// Only for the thread that applies.
   public void findMost(Households households, int from, int to, int[] numbers) {
     long[] positions = households.positions();
     int count = to - from;
-    int sum = 0;
-    for (int i = from; i < to; i++) {
-      int bucket = bucketAt(positions[i]);
-      sum += indexes[bucket][homeOf(positions[i], indexLengths[bucket])];
+    for (int i = 0; i < count; i++) {
+      stagedBuckets[i] = bucketAt(positions[from + i]);
+      stagedPlaces[i] = homeOf(positions[from + i], indexLengths[stagedBuckets[i]]);
     }
+    warmIndexes(count);
     for (int i = 0; i < count; i++) {
       numbers[i] = likelyNumber(positions[from + i]);
+      stage(i, numbers[i], 0);
     }
+    warmEntries(count);
     for (int i = 0; i < count; i++) {
-      // An entry may lie in two cache lines.
-      long[] entries = buckets[bucket(numbers[i])];
-      sum += (int) (entries[2 * slot(numbers[i])] + entries[2 * slot(numbers[i]) + 1]);
+      long[] entries = buckets[stagedBuckets[i]];
+      long second = entries[stagedPlaces[i] + 1];
+      boolean found =
+          entries[stagedPlaces[i]] == positions[from + i]
+              && (int) (second >>> 32) == households.placements()[from + i]
+              && (int) second != 0;
+      numbers[i] = found ? numbers[i] : ABSENT;
+    }
+  }
+
+  /// @param word which of the household's two longs
+  private void stage(int at, int number, int word) {
+    stagedBuckets[at] = bucket(number);
+    stagedPlaces[at] = 2 * slot(number) + word;
+  }
+
+  /// The processor overlaps only as many misses as fit its window of instructions, so this loop
+  /// computes nothing.
+  private void warmIndexes(int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += indexes[stagedBuckets[i]][stagedPlaces[i]];
     }
     touched += sum;
+  }
+
+  private void warmEntries(int count) {
+    long sum = 0;
     for (int i = 0; i < count; i++) {
-      int number = numbers[i];
-      long[] entries = buckets[bucket(number)];
-      boolean found =
-          entries[2 * slot(number)] == positions[from + i]
-              && placement(number) == households.placements()[from + i];
-      numbers[i] = found && (number != 0 || filled.getPlain(0) > 0) ? number : ABSENT;
+      sum += buckets[stagedBuckets[i]][stagedPlaces[i]];
     }
+    touched += (int) sum;
   }
 
   /// Goes by the index alone, and gives 0 if it has no match.
@@ -322,6 +350,26 @@ public final class HouseholdTable {
     return buckets[bucket(number)][2 * slot(number)] < 0;
   }
 
+  /// Drops the records of lists whose households are erased. Only for the thread that applies.
+  public void dropErased(Longs lists) {
+    if (erased.isEmpty() && freeCount.get() == 0) {
+      return;
+    }
+    int kept = 0;
+    for (int start = 0; start < lists.size; start += STAGE) {
+      int end = Math.min(lists.size, start + STAGE);
+      for (int i = start; i < end; i++) {
+        stage(i - start, Records.minor(lists.values[i]), 0);
+      }
+      warmEntries(end - start);
+      for (int i = start; i < end; i++) {
+        lists.values[kept] = lists.values[i];
+        kept += isErased(Records.minor(lists.values[i])) ? 0 : 1;
+      }
+    }
+    lists.size = kept;
+  }
+
   public synchronized void markErased(int[] numbers) {
     for (int number : numbers) {
       if (keeps(bucket(number))) {
@@ -349,12 +397,10 @@ public final class HouseholdTable {
     int gained = 0;
     for (int start = 0; start < rows.length; start += STAGE) {
       int end = Math.min(rows.length, start + STAGE);
-      int sum = 0;
       for (int i = start; i < end; i++) {
-        int number = Records.major(rows[i]);
-        sum += (int) buckets[bucket(number)][2 * slot(number) + 1];
+        stage(i - start, Records.major(rows[i]), 1);
       }
-      touched += sum;
+      warmEntries(end - start);
       for (int i = start; i < end; i++) {
         gained += addDegree(Records.major(rows[i]), Records.sign(rows[i]));
       }

@@ -1,7 +1,6 @@
 package reach.store.table;
 
 import java.util.Arrays;
-import reach.store.record.Records;
 
 /// Each segment's newest size in this group, in two bytes. The few that do not fit are apart.
 ///
@@ -32,6 +31,13 @@ public final class SizeTable {
 
   /// How many segments each hash table has.
   private int[] entries = new int[0];
+
+  // For the thread that applies: the distinct segments of the keys in hand, where each one's keys
+  // end, how many keys up to there are odd, as removals are, and where its search in a page starts.
+  private final int[] stagedSegments = new int[STAGE];
+  private final int[] stagedEnds = new int[STAGE];
+  private final int[] stagedOdd = new int[STAGE];
+  private final int[] stagedCells = new int[STAGE];
 
   /// Keeps the loads that only warm the processor's cache from being optimised away.
   @SuppressWarnings("UnusedVariable")
@@ -73,25 +79,68 @@ public final class SizeTable {
     return -1;
   }
 
-  /// Counts records of lists.
-  void addAll(long[] lists) {
-    for (int from = 0; from < lists.length; from += STAGE) {
-      int to = Math.min(lists.length, from + STAGE);
-      warm(lists, from, to);
-      for (int i = from; i < to; i++) {
-        add(Records.major(lists[i]), Records.sign(lists[i]));
+  /// Takes a range of indexes.
+  public interface RangeVisitor {
+    void visit(int from, int to);
+  }
+
+  /// Visits each range of ascending keys that belongs to a segment without pairs. Only for the
+  /// thread that applies.
+  ///
+  /// @param shift how many bits a key has below its segment
+  public void forEachEmpty(long[] keys, int count, int shift, RangeVisitor visitor) {
+    for (int from = 0; from < count; ) {
+      int segments = stage(keys, from, Math.min(count, from + STAGE), shift);
+      for (int i = 0; i < segments; from = stagedEnds[i++]) {
+        if (of(stagedSegments[i]) == 0) {
+          visitor.visit(from, stagedEnds[i]);
+        }
       }
     }
   }
 
-  /// Overlaps the cache misses of several segments.
-  private void warm(long[] lists, int from, int to) {
+  /// Counts records of lists.
+  void addAll(long[] lists) {
+    for (int from = 0; from < lists.length; ) {
+      int segments = stage(lists, from, Math.min(lists.length, from + STAGE), Integer.SIZE);
+      for (int i = 0, before = 0; i < segments; from = stagedEnds[i++]) {
+        add(stagedSegments[i], stagedEnds[i] - from - 2 * (stagedOdd[i] - before));
+        before = stagedOdd[i];
+      }
+    }
+  }
+
+  /// Lists the distinct segments of some keys, brings their cells into the processor's cache, and
+  /// returns how many there are.
+  private int stage(long[] keys, int from, int to, int shift) {
+    int last = -1;
+    for (int i = from, previous = -1, odd = 0; i < to; i++) {
+      int segment = (int) (keys[i] >>> shift);
+      last += (previous - segment) >>> 31;
+      previous = segment;
+      odd += (int) keys[i] & 1;
+      stagedSegments[last] = segment;
+      stagedEnds[last] = i + 1;
+      stagedOdd[last] = odd;
+    }
+    warm(last + 1);
+    return last + 1;
+  }
+
+  /// Each page has a loop of its own, which is short enough for its misses to overlap.
+  private void warm(int count) {
     char[][] known = pages;
     int sum = 0;
-    for (int i = from; i < to; i++) {
-      int segment = Records.major(lists[i]);
-      char[] page = segment >>> PAGE_BITS < known.length ? known[segment >>> PAGE_BITS] : UNUSED;
-      sum += page[page.length == PAGE ? segment & (PAGE - 1) : homeOf(page, segment)];
+    for (int from = 0, to; from < count; from = to) {
+      int number = stagedSegments[from] >>> PAGE_BITS;
+      char[] page = number < known.length ? known[number] : UNUSED;
+      for (to = from; to < count && stagedSegments[to] >>> PAGE_BITS == number; to++) {
+        int segment = stagedSegments[to];
+        stagedCells[to] = page.length == PAGE ? segment & (PAGE - 1) : homeOf(page, segment);
+      }
+      for (int i = from; i < to; i++) {
+        sum += page[stagedCells[i]];
+      }
     }
     touched += sum;
   }
