@@ -8,6 +8,7 @@ import reach.sketch.Households;
 import reach.store.record.Longs;
 import reach.store.record.Probe;
 import reach.store.record.Records;
+import reach.store.run.DirectSearch;
 import reach.store.table.Tables;
 import reach.store.tree.TreeName;
 
@@ -21,7 +22,9 @@ final class Prefetch {
     var probe = new Probe();
     for (List<Change> changes : snapshots) {
       for (Change change : changes) {
-        if (change instanceof Change.Pairs pairs && pairs.load() == Change.Pairs.LIVE) {
+        if (change instanceof Change.Pairs pairs
+            && pairs.load() == Change.Pairs.LIVE
+            && !DirectSearch.suits(pairs.entries().length)) {
           addScattered(pairs, tables, probe.keys);
         }
       }

@@ -41,4 +41,9 @@ public final class PageCache {
   public static boolean isOutgrown() {
     return MAPPED_BYTES.get() > CAPACITY_BYTES;
   }
+
+  /// Whether not even the lists fit, which are about half of the runs.
+  static boolean isFarOutgrown() {
+    return MAPPED_BYTES.get() / 2 > CAPACITY_BYTES;
+  }
 }

@@ -1,5 +1,6 @@
 package reach.store.run;
 
+import java.lang.foreign.MemorySegment;
 import reach.store.record.BlockFormat;
 import reach.store.record.Longs;
 import reach.store.record.Probe;
@@ -30,6 +31,14 @@ public final class RunReader {
         page.open(run, probe.place(next));
         next = searchBlock(run, probe, next);
       }
+    }
+  }
+
+  /// As [#search] for selected keys that all fall in one page, whose bytes are given.
+  void searchPage(Run run, int number, MemorySegment bytes, Probe probe) {
+    page.open(run, number, bytes);
+    for (int next = 0; next < probe.count(); ) {
+      next = searchBlock(run, probe, next);
     }
   }
 

@@ -13,6 +13,7 @@ import reach.store.record.Merge;
 import reach.store.record.Probe;
 import reach.store.record.RecordSource;
 import reach.store.record.Records;
+import reach.store.run.DirectSearch;
 import reach.store.run.PageCache;
 import reach.store.run.Run;
 import reach.store.run.RunReader;
@@ -61,8 +62,15 @@ public record Tree(List<Partition> partitions) {
     return partition + 1 < partitions.size() ? partitions.get(partition + 1).first() : Records.END;
   }
 
-  /// Offers the probe every record of its pairs.
+  /// Offers the probe every record of its pairs. Only for the thread that applies.
   public void search(Probe probe, RunReader reader) {
+    try (DirectSearch direct = DirectSearch.begin(probe, reader).orElse(null)) {
+      if (direct != null) {
+        select(probe, (run, _) -> direct.add(run));
+        direct.finish();
+        return;
+      }
+    }
     if (PageCache.isOutgrown()) {
       prefetch(probe);
     }
