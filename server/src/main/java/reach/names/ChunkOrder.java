@@ -26,7 +26,10 @@ final class ChunkOrder {
     first = chunk * CHUNK;
     long[] keys = new long[CHUNK];
     Arrays.setAll(keys, index -> index);
-    sort(keys, 0, CHUNK, 0);
+    // Each read checks the name, and the sort needs it once for every few bytes that it shares.
+    byte[][] names = new byte[CHUNK][];
+    Arrays.setAll(names, index -> text.bytes(first + index));
+    sort(names, keys, 0, CHUNK, 0);
     for (int rank = 0; rank < CHUNK; rank++) {
       order[rank] = (char) keys[rank];
     }
@@ -86,10 +89,10 @@ final class ChunkOrder {
 
   /// Sorts names that share their first `depth` bytes, as primitive keys: five more bytes, how many
   /// remain (so that an end comes before a zero byte), and the place in the chunk.
-  private void sort(long[] keys, int from, int to, int depth) {
+  private static void sort(byte[][] names, long[] keys, int from, int to, int depth) {
     for (int i = from; i < to; i++) {
       int index = (char) keys[i];
-      byte[] name = text.bytes(first + index);
+      byte[] name = names[index];
       int remaining = name.length - depth;
       long mask = -1L << (Byte.SIZE * (Long.BYTES - Math.min(remaining, KEY_BYTES)));
       long digits = (NameWords.word(name, depth) & mask) >>> 1;
@@ -102,7 +105,7 @@ final class ChunkOrder {
         end++;
       }
       if (end - start > 1) {
-        sort(keys, start, end, depth + KEY_BYTES);
+        sort(names, keys, start, end, depth + KEY_BYTES);
       }
     }
   }
