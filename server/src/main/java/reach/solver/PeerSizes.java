@@ -57,7 +57,7 @@ final class PeerSizes {
           WireReader in = new WireReader(request);
           in.expectVersion("a request for sizes", VERSION);
           boolean counting = !countingUntil.passed();
-          boolean has = own.has(in.readLong());
+          boolean has = own.hasForPeer(in.readLong());
           if (has ? !packing.tryAcquire() : counting) {
             throw new Refusal(Reason.OVERLOADED, "its sizes will be ready soon");
           }
@@ -68,7 +68,7 @@ final class PeerSizes {
   /// Packing a copy keeps the table itself free to advance.
   private byte[] packAndRelease(StandingSizes own) {
     try {
-      return own.copy().pack();
+      return own.copyForPeer().pack();
     } finally {
       packing.release();
     }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -145,6 +146,39 @@ class ManyGatewaysTest {
     cluster.growTo(5_000);
     expectTrueSizesFrom(1);
     assertThat(cluster.sizes.getFirst().has(0)).isFalse();
+  }
+
+  @Test
+  void gatewaysCountAndCopySizesWhileTheyAreStillReadingNames() {
+    cluster.sizes.forEach(StandingSizes::close);
+    cluster.gateways().subList(2, GATEWAYS).forEach(gateway -> cluster.network.kill(gateway.rpc()));
+    cluster.growTo(5_000);
+    int before = cluster.counts.get();
+    var waiting = new Semaphore(0);
+    var allRead = new CompletableFuture<>();
+    Consumer<Deadline> reading =
+        _ -> {
+          waiting.release();
+          Refusals.await(allRead);
+        };
+    var meters = new SimpleMeterRegistry();
+    for (int gateway = 0; gateway < 2; gateway++) {
+      Routes routes = cluster.routesOf(cluster.gateways().get(gateway));
+      cluster.sizes.set(
+          gateway, new StandingSizes(routes, FixedNames.of(List.of()), reading, meters));
+      waiting.acquireUninterruptibly();
+    }
+    assertThat(cluster.counts.get() - before).isGreaterThanOrEqualTo(GROUPS);
+    assertThat(cluster.sizes.subList(0, 2)).noneMatch(sizes -> sizes.has(0));
+
+    cluster.shardNodes().forEach(node -> cluster.network.kill(node.rpc()));
+    allRead.complete(true);
+    assertThat(cluster.newestAt(0, PATIENTLY)).isEqualTo(cluster.trueSizes());
+    assertThat(cluster.newestAt(1, PATIENTLY)).isEqualTo(cluster.trueSizes());
+    Deadline deadline = Deadline.after(PATIENTLY);
+    while (meters.counter("reach.sizes.advances", "by", "copy").count() == 0) {
+      deadline.check("a copied table");
+    }
   }
 
   /// An older snapshot may have segments that no present size tells of.
