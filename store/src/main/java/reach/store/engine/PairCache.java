@@ -100,7 +100,13 @@ final class PairCache {
   int countKept(int[] majors) {
     long stamp = lock.readLock();
     try {
-      return (int) Arrays.stream(majors).filter(major -> ring.find(major) != NONE).count();
+      int[] entries = new int[majors.length];
+      ring.findAll(majors, majors.length, entries);
+      int kept = 0;
+      for (int entry : entries) {
+        kept += entry == NONE ? 0 : 1;
+      }
+      return kept;
     } finally {
       lock.unlockRead(stamp);
     }

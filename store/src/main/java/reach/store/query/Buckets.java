@@ -17,18 +17,26 @@ final class Buckets {
 
   private final BitSet chosen;
 
+  /// The arrays begin at this bucket and end with the last that is chosen. Among many groups, a
+  /// sample has only a few buckets, and a table of all would cost more than their households.
+  private final int lowest;
+
   /// Each bucket's first word in a bitmap of indexes. One that is not chosen has no words.
-  private final int[] firstWords = new int[BUCKETS + 1];
+  private final int[] firstWords;
 
   /// What turns each bucket's numbers into indexes.
-  private final int[] shifts = new int[BUCKETS];
+  private final int[] shifts;
 
   Buckets(SnapshotReader reader, BitSet chosen) {
     this.chosen = chosen;
-    for (int bucket = 0; bucket < BUCKETS; bucket++) {
-      int words = chosen.get(bucket) ? Math.ceilDiv(reader.numbersIn(bucket), Long.SIZE) : 0;
-      firstWords[bucket + 1] = firstWords[bucket] + words;
-      shifts[bucket] = firstWords[bucket] * Long.SIZE - HouseholdNumbers.of(bucket, 0);
+    lowest = Math.max(0, chosen.nextSetBit(0));
+    shifts = new int[chosen.length() - lowest];
+    firstWords = new int[shifts.length + 1];
+    for (int i = 0, words = 0; i < shifts.length; i++) {
+      int bucket = lowest + i;
+      shifts[i] = words * Long.SIZE - HouseholdNumbers.of(bucket, 0);
+      words += chosen.get(bucket) ? (reader.numbersIn(bucket) + Long.SIZE - 1) >>> 6 : 0;
+      firstWords[i + 1] = words;
     }
   }
 
@@ -76,29 +84,44 @@ final class Buckets {
     return chosen;
   }
 
+  /// No bucket before this is chosen.
+  int lowest() {
+    return lowest;
+  }
+
+  /// No bucket from this on is chosen.
+  int end() {
+    return lowest + shifts.length;
+  }
+
+  /// @param bucket from [#lowest] through [#end]
   int firstWord(int bucket) {
-    return firstWords[bucket];
+    return firstWords[bucket - lowest];
   }
 
   /// The bucket that has a word.
   int ofWord(int word) {
-    int bucket = 0;
-    for (int step = BUCKETS / 2; step > 0; step /= 2) {
-      bucket += firstWords[bucket + step] <= word ? step : 0;
+    int place = 0;
+    for (int step = Integer.highestOneBit(shifts.length); step > 0; step /= 2) {
+      place += firstWords[Math.min(place + step, shifts.length)] <= word ? step : 0;
     }
-    return bucket;
+    return lowest + place;
   }
 
   int words() {
-    return firstWords[BUCKETS];
+    return firstWords[shifts.length];
+  }
+
+  long bytes() {
+    return 2L * Integer.BYTES * shifts.length + chosen.size() / Byte.SIZE;
   }
 
   /// The index of a household of a chosen bucket.
   int indexOf(int household) {
-    return household + shifts[HouseholdNumbers.bucket(household)];
+    return household + shifts[HouseholdNumbers.bucket(household) - lowest];
   }
 
   int numberOf(int bucket, int index) {
-    return index - shifts[bucket];
+    return index - shifts[bucket - lowest];
   }
 }

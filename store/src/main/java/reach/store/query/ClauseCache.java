@@ -11,6 +11,9 @@ final class ClauseCache {
   /// Shared by all of a node's stores.
   static final ClauseCache NODE = new ClauseCache(Runtime.getRuntime().maxMemory() / 64);
 
+  /// More than an entry's own objects take, since a collector's pause grows with their number.
+  private static final int ENTRY_BYTES = 8 << 10;
+
   /// @param segments one clause's, ascending; or else several clauses', each followed by -1
   @SuppressWarnings("ArrayRecordComponent") // Compared by content, and never changed.
   record Key(SnapshotKey snapshot, int[] segments) {
@@ -50,6 +53,6 @@ final class ClauseCache {
   }
 
   private static long bytesOf(Key key, HouseholdSet set) {
-    return (long) Integer.BYTES * key.segments.length + set.bytes();
+    return ENTRY_BYTES + (long) Integer.BYTES * key.segments.length + set.bytes();
   }
 }

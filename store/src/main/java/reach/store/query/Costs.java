@@ -80,7 +80,9 @@ final class Costs {
 
   static boolean rowsAreCheaper(
       Scanner scanner, HouseholdSet households, int[] segments, double uses) {
-    return ofRows(scanner, households, uses)
-        <= Extent.of(scanner.reader, segments).costIn(households.buckets.chosen());
+    double lists = Extent.of(scanner.reader, segments).costIn(households.buckets.chosen());
+    // The least that the rows could cost often spares sampling them.
+    return households.size() * CACHED_LOOK_UP <= lists
+        && ofRows(scanner, households, uses) <= lists;
   }
 }

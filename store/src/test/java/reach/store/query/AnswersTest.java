@@ -26,6 +26,7 @@ import reach.question.Reply;
 import reach.question.Request;
 import reach.question.Segments;
 import reach.sketch.Arc;
+import reach.store.HouseholdNumbers;
 import reach.store.PairModel;
 import reach.store.Scenario;
 import reach.store.Store;
@@ -58,6 +59,24 @@ class AnswersTest {
       assertThat(store.erased(60).size()).isGreaterThan(3);
       for (int snapshot = 0; snapshot <= 60; snapshot++) {
         model.check(store, snapshot, scenario.known());
+      }
+    }
+  }
+
+  @Test
+  void arcsThatAreEmptyOrWrapOrEndAtTheEdgeOfABucketMatchTheModel() throws IOException {
+    PairModel model = new Scenario(1, 20_000, 4).changingModel(8, 5_000);
+    var target = new Audience(new int[] {0}, new int[] {1, 2}, new int[] {3});
+    long bucket = HouseholdNumbers.startOf(1);
+    try (Store store = LsmStore.open(dir, "test/0")) {
+      model.feed(store, 8);
+      for (long start : new long[] {0, 5 * bucket, 9 * bucket + 1, Arc.CIRCLE - bucket}) {
+        for (long length : new long[] {0, bucket / 2, bucket, 2 * bucket, 40 * bucket}) {
+          Arc arc = new Arc(start, length);
+          var count = new Question.Count(target, new Segments.Ranked(new int[] {2, 1}), arc);
+          // A count uses up its set of households, which the second must not see.
+          model.check(store, 8, count, count);
+        }
       }
     }
   }
