@@ -20,9 +20,8 @@ final class SuggestedRoles {
   /// Every log node follows the catalog, so that role gets a smaller share of further nodes.
   private static final int FURTHER_NODES_PER_LOG = 16;
 
-  /// Every plan calls every group, so one-core replicas answer a few hundred plans a second however
-  /// many they are. This many gateways can ask that much. Each further one would follow every
-  /// change too, and leave all with fewer plans to warm up on. See journal/many-groups.md.
+  /// So many one-core gateways answer 170 to 290 plans a second. Each further one would follow
+  /// every change too, and leave all with fewer plans to warm up on. See journal/many-groups.md.
   private static final int MOST_USUAL_GATEWAYS = 24;
 
   /// The most nodes that hold both the log and shards, as each follows the catalog.
