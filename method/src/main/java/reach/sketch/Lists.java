@@ -182,20 +182,17 @@ public record Lists(int[] starts, int[] entries) {
     return lists;
   }
 
-  /// Among many groups, lists are so short that a loop for each would mostly be mispredicted. So
-  /// first entries are marked by their sign, and one loop with no branch takes all the lists.
   private void addUpGaps(int[] firsts) {
     for (int list = 0, filled = 0; filled < firsts.length; list++) {
-      entries[start(list)] = ~firsts[filled];
-      filled += Integer.signum(length(list));
+      int end = end(list);
+      if (start(list) < end) {
+        long entry = firsts[filled++] - 1L;
+        for (int i = start(list); i < end; i++) {
+          entry += entries[i] + 1L;
+          entries[i] = (int) entry;
+        }
+        require(entry <= Integer.MAX_VALUE, "a list has an impossible entry");
+      }
     }
-    int signs = 0;
-    for (int i = 0, entry = 0; i < entries.length; i++) {
-      int isFirst = entries[i] >> 31;
-      entry = (entry & ~isFirst) + ((entries[i] ^ isFirst) + 1 + isFirst);
-      entries[i] = entry;
-      signs |= entry;
-    }
-    require(signs >= 0, "a list has an impossible entry");
   }
 }
