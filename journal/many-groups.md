@@ -26,7 +26,9 @@ A query that waits for its snapshot holds none. I first meant to make handlers r
 **At the real scale the stores are nearly idle.** `reach density --pairs 3300k load plans` stands for 2B deep pairs in 200 groups. A plan of 4.9 rounds cost each group 1.8 ms with warm caches, and the gateway 92 ms.
 So on 1,000 machines a round's time is not its work. It is the slowest of 200 nodes, and then the gateway's core.
 
-A sixth of a group's time there went on tables of all 1,024 buckets, of which a sample touches a few. They now span only those. A request also finds its households once for the sketch and its census.
+A sixth of a group's time there went on passes over all 1,024 buckets. Its tables now span only a sample's buckets, and a request finds its households once for the sketch and its census.
+I expected most of that sixth. By the profile it was about 4% of the group's time, which is less than runs differ by. Half of the time is in finding and cutting each listed segment's list.
+The gateway's decoding of short lists gained nothing from one loop with no branch (`b70af9f4`), so that was taken back.
 
 ## Collectors
 
