@@ -83,6 +83,12 @@ public final class ConfigureCommand implements Callable<Integer> {
               + " The whole cluster must then be restarted.")
   private boolean newAuthority;
 
+  @Option(
+      names = "--kubernetes",
+      description =
+          "The hosts are pods of StatefulSets. Also make D/pods, the Secret that they all read.")
+  private boolean kubernetes;
+
   @Mixin private ClusterOptions options;
 
   @Override
@@ -96,6 +102,11 @@ public final class ConfigureCommand implements Callable<Integer> {
         gateways == null || (gateways >= RoleCounts.MIN_GATEWAYS && gateways <= listed.size()),
         "--gateways must be at least %d, and at most the list's %d hosts"
             .formatted(RoleCounts.MIN_GATEWAYS, listed.size()));
+    var pods = new PodFolder(dir.resolve(PodFolder.NAME));
+    kubernetes |= pods.exists();
+    if (kubernetes) {
+      PodFolder.check(listed);
+    }
     ClusterFolder folder = ClusterFolder.at(dir);
     try (var _ = folder.lock()) {
       boolean https = !plainHttp && !listed.stream().allMatch(Blueprint::isLoopback);
@@ -118,7 +129,17 @@ public final class ConfigureCommand implements Callable<Integer> {
       ListWarnings.of(blueprint, listed)
           .forEach(warning -> spec.commandLine().getErr().println("warning: " + warning));
       report(blueprint);
-      sayWhatToCopy(folder.dir().resolve("nodes"), existed);
+      if (kubernetes) {
+        pods.write(
+            dir,
+            blueprint,
+            reissueDays == null ? Authority.LIFETIME : Duration.ofDays(reissueDays));
+        spec.commandLine()
+            .getOut()
+            .printf("Make the pods' Secret from %s, as docs/kubernetes.md shows.%n", pods.dir());
+      } else {
+        sayWhatToCopy(folder.dir().resolve("nodes"), existed);
+      }
     }
     return 0;
   }

@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
@@ -29,10 +32,35 @@ public final class NodeCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FOLDER", description = "A folder made by `configure` or `up`.")
   private Path folder;
 
+  @ArgGroup(exclusive = false, heading = "In Kubernetes, where FOLDER is D/pods:%n")
+  private @Nullable InPod pod;
+
+  private static final class InPod {
+    @Option(
+        names = "--pod",
+        paramLabel = "NAME",
+        required = true,
+        description = "The pod's name, which says which node this is.")
+    String name = "";
+
+    @Option(
+        names = "--volumes",
+        paramLabel = "FOLDER",
+        required = true,
+        description = "Where its volumes `data` and `members` are mounted.")
+    Path volumes = Path.of("");
+
+    @Option(names = "--bind", paramLabel = "ADDRESS", description = "The interface to listen on.")
+    String bind = "0.0.0.0";
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler(NodeCommand::halt);
-    NodeConfig config = NodeFile.load(folder);
+    NodeConfig config =
+        pod == null
+            ? NodeFile.load(folder)
+            : new PodFolder(folder).configOf(pod.name, pod.volumes, pod.bind);
     if (config.self().has(Role.GATEWAY)) {
       int carriers = Math.max(GATEWAY_CARRIERS, Runtime.getRuntime().availableProcessors());
       System.getProperties()

@@ -16,6 +16,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -92,16 +93,27 @@ public final class Authority {
   /// Writes a node's secrets: `ca.pem`, `node.pem`, `node.key` and `token`. The certificate serves
   /// both ends of a connection, for `host` and for loopback.
   public void issue(String name, String host, Path secrets) throws IOException {
+    issue(name, List.of(host), secrets, LIFETIME);
+  }
+
+  /// The same for several hosts, which may be wildcards.
+  public void issue(String name, List<String> hosts, Path secrets, Duration lifetime)
+      throws IOException {
     writeShared(OwnFiles.createFolder(secrets));
-    certify(name, host, secrets, LIFETIME);
+    certify(name, hosts, secrets, lifetime);
   }
 
   /// Writes a new `node.pem` and `node.key`.
   public void certify(String name, String host, Path secrets, Duration lifetime)
       throws IOException {
+    certify(name, List.of(host), secrets, lifetime);
+  }
+
+  private void certify(String name, List<String> ownHosts, Path secrets, Duration lifetime)
+      throws IOException {
     KeyPair keys = newKeys();
     GeneralName[] hosts =
-        Stream.of(host, "localhost", "127.0.0.1")
+        Stream.concat(ownHosts.stream(), Stream.of("localhost", "127.0.0.1"))
             .distinct()
             .map(Authority::hostName)
             .toArray(GeneralName[]::new);

@@ -1,0 +1,53 @@
+package reach.ops;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reach.cluster.Role;
+
+class PodFolderTest {
+  private static final String FIRST = "all-0.nodes.ads.svc catalog,log,shard,gateway\n";
+
+  @TempDir Path temp;
+
+  private Outcome configure(String hosts, String... options) throws IOException {
+    Path list = Files.writeString(temp.resolve("hosts.txt"), hosts);
+    Stream<Object> start = Stream.of("configure", "--hosts", list, "--dir", temp.resolve("prod"));
+    return Outcome.of(Stream.concat(start, Stream.of(options)).toArray());
+  }
+
+  @Test
+  void aPodIsRefusedUntilItIsListedAndHasItsVolume() throws IOException {
+    configure(FIRST, "--kubernetes").succeeded();
+    var pods = new PodFolder(temp.resolve("prod/pods"));
+    assertThatThrownBy(() -> pods.configOf("store-10", temp, "0.0.0.0"))
+        .hasMessageContaining("has no pod store-10");
+
+    configure(FIRST + "store-10.nodes.ads.svc shard\n").succeeded();
+    assertThatThrownBy(() -> pods.configOf("store-10", temp, "0.0.0.0"))
+        .hasMessageContaining("no volume is mounted");
+
+    Files.createDirectory(temp.resolve("data"));
+    assertThat(pods.configOf("store-10", temp, "0.0.0.0").self().roles())
+        .containsExactly(Role.SHARD);
+    assertThat(temp.resolve("prod/pods/store.options"))
+        .content()
+        .contains("MaxRAMPercentage=50.0")
+        .doesNotContain("-Xmx");
+  }
+
+  @Test
+  void aListThatCannotBeStatefulSetsMakesNoCluster() throws IOException {
+    assertThat(configure(FIRST + "10.0.0.1 shard\n", "--kubernetes").err())
+        .contains("POD.SERVICE.NAMESPACE.svc");
+    assertThat(configure(FIRST + "all-1.nodes.ads.svc shard\n", "--kubernetes").err())
+        .contains("the same roles");
+    assertThat(temp.resolve("prod")).doesNotExist();
+  }
+}
