@@ -1,6 +1,7 @@
 package reach.plan;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import reach.question.Question;
 import reach.question.Reply;
@@ -23,6 +24,11 @@ public interface Shards {
     ask(List.of(question)).forEach(reply -> receiver.accept(reply.tallies().getFirst()));
   }
 
+  /// Some segments' exact sizes, if the solver can tell them without a round.
+  default Optional<long[]> knownSizes(int[] segments) {
+    return Optional.empty();
+  }
+
   /// What the rounds so far have taken.
   Usage usage();
 
@@ -33,6 +39,11 @@ public interface Shards {
     @Override
     default int groups() {
       return shards().groups();
+    }
+
+    @Override
+    default Optional<long[]> knownSizes(int[] segments) {
+      return shards().knownSizes(segments);
     }
 
     @Override
