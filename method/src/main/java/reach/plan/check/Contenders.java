@@ -102,11 +102,11 @@ final class Contenders {
     return segments.size();
   }
 
-  /// Notes a segment's exact gain, if it is listed.
+  /// Notes a segment's gain or a bound on it, if it is listed.
   void lower(int segment, long gain) {
     int place = placeOf(segment);
     if (place >= 0) {
-      gains.set(place, gain);
+      gains.set(place, Math.min(gain, gains.getLong(place)));
     }
   }
 

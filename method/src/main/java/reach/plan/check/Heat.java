@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import reach.plan.Best;
 import reach.plan.check.Contenders.Entry;
@@ -55,15 +56,16 @@ final class Heat {
 
   /// Takes the draft's steps that greedy is sure to take, and returns them with their gains.
   ///
-  /// @param outsider no segment outside this heat comes before it
-  List<Entry> take(Entry outsider, Comparator<Entry> order) {
+  /// @param outsider once so many of the first steps are taken, no segment outside this heat comes
+  ///   before it
+  List<Entry> take(IntFunction<Entry> outsider, Comparator<Entry> order) {
     List<Entry> taken = new ArrayList<>();
     for (int step = 0; step < drafted; step++) {
       Entry pick = new Entry(racers[step], gains[step]);
       // Its own row shows all its overlaps only if no doubtful step has a part of it.
       if (pick.gain() > 0
           && share(step, step) == pick.gain()
-          && order.compare(pick, outsider) < 0
+          && order.compare(pick, outsider.apply(Math.min(step, firstDoubtful()))) < 0
           && leadsItsOverlaps(step)) {
         taken.add(pick);
         add(step, -1);
@@ -72,6 +74,11 @@ final class Heat {
       }
     }
     return taken;
+  }
+
+  /// The first step that was not taken, or the draft's length.
+  int firstDoubtful() {
+    return doubtful.isEmpty() ? drafted : doubtful.getInt(0);
   }
 
   private boolean leadsItsOverlaps(int step) {

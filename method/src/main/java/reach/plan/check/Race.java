@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.roaringbitmap.BatchIterator;
@@ -46,6 +48,12 @@ public final class Race {
   private static final double FIRST_SAMPLE_COST = 100;
 
   private static final int SAMPLE_GROWTH = 4;
+
+  /// A heat that would cost this many times [Budgets#cheapPairs] has a [Qualifier], on this share
+  /// of the households.
+  private static final double DEAR_HEAT = 50;
+
+  private static final double QUALIFYING_RATE = 1 / 24.0;
 
   /// Looking up a list in every group costs about as much as this many pairs.
   private static final double LIST_COST = 300;
@@ -91,6 +99,7 @@ public final class Race {
   private int rounds;
   private boolean isLong;
   private boolean hadCensus;
+  private boolean qualifying = true;
 
   public Race(Context context, ReachCounter counter) {
     this.context = context;
@@ -139,11 +148,17 @@ public final class Race {
       }
       Question.Shares question =
           nextHeat(draft, Collections.max(List.of(best, horizon), contenders.order));
-      if (!charge(cost(SegmentLists.join(question.draft(), question.others())))) {
+      Optional<Qualifier> qualifier = qualify(question);
+      int[] others = qualifier.map(Qualifier::qualified).orElse(question.others());
+      if (!charge(cost(SegmentLists.join(question.draft(), others)))) {
         continue;
       }
       int before = taken.size();
-      List<Entry> guess = run(question).guess(Math.min(unsettled, MAX_STEPS));
+      Heat heat =
+          run(
+              new Question.Shares(question.audience(), question.draft(), others, context.circle),
+              qualifier);
+      List<Entry> guess = heat.guess(Math.min(unsettled, MAX_STEPS));
       draft = guess.stream().mapToInt(Entry::segment).toArray();
       int ahead = STEPS_AHEAD + GROWTH * (taken.size() - before);
       horizon = guess.isEmpty() ? Entry.above(0) : guess.get(Math.min(ahead, guess.size() - 1));
@@ -202,16 +217,48 @@ public final class Race {
     return new Question.Shares(open(), Arrays.copyOf(draft, steps), others, context.circle);
   }
 
-  private Heat run(Question.Shares question) {
+  /// Asks a dear question of a sample first, for as long as that halves what such questions cost.
+  private Optional<Qualifier> qualify(Question.Shares question) {
+    double whole = cost(SegmentLists.join(question.draft(), question.others()));
+    if (!qualifying
+        || question.draft().length == 0
+        || whole < DEAR_HEAT * context.budgets.cheapPairs()) {
+      return Optional.empty();
+    }
+    var sampled =
+        new Question.Shares(
+            question.audience(),
+            question.draft(),
+            question.others(),
+            context.circle.atRate(QUALIFYING_RATE));
+    var qualifier = new Qualifier(sampled, askOfSample(sampled, whole));
+    qualifying = cost(SegmentLists.join(question.draft(), qualifier.qualified())) < whole / 2;
+    return Optional.of(qualifier);
+  }
+
+  private Heat run(Question.Shares question, Optional<Qualifier> qualifier) {
     Heat heat = new Heat(question, ask(question), problem.byName());
-    for (Entry pick : heat.take(contenders.bestBeside(heat.racers), contenders.order)) {
+
+    for (Entry pick : heat.take(outsiderOf(heat, qualifier), contenders.order)) {
       taken.add(pick);
       covered += pick.gain();
     }
     for (int place = 0; place < heat.racers.length; place++) {
       contenders.lower(heat.racers[place], heat.gains[place]);
     }
+    qualifier.ifPresent(sampled -> sampled.lower(contenders, heat.firstDoubtful()));
     return heat;
+  }
+
+  /// See [Heat#take].
+  private IntFunction<Entry> outsiderOf(Heat heat, Optional<Qualifier> qualifier) {
+    Entry unasked = contenders.bestBeside(qualifier.map(Qualifier::racers).orElse(heat.racers));
+    return steps ->
+        Collections.min(
+            List.of(
+                unasked,
+                Entry.above(qualifier.map(sampled -> sampled.mostAfter(steps)).orElse(0L))),
+            contenders.order);
   }
 
   /// Counts every candidate's gain, a page at a time, and lists the best.

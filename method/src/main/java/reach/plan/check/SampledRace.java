@@ -110,8 +110,14 @@ final class SampledRace {
   }
 
   /// The most households that a count in the sample stands for, by Chernoff's bound.
-  private static long atMost(long count, Arc sample) {
+  static long atMost(long count, Arc sample) {
     double root = DEVIATIONS / 2 + Math.sqrt((double) count + DEVIATIONS * DEVIATIONS / 4);
     return (long) Math.ceil(root * root / sample.rate());
+  }
+
+  /// The same for the fewest.
+  static long atLeast(long count, Arc sample) {
+    return (long)
+        (Math.max(0, (double) count - DEVIATIONS * Math.sqrt((double) count)) / sample.rate());
   }
 }

@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.roaringbitmap.RoaringBitmap;
@@ -105,6 +106,48 @@ class RaceTest {
     assertThat(roundsToFollowGreedy(data, 2_000)).isLessThan(20);
   }
 
+  /// Each town has three segments that tie, and many smaller ones that its first pick swallows.
+  @Test
+  void aDearRaceCountsOnlyTheRacersThatASampleLeavesIn() throws IOException {
+    SetSystem data = new SetSystem();
+    Random random = new Random(1);
+    long pairs = 0;
+    for (int town = 0; town < 3; town++) {
+      int[] households = data.fresh(120_000 - 20_000 * town);
+      for (int i = 0; i < 100; i++) {
+        int[] members =
+            SetSystem.some(households, households.length * (i < 3 ? 9 : 3) / 10, random);
+        data.add("s/%d/%d".formatted(town, i), members);
+        pairs += members.length;
+      }
+    }
+    data.add("s/village", data.fresh(20_000));
+    PairSource source = data.source();
+    PlanRequest request = Ask.plan(4).request();
+    int[] greedy = new ExactGreedy(new PairIndex(source)).plan(request).picks().toIntArray();
+    var budgets =
+        new Budgets(20_000, 133, 1_024, 50_000, 16_000_000, 1_800_000, 3_000_000, 500, 500);
+    int[] rivals = Stream.of("s/0/0", "s/1/1", "s/0/2", "s/2/2").mapToInt(source::find).toArray();
+    try (OneProcess product = load(source, dir)) {
+      var race =
+          new Raced<>(
+              request,
+              new SourceNames(source),
+              budgets,
+              (context, counter) ->
+                  new Race(context, counter)
+                      .against(
+                          new Outcome(rivals, counter.exactly(new Segments.Ranked(rivals)), 0, 0),
+                          1));
+      for (int seed = 0; seed < 5; seed++) {
+        Raced.Result<Outcome> result = product.answer(race, Ask.seeded(seed));
+
+        assertThat(result.outcome().picks()).isEqualTo(greedy);
+        assertThat(result.usage().scannedPairs()).isLessThan(pairs / 2);
+      }
+    }
+  }
+
   /// Each trait is sold in three versions, so neither sizes nor the target bound greedy well.
   @Test
   void aSampleBoundsGreedysReachCloselyFromAbove() throws IOException {
@@ -172,7 +215,7 @@ class RaceTest {
       Raced.Result<Outcome> result = product.answer(race, Ask.seeded(0));
       assertThat(result.outcome().picks())
           .isEqualTo(new ExactGreedy(new PairIndex(source)).plan(request).picks().toIntArray());
-      return result.rounds();
+      return result.usage().rounds();
     }
   }
 
@@ -207,7 +250,7 @@ class RaceTest {
   private record Raced<T>(
       PlanRequest request, Names names, Budgets budgets, BiFunction<Context, ReachCounter, T> race)
       implements Query<Raced.Result<T>> {
-    record Result<T>(T outcome, int rounds) {}
+    record Result<T>(T outcome, Shards.Usage usage) {}
 
     @Override
     public RoaringBitmap segments() {
@@ -240,7 +283,7 @@ class RaceTest {
       Arc circle = Arc.whole(setting.spec().seed());
       var counter = new ReachCounter(source, problem.audience(), circle);
       T outcome = race.apply(new Context(problem, budgets, source, memory, circle), counter);
-      return new Result<>(outcome, setting.shards().usage().rounds());
+      return new Result<>(outcome, setting.shards().usage());
     }
   }
 }
