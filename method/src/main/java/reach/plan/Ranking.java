@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
 /// order of adding never shows.
 ///
 /// Each segment also has a *min-hash*: a hash of its first household in some order. Copies of a
-/// segment have the same one. It also spares comparing most names, which is slow.
+/// segment have the same one, and any number that every cluster shares may stand in for it. It also
+/// spares comparing most names, which is slow.
 public final class Ranking {
   public static final int BYTES_EACH = 24;
 
@@ -43,8 +44,12 @@ public final class Ranking {
   }
 
   /// In no order.
-  int[] all() {
+  public int[] all() {
     return segments.toIntArray();
+  }
+
+  public int[] inOrder() {
+    return best(size());
   }
 
   public int[] best(int count) {

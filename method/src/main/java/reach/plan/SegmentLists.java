@@ -20,6 +20,9 @@ public final class SegmentLists {
 
   /// A list without some segments.
   public static int[] without(int[] list, int[] segments) {
+    if (segments.length == 0) {
+      return list;
+    }
     IntOpenHashSet dropped = new IntOpenHashSet(segments);
     return Arrays.stream(list).filter(segment -> !dropped.contains(segment)).toArray();
   }

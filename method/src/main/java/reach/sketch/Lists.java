@@ -49,6 +49,12 @@ public record Lists(int[] starts, int[] entries) {
     return all;
   }
 
+  public int[][] toArrays() {
+    int[][] arrays = new int[size()][];
+    Arrays.setAll(arrays, list -> Arrays.copyOfRange(entries, start(list), end(list)));
+    return arrays;
+  }
+
   /// The parts' lists, one part after another.
   public static Lists concatenate(List<Lists> parts) {
     int[] starts = new int[parts.stream().mapToInt(Lists::size).sum() + 1];

@@ -85,14 +85,19 @@ public final class Likes {
     last = draft;
   }
 
-  /// The likes that a challenge of the next draft will probably want. If its sketch has them, that
-  /// need not be read again.
+  /// The likes and the crowd that a challenge of the next draft will probably want. If its sketch
+  /// has them, that need not be read again.
   public int[] foreseen() {
     if (last == null || full) {
       return new int[0];
     }
     Draft draft = last;
-    return leastSize(draft, _ -> true)
+    Optional<Double> ofCrowd =
+        Optional.of(new Ties(draft, problem.audience().isEveryone()))
+            .filter(ties -> ties.stake() >= Challenge.AT_STAKE)
+            .map(Ties::leastLike);
+    return Stream.concat(ofCrowd.stream(), leastSize(draft, _ -> true).stream())
+        .min(Double::compare)
         .filter(_ -> !Guard.seemsBounded(context, draft))
         .map(least -> shown(SHRINKS * least).best(room()))
         .orElse(new int[0]);
@@ -103,10 +108,10 @@ public final class Likes {
     return leastSize(draft, steps).map(least -> named(least, draft)).orElse(new int[0]);
   }
 
-  /// All the candidates that may have so many households, unless it takes a read to name them.
+  /// All the candidates that may have so many households, in no order, unless it takes a read to
+  /// name them.
   Optional<int[]> largerThan(double least) {
-    Ranking shown = shown(least);
-    return unseen(least).map(unseen -> SegmentLists.join(shown.best(shown.size()), unseen));
+    return unseen(least).map(unseen -> SegmentLists.join(shown(least).all(), unseen));
   }
 
   /// Some segments' columns on at least this share of the target, if they need no read.

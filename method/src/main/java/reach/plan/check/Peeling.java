@@ -39,10 +39,10 @@ final class Peeling {
     Arrays.stream(places).forEach(place -> change(holders, list.column(place), 1));
     // Worths only grow, so an old one says which columns are safe.
     double[] worths = Arrays.stream(places).mapToDouble(p -> worth(holders, list, p)).toArray();
-    IntComparator byName = list.byName;
+
     IntComparator poorestFirst =
         (a, b) ->
-            worths[a] == worths[b] ? byName.compare(b, a) : Double.compare(worths[a], worths[b]);
+            worths[a] == worths[b] ? list.longerFirst(b, a) : Double.compare(worths[a], worths[b]);
     int dropped = 0;
     while (places.length - dropped > slots) {
       context.memory.checkpoint();

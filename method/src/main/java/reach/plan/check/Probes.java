@@ -309,10 +309,9 @@ final class Probes {
     return shown * households(others) < OUTSIDE * Arrays.stream(hits).sum() * size;
   }
 
-  /// The candidates in the probes' regions, the most shown first.
-  int[] inRegions(List<Pick> typical) {
-    return rows.shownAtLeast(leastInside(hitsOf(segmentsOf(unprobed(typical)))))
-        .best(rows.places());
+  /// The candidates in the probes' regions, ranked by how often they show.
+  Ranking inRegions(List<Pick> typical) {
+    return rows.shownAtLeast(leastInside(hitsOf(segmentsOf(unprobed(typical)))));
   }
 
   private static double leastInside(int[] hits) {

@@ -1,12 +1,11 @@
 package reach.plan.check;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import reach.plan.Context;
 import reach.plan.Memory;
 import reach.plan.pick.Shortlist;
+import reach.wire.Radix;
 
 /// Thins a crowd of like segments to those that overlap each other least, whatever their sizes.
 /// That finds a family which has no pick to probe. For one thread.
@@ -26,14 +25,12 @@ final class Thinning {
 
   /// The logarithm of a household's holders, so that one in many segments counts for little more.
   /// Whole numbers, so that the order of a column's households cannot matter.
-  private static final long[] CROWDING =
-      IntStream.range(0, 4_096).mapToLong(n -> (long) (0x1p30 * StrictMath.log1p(n))).toArray();
+  private static final int[] CROWDING =
+      IntStream.range(0, 4_096).map(n -> (int) (0x1p20 * StrictMath.log1p(n))).toArray();
 
   private final Context context;
   private final Shortlist list;
   private final int[] holders;
-  private final double[] crowding;
-  private final IntComparator leastCrowdedFirst;
 
   /// The columns that are not empty. The first `kept` count among the holders.
   private final int[] places;
@@ -45,17 +42,12 @@ final class Thinning {
     this.list = list;
     context.memory.hold(Memory.Use.SCREEN, Peeling.bytesFor(list));
     holders = new int[list.sample.numbered()];
-    double[] scores = new double[list.size()];
-    crowding = scores;
-    IntComparator byName = list.byName;
-    leastCrowdedFirst =
-        (a, b) ->
-            scores[a] == scores[b] ? byName.compare(a, b) : Double.compare(scores[a], scores[b]);
     places =
         IntStream.range(0, list.size()).filter(place -> list.column(place).length > 0).toArray();
   }
 
-  /// Up to `count` of the list's segments.
+  /// Up to `count` of the list's segments. Their order breaks ties, so it must be one that every
+  /// cluster shares.
   static int[] of(Context context, Shortlist list, int count) {
     Thinning thinning = new Thinning(context, list);
     thinning.keep(thinning.places.length);
@@ -97,17 +89,22 @@ final class Thinning {
     }
   }
 
-  /// Sorts a stretch of the places by the mean crowding of their households.
+  /// Sorts a stretch of the places by the mean crowding of their households. Equal ones keep their
+  /// order.
   private void sort(int from, int to) {
     context.memory.checkpoint();
+    long[] keys = new long[to - from];
     for (int i = from; i < to; i++) {
       int[] households = list.column(places[i]);
       long sum = 0;
       for (int household : households) {
         sum += CROWDING[Math.min(holders[household], CROWDING.length - 1)];
       }
-      crowding[places[i]] = (double) sum / households.length;
+      keys[i - from] = (sum / households.length) << Integer.SIZE | places[i];
     }
-    IntArrays.quickSort(places, from, to, leastCrowdedFirst);
+    long[] sorted = Radix.sortByHighHalf(keys, keys.length);
+    for (int i = from; i < to; i++) {
+      places[i] = (int) sorted[i - from];
+    }
   }
 }

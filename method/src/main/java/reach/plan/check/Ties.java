@@ -185,6 +185,21 @@ final class Ties {
         .toArray();
   }
 
+  /// The size in the target that this share of the contested picks are under.
+  double contestedSize(double quantile) {
+    double[] ascending =
+        Arrays.stream(contested())
+            .mapToDouble(step -> draft.list().gain(draft.steps().get(step).column()))
+            .sorted()
+            .toArray();
+    return ascending[(int) (quantile * ascending.length)] / draft.sample().rate();
+  }
+
+  /// The segments of the contested picks' crowd are larger than this.
+  double leastLike() {
+    return Likes.LIKE * contestedSize(0.25);
+  }
+
   /// The share of a step's households that a tied pick near it holds, or 0 if the sample cannot
   /// tell.
   double nearShare(int step) {

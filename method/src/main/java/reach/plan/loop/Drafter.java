@@ -55,6 +55,19 @@ final class Drafter {
   /// Even for one spare slot, fewer open households than this would show too little.
   private static final int OPEN_BESIDES = 50;
 
+  /// A sample of which the picks cover this many households shows all that spare slots could add.
+  private static final double REST_COVERED = 50_000;
+
+  /// More rows leave fewer contenders. They are read if this part of the contenders' cost buys at
+  /// least this many times the last rows.
+  private static final double NARROWING = 0.3;
+
+  private static final double MORE_ROWS = 3;
+
+  /// The groups go through a contender's households outside the target too. If that costs more than
+  /// a first sample of rows, the sample falls to this part of the usual one.
+  private static final double DEAR_SAMPLE = 0.7;
+
   private final Context context;
   private final Problem problem;
   private final Candidates pool;
@@ -154,10 +167,7 @@ final class Drafter {
       return sketcher.rows(sampler, draft.list().cutDegree(), rate, sketcher.rowCap());
     }
     if (last.field() instanceof Field.Rows) {
-      Ranking close = blocks.contenders(context, Blocks.FAR);
-      int[] list = SegmentLists.join(picks, close.best(room));
-      return sketcher.columns(
-          sampler, list, rate, Widener.asScreen(blocks, list, close.scoreAfter(room), doubt));
+      return afterRows(sampler, blocks, doubt, rate, room);
     }
     int[] list = SegmentLists.join(picks, blocks.contenders(context, Widener.CLOSE).best(room));
     int[] all = draft.list().segments;
@@ -169,6 +179,29 @@ final class Drafter {
             list,
             rate,
             new Field.Settled(doubt.outside(), blocks.leastGains(Widener.CLOSE)));
+  }
+
+  /// The columns of the segments that came close on a sample of rows, or more rows if those are far
+  /// cheaper.
+  private Turn afterRows(Sampler sampler, Blocks blocks, Doubt doubt, double rate, int room) {
+    Draft draft = blocks.draft();
+    Sample last = draft.sample();
+    Ranking close = blocks.contenders(context, Blocks.FAR);
+    int[] list = SegmentLists.join(draft.ownPicks(), close.best(room));
+    double pairs = sketcher.sizes(list) * rate;
+    double degree = draft.list().cutDegree();
+    double rows =
+        Math.min(sketcher.firstRows() / degree, NARROWING * pairs / (degree + Screen.ROW_COST));
+    double rowRate = Math.min(rate, rows / last.open());
+    if (rowRate > MORE_ROWS * last.rate() && !last.cutShort()) {
+      return sketcher.rows(sampler, degree, rowRate, sketcher.rowCap());
+    }
+    boolean dear = pairs > sketcher.firstRows() && size.isThin(draft) && rate < 1;
+    return sketcher.columns(
+        sampler,
+        list,
+        dear ? DEAR_SAMPLE * rate : rate,
+        Widener.asScreen(blocks, list, close.scoreAfter(room), doubt));
   }
 
   /// Fixes the picks of a draft with spare slots, and goes on with the households that they leave.
@@ -185,7 +218,8 @@ final class Drafter {
     // Unless the sample already leaves enough households, only a larger one can show more.
     double wanted = FILLED_PER_SLOT * draft.spareSlots() + OPEN_BESIDES;
     if (last.field() instanceof Field.Rows || draft.uncovered() < wanted) {
-      rate = Math.max(REST_OF_ROWS * rate, wanted / sampler.households());
+      double enough = Math.min(wanted / sampler.households(), rate * REST_COVERED / draft.value());
+      rate = Math.max(REST_OF_ROWS * rate, enough);
     }
     return sketcher.rows(sampler, degree, rate, sketcher.rowCap());
   }
@@ -198,9 +232,7 @@ final class Drafter {
     if (!(turn.field() instanceof Field.Rows) || draft.list().size() <= room) {
       return draft;
     }
-    int[] close = Blocks.of(draft).contenders(context, Blocks.FAR).best(room);
-    int[] picks = draft.ownPicks();
-    return draft.list().only(SegmentLists.join(picks, close)).followSegments(picks);
+    return draft.among(Blocks.of(draft).contenders(context, Blocks.FAR).best(room));
   }
 
   /// Whether the target is promised exact greedy, or may be.

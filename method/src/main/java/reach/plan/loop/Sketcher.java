@@ -44,6 +44,10 @@ final class Sketcher {
   /// A target with this few households is read whole even if its rows are long.
   private static final int FEW_HOUSEHOLDS = 500;
 
+  /// A challenge may turn out to need no likes, so they may raise a dear sketch's pairs by only
+  /// this factor.
+  private static final double LIKES_COST = 2;
+
   private final Context context;
   private final Problem problem;
   private final Candidates pool;
@@ -71,8 +75,9 @@ final class Sketcher {
 
   Turn columns(Sampler sampler, int[] list, double wanted, Field field) {
     double rate = wanted > NEARLY_WHOLE ? 1 : wanted;
-    held =
-        sampler.columns(SegmentLists.join(list, likes.foreseen()), rate, budgets.heldPairs(), held);
+    int[] withLikes = SegmentLists.join(list, likes.foreseen());
+    boolean cheap = (sizes(withLikes) - LIKES_COST * sizes(list)) * rate <= budgets.cheapPairs();
+    held = sampler.columns(cheap ? withLikes : list, rate, budgets.heldPairs(), held);
     Draft draft = held.greedy();
     SampledCeiling.note(context, draft);
     baseline.observe(draft.list());

@@ -65,6 +65,13 @@ final class Widener {
   /// A list of the picks' whole crowd is worth this many screens.
   private static final double CROWD_WORTH = 3;
 
+  /// A first screen can clear a draft with no further sketch, if a segment that ties with the last
+  /// pick shows this often. On short rows it is made so deep, if that costs at most this many times
+  /// the usual screen and its suspects.
+  private static final double CLEARING_HITS = 7;
+
+  private static final double CLEARING_COST = 1.3;
+
   private final Context context;
   private final Candidates pool;
   private final SampleSize size;
@@ -111,12 +118,19 @@ final class Widener {
         screen.cost()
             + (kept.length + width + 0.0) * each
             + Sketcher.LISTS_IN_A_ROUND * Sketcher.LIST_COST;
+    Screen deep = new Screen(context, blocks, effort * CLEARING_HITS / screen.lastHits(), rate);
+    boolean mayClear =
+        screens == 0
+            && draft.list().degree() <= Sketcher.SHORT_ROW
+            && screen.cost() < deep.cost()
+            && deep.cost() < CLEARING_COST * cost;
     double next =
         size.ahead(
             draft, rate, sketcher.sizes(SegmentLists.first(pool.largest(), kept.length + width)));
     double least = SmallPool.FALL * blocks.bars()[blocks.last()] / draft.sample().rate();
     // Picks that tie have a crowd, which the challenge would otherwise have to search for.
-    double worth = Guard.isContested(context, draft) ? CROWD_WORTH * cost : cost;
+    double worth =
+        Guard.hasUnlistedCrowd(context, draft) ? CROWD_WORTH * cost : mayClear ? deep.cost() : cost;
     Optional<int[]> large =
         pool.largerThan(least).filter(all -> sketcher.costOf(all, rate) <= worth);
     if (large.isPresent() && draft.list().unlisted(large.get()).length > 0) {
@@ -124,16 +138,17 @@ final class Widener {
           sampler, SegmentLists.join(picks, large.get()), next, new Field.Largest(least));
     }
     double degree = draft.list().degree();
-    if (isPoor(draft, doubt, screen)) {
+    if (!mayClear && isPoor(draft, doubt, screen)) {
       return sketcher.rows(
           sampler, degree, sketcher.rowRate(sampler.households() * degree), sketcher.rowCap());
     }
+    screen = mayClear ? deep : screen;
     Shortlist listed = draft.list().only(kept);
     IntPredicate wanted = segment -> pool.contains(segment) && listed.placeOf(segment) < 0;
     Screen.Found found = screen.run(wanted, rate, screens++);
     Ranking suspects = found.suspects();
-    if (suspects.size() == 0 && doubt.withOutside(found.hidden()).isSmall()) {
-      return new Turn(draft, new Field.Settled(found.hidden(), new double[0]));
+    if (doubt.withOutside(found.loss()).isSettled()) {
+      return new Turn(draft, new Field.Settled(found.loss(), new double[0]));
     }
     int[] best = suspects.best(width);
     int[] kinds = suspects.size() > width ? suspects.bestKinds((int) (KINDS * width)) : new int[0];

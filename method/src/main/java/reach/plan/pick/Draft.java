@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import reach.plan.Counts;
 import reach.plan.Outcome;
 import reach.plan.ReachCounter;
+import reach.plan.SegmentLists;
 import reach.question.Segments;
 import reach.sketch.Arc;
 import reach.sketch.Greedy;
@@ -16,7 +17,33 @@ import reach.sketch.Greedy;
 ///
 /// @param slots how many segments it could pick after the sample's fixed ones
 /// @param steps those picks
-public record Draft(Shortlist list, int slots, List<Greedy.Pick> steps) {
+/// @param covered the sampled households in any pick, fixed ones included
+/// @param value the reach that greedy believes in: those, weighted. Shares of it are taken, so it
+///   is at least 1.
+public record Draft(
+    Shortlist list, int slots, List<Greedy.Pick> steps, long covered, double value) {
+  Draft(Shortlist list, int slots, List<Greedy.Pick> steps) {
+    this(
+        list,
+        slots,
+        steps,
+        list.sample.fixedCovered()
+            + steps.stream().mapToLong(step -> step.households().length).sum(),
+        Math.max(
+            1,
+            (double) list.sample.fixedCovered()
+                + steps.stream().mapToDouble(Greedy.Pick::gain).sum()));
+  }
+
+  /// The same picks, on a list that has only them and those of these segments that are on this one.
+  public Draft among(int[] others) {
+    List<Greedy.Pick> renumbered =
+        IntStream.range(0, steps.size())
+            .mapToObj(step -> new Greedy.Pick(step, gain(step), steps.get(step).households()))
+            .toList();
+    return new Draft(list.only(SegmentLists.join(ownPicks(), others)), slots, renumbered);
+  }
+
   public Sample sample() {
     return list.sample;
   }
@@ -43,24 +70,9 @@ public record Draft(Shortlist list, int slots, List<Greedy.Pick> steps) {
         .toArray();
   }
 
-  public long covered() {
-    return Arrays.stream(covers()).sum();
-  }
-
   /// The sampled households that no pick covers, or an estimate.
   public double uncovered() {
     return Math.max(0, sample().households() - (double) covered());
-  }
-
-  /// The reach that greedy believes in: [#covered], weighted. Shares of it are taken, so it is at
-  /// least 1.
-  public double value() {
-    return Math.max(1, (double) sample().fixedCovered() + ownValue());
-  }
-
-  /// The part of that which is not from fixed picks.
-  public double ownValue() {
-    return steps.stream().mapToDouble(Greedy.Pick::gain).sum();
   }
 
   /// By what share of its value another draft on the same sample falls short.

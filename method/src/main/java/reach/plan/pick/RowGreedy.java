@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import reach.plan.Context;
 import reach.plan.Memory;
 import reach.sketch.Greedy;
-import reach.sketch.Lists;
 
 /// Greedy on the whole pool, from a sample's rows. Most segments show in a row or two and cannot
 /// matter, so only those that show often enough are turned into columns.
@@ -23,8 +22,11 @@ public final class RowGreedy {
 
   private static final int MAX_FIRST_HITS = 30;
 
-  /// Contenders may be left out below this many rows, if the last pick has twice as many.
+  /// Contenders may be left out below this many rows, if that is no more than this part of the last
+  /// pick's. Far more segments show so seldom than the next list has room for.
   private static final int ENOUGH_HITS = 4;
+
+  private static final double OF_LAST_PICK = 0.75;
 
   private RowGreedy() {}
 
@@ -48,17 +50,16 @@ public final class RowGreedy {
   /// On a list that also has the segments which chance may have held back.
   private static Draft withContenders(Context context, Sample sample, RowPile pile) {
     int slots = context.problem.k() - sample.fixed().length;
-    int least = Math.clamp(sample.numbered() / (LAST_OF_EVEN * slots), 2, 2 * ENOUGH_HITS);
+    int least = Math.clamp(sample.numbered() / (LAST_OF_EVEN * slots) + 1, 2, 2 * ENOUGH_HITS);
     while (true) {
       RowPile.Turned turned = pile.turned(least, context.problem.pool()::contains);
-      Lists lists = turned.columns();
-      int[][] columns = new int[lists.size()][];
-      Arrays.setAll(
-          columns, c -> Arrays.copyOfRange(lists.entries(), lists.start(c), lists.end(c)));
-      Draft draft = Shortlist.of(context, sample, turned.segments(), columns).greedy();
+      Draft draft =
+          Shortlist.of(context, sample, turned.segments(), turned.columns().toArrays()).greedy();
       double gain = draft.lastGain();
-      int needed = (int) Math.max(2, gain - Blocks.FAR * Math.sqrt(gain));
-      if (least <= Math.max(needed, Math.min(gain / 2, ENOUGH_HITS))) {
+      double close =
+          Math.max(gain - Blocks.FAR * Math.sqrt(gain), Math.min(OF_LAST_PICK * gain, ENOUGH_HITS));
+      int needed = (int) Math.max(2, close);
+      if (least <= needed) {
         return draft;
       }
       least = needed;

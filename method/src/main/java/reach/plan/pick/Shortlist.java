@@ -29,6 +29,7 @@ public final class Shortlist {
   /// Breaks ties between places.
   public final IntComparator byName;
 
+  private final long pairs;
   private final Context context;
   private final Int2IntOpenHashMap places = new Int2IntOpenHashMap();
 
@@ -41,6 +42,11 @@ public final class Shortlist {
     this.weights = weights;
     byName = (a, b) -> context.problem.byName().compare(segments[a], segments[b]);
     places.defaultReturnValue(-1);
+    long sum = 0;
+    for (int[] column : columns) {
+      sum += column.length;
+    }
+    pairs = sum;
   }
 
   /// Puts sketches of the same segments and of different households side by side.
@@ -122,7 +128,7 @@ public final class Shortlist {
   }
 
   public long pairs() {
-    return Arrays.stream(columns).mapToLong(column -> column.length).sum();
+    return pairs;
   }
 
   public long bytes() {
@@ -151,11 +157,7 @@ public final class Shortlist {
 
   /// What greedy picks on the sample's first slices, as it fares on all of them.
   public Draft greedyOn(int slices) {
-    byte[] kept = sample.slices().clone();
-    for (int household = 0; household < kept.length; household++) {
-      kept[household] = (byte) ((kept[household] - slices) >>> 31);
-    }
-    Lists some = among(kept);
+    Lists some = inFirst(slices);
     float[] scaled = new float[size()];
     for (int place = 0; place < scaled.length; place++) {
       int length = some.length(place);
@@ -163,6 +165,22 @@ public final class Shortlist {
           weights[place] == 1 || length == 0 ? 1 : gain(place) * slices / Marked.SLICES / length;
     }
     return follow(placesOf(greedy(some, scaled)));
+  }
+
+  /// The list with only as many slices in its columns as make up a rate, for comparing overlaps.
+  public Shortlist cutTo(double rate) {
+    int slices = (int) Math.ceil(Marked.SLICES * rate / sample.rate());
+    return slices > Marked.SLICES / 2
+        ? this
+        : new Shortlist(context, sample, segments, inFirst(slices).toArrays(), weights);
+  }
+
+  private Lists inFirst(int slices) {
+    byte[] kept = sample.slices().clone();
+    for (int household = 0; household < kept.length; household++) {
+      kept[household] = (byte) ((kept[household] - slices) >>> 31);
+    }
+    return among(kept);
   }
 
   /// The columns, cut to the households that are marked with a 1.
@@ -208,6 +226,21 @@ public final class Shortlist {
     return new Greedy.Pick(place, weights[place] * count, Arrays.copyOf(added, count));
   }
 
+  /// How many of the sample's households are in a fixed pick, or in any of these listed segments.
+  public long coveredBy(int[] some) {
+    byte[] covered = new byte[sample.numbered()];
+    for (int[] column : only(some).columns) {
+      for (int household : column) {
+        covered[household] = 1;
+      }
+    }
+    long count = sample.fixedCovered();
+    for (byte mark : covered) {
+      count += mark;
+    }
+    return count;
+  }
+
   /// Those of some segments that are on it, taken in this order.
   public Draft followSegments(int[] some) {
     return follow(Arrays.stream(some).map(this::placeOf).filter(place -> place >= 0).toArray());
@@ -225,6 +258,12 @@ public final class Shortlist {
   private List<Greedy.Pick> greedy(Lists lists, float[] worths) {
     context.memory.checkpoint();
     return Greedy.pick(lists, worths, sample.numbered(), slots(), byName);
+  }
+
+  /// An order of places that every cluster shares, and that seldom compares names, which is slow.
+  public int longerFirst(int place, int other) {
+    int order = Integer.compare(columns[other].length, columns[place].length);
+    return order != 0 ? order : byName.compare(place, other);
   }
 
   private static int[] placesOf(List<Greedy.Pick> steps) {

@@ -62,7 +62,11 @@ public record Doubt(double noise, double outside, double tolerance) {
   /// estimate. With 0.4, a plan of ten picks lost 2.5%.
   private static final double OF_A_BOUND = 0.6;
 
-  public static Doubt of(Context context, Draft draft, Field field) {
+  /// The trial for noise costs as much as greedy did. So a draft that cannot be the last is only
+  /// given the least noise.
+  ///
+  /// @param thin whether its sample is too small to be the last
+  public static Doubt of(Context context, Draft draft, Field field, boolean thin) {
     double bound = bound(context, draft, field);
     double outside =
         switch (field) {
@@ -73,7 +77,9 @@ public record Doubt(double noise, double outside, double tolerance) {
         };
     // Greedy may well reach every household whose row was capped.
     double most = field instanceof Field.Rows ? bound : OF_A_BOUND * bound;
-    return new Doubt(noise(draft, field), Math.min(most, outside), tolerance(draft));
+    double loss = Math.min(most, outside);
+    return new Doubt(
+        noise(draft, field, !thin && loss <= tolerance(draft)), loss, tolerance(draft));
   }
 
   public static double tolerance(Draft draft) {
@@ -100,7 +106,7 @@ public record Doubt(double noise, double outside, double tolerance) {
 
   /// What greedy on half the sample loses on all of it. Less is left out as the sample nears the
   /// whole target.
-  private static double noise(Draft draft, Field field) {
+  private static double noise(Draft draft, Field field, boolean tried) {
     double rate = draft.sample().rate();
     if (draft.sample().isWhole()) {
       return 0;
@@ -114,7 +120,7 @@ public record Doubt(double noise, double outside, double tolerance) {
     double contested = draft.spareSlots() > 0 ? 0 : own;
     double least = LEAST_DEVIATIONS * Math.sqrt((1 - rate) * (contested + 1)) / draft.value();
     int slices = (int) Math.min(Marked.SLICES - 1, Math.round(Marked.SLICES / (2 - rate)));
-    return Math.max(least, draft.leadOver(draft.list().greedyOn(slices)));
+    return tried ? Math.max(least, draft.leadOver(draft.list().greedyOn(slices))) : least;
   }
 
   /// The most that unlisted segments could add: what is uncovered, or what the largest of them
@@ -124,16 +130,28 @@ public record Doubt(double noise, double outside, double tolerance) {
       return (double) draft.sample().capped() / draft.value();
     }
     double unlisted = field instanceof Field.Largest(double size) ? size : Double.MAX_VALUE;
-    double[] sizes = unlistedSizes(context, draft, unlisted);
+    return Math.min(draft.uncovered(), excess(unlistedSizes(context, draft, unlisted), draft))
+        / draft.value();
+  }
+
+  /// The sampled households that other segments would add in place of the weakest picks.
+  ///
+  /// @param gains theirs in households, falling, and one for each slot
+  static double excess(double[] gains, Draft draft) {
     double sum = 0;
-    for (int i = 0; i < sizes.length; i++) {
-      sum += Math.max(0, sizes[i] * draft.sample().rate() - draft.gain(sizes.length - 1 - i));
+    for (int i = 0; i < gains.length; i++) {
+      sum += Math.max(0, gains[i] * draft.sample().rate() - draft.gain(gains.length - 1 - i));
     }
-    return Math.min(draft.uncovered(), sum) / draft.value();
+    return sum;
+  }
+
+  /// A bound on the size of any segment that is off a draft's list.
+  public static double largestUnlisted(Context context, Draft draft) {
+    return unlistedSizes(context, draft, Double.MAX_VALUE)[0];
   }
 
   /// Bounds on the sizes of the largest unlisted segments, one for each slot.
-  static double[] unlistedSizes(Context context, Draft draft, double bound) {
+  private static double[] unlistedSizes(Context context, Draft draft, double bound) {
     Candidates pool = context.problem.pool();
     int[] ranked = pool.largest();
     int[] unlisted = draft.list().unlisted(ranked);

@@ -1,14 +1,17 @@
 package reach.plan.screen;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import reach.plan.Candidates;
 import reach.plan.Context;
 import reach.plan.Memory;
 import reach.plan.Ranking;
+import reach.plan.pick.Shortlist;
 import reach.sketch.Lists;
 import reach.sketch.Marked;
 import reach.sketch.Sketch;
@@ -50,6 +53,10 @@ final class RowCounter {
 
   private final Ranking suspects;
   private final IntArrayList suspectSizes = new IntArrayList();
+
+  /// For each suspect, the most households by which it seemed to pass a bar.
+  private final DoubleArrayList leads = new DoubleArrayList();
+
   private final List<Sums> buckets = new ArrayList<>();
   private long keptSums;
 
@@ -85,6 +92,15 @@ final class RowCounter {
   Ranking suspects() {
     countBatch(false);
     return suspects;
+  }
+
+  /// The best [Screen.Step#lead] of each suspect that is not on a list, in no order.
+  double[] leadsOff(Shortlist list) {
+    int[] all = suspects.all();
+    return IntStream.range(0, all.length)
+        .filter(place -> leads.getDouble(place) > 0 && list.placeOf(all[place]) < 0)
+        .mapToDouble(leads::getDouble)
+        .toArray();
   }
 
   /// The households that the capped rows stand for.
@@ -224,8 +240,11 @@ final class RowCounter {
     int low = segment & LOW_MASK;
     Screen.Step step = steps[Marked.block(mark)];
     if (states[low] != UNSEEN) {
-      if (Candidates.mayExceed(suspectSizes.getInt(states[low] - 1), step.bar())) {
-        suspects.raise(states[low] - 1, step.score(gain));
+      int place = states[low] - 1;
+      if (Candidates.mayExceed(suspectSizes.getInt(place), step.bar())) {
+        suspects.raise(place, step.score(gain));
+        leads.set(
+            place, Math.max(leads.getDouble(place), step.lead(gain, suspectSizes.getInt(place))));
       }
       return;
     }
@@ -233,6 +252,7 @@ final class RowCounter {
     if (Candidates.mayExceed(size, step.bar()) && wanted.test(segment)) {
       states[low] = suspects.add(segment, step.score(gain), mark) + 1;
       suspectSizes.add(size);
+      leads.add(step.lead(gain, size));
     } else {
       sums[low] = RULED_OUT;
     }

@@ -46,6 +46,11 @@ public final class Screen {
   /// A rival at a larger step matters more, so each factor of `e` adds this many deviations.
   private static final double BONUS = 0.5;
 
+  /// A rival for a first step that shows at no later one adds less to the finished plan than its
+  /// last pick does, and so does a slot that it frees. So the first steps are not screened, for as
+  /// long as that adds up to this share of the reach. Their rows are the longest.
+  private static final double UNSCREENED = 0.015;
+
   /// What a row costs besides its pairs, in pairs.
   public static final double ROW_COST = 150;
 
@@ -66,10 +71,17 @@ public final class Screen {
     double score(float gain) {
       return Math.sqrt(gain) * perRoot + base;
     }
+
+    /// The households by which a segment of some size seems to pass the bar.
+    double lead(float gain, int size) {
+      return Math.min(gain, (double) Candidates.bound(size)) - bar;
+    }
   }
 
   /// @param hidden the share of the reach whose rows were over the cap
-  public record Found(Ranking suspects, double hidden) {}
+  /// @param loss that share, and what the unlisted suspects would add if each were as good as it
+  ///   looks
+  public record Found(Ranking suspects, double hidden, double loss) {}
 
   private final Context context;
   private final Blocks blocks;
@@ -89,12 +101,16 @@ public final class Screen {
     degree = draft.list().degree();
     keeps = new double[blocks.last() + 1];
     double rate = draft.sample().rate();
-    double unlisted = Doubt.unlistedSizes(context, draft, Double.MAX_VALUE)[0] * rate;
+    double unlisted = Doubt.largestUnlisted(context, draft) * rate;
+    double unscreened = UNSCREENED * draft.value() / blocks.bars()[blocks.last()];
     for (int block = 0; block < keeps.length; block++) {
       double bar = blocks.bars()[block];
       double share = bar / draft.value();
       double hits = HITS * Math.sqrt(Math.min(1, share * draft.slots())) + SHARED_HITS * share;
-      boolean safe = block < blocks.last() && draft.gain(blocks.ends()[block] - 1) >= unlisted;
+      boolean safe =
+          block < blocks.last()
+              && (draft.gain(blocks.ends()[block] - 1) >= unlisted
+                  || blocks.ends()[block] <= unscreened);
       double keep = safe ? 0 : Math.min(most, power * hits / bar * rate);
       keeps[block] = Math.max(keep, block > 0 ? keeps[block - 1] : 0);
     }
@@ -114,6 +130,11 @@ public final class Screen {
 
   private double bonus(int block) {
     return BONUS * StrictMath.log(blocks.bars()[block] * draft.slots() / draft.value());
+  }
+
+  /// How often a segment shows if it ties with the last pick.
+  public double lastHits() {
+    return steps[blocks.last()].bar * keeps[blocks.last()];
   }
 
   /// A guess at what reading the rows costs, in pairs.
@@ -157,13 +178,36 @@ public final class Screen {
           (_, sheaf) -> counter.add(sheaf.sketches()));
       double hidden = counter.capped() * draft.sample().rate() / draft.value();
       if (hidden <= MAX_HIDDEN) {
-        return new Found(counter.suspects(), hidden);
+        Ranking suspects = counter.suspects();
+        return new Found(
+            suspects,
+            hidden,
+            hidden + (suspects.size() == 0 ? 0 : lossTo(counter.leadsOff(draft.list()))));
       }
       if (cap == Budgets.MAX_ROW) {
         throw Unchecked.because(
             "households in over %,d segments are much of its reach".formatted(cap));
       }
     }
+  }
+
+  /// What segments with these leads would add in place of the weakest picks, as a share of the
+  /// reach. The best of many look better than they are, so it errs high. A few may not, so the
+  /// `n`th gets `1/√n` deviations more. Any slot may also go to a segment that was one row short of
+  /// being a suspect.
+  private double lossTo(double[] leads) {
+    Arrays.sort(leads);
+    Step last = steps[blocks.last()];
+    double[] gains = new double[draft.slots()];
+    for (int i = 0; i < gains.length; i++) {
+      double seen =
+          Math.max(
+              last.cut - last.weight,
+              i < leads.length ? last.bar + leads[leads.length - 1 - i] : 0);
+      double root = Math.sqrt(seen) + 1 / Math.sqrt(i + 1) / last.perRoot;
+      gains[i] = root * root;
+    }
+    return Doubt.excess(gains, draft) / draft.value();
   }
 
   /// The cap is there to save work, and a read that it spoils is lost. So rows are capped only if
