@@ -193,7 +193,8 @@ class Copier:
                 self.reach.ingest(rows, marks, self.options.verbatim_ids, self.options.allow_segment, day)
                 return
             except Refused as refusal:
-                if not refusal.bad_rows:
+                # Rows outside the token's prefixes get 403. The token may be the wrong one.
+                if refusal.status != 400 or not refusal.bad_rows:
                     stop(f"Reach refused a batch: {refusal}")
                 for bad in reversed(refusal.bad_rows):
                     log(f"skipped {rows.pop(bad['line'] - 2)}: {bad['detail']}")  # Line 1 is the header.

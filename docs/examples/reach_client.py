@@ -107,6 +107,11 @@ class Reach:
     def expiry_rules(self):
         return self.call("/v1/expiry", None, {})["rules"]
 
+    def create_token(self, name, role, prefixes=None, expires_seconds=None):
+        """The secret of a new token. With prefixes, it sees and changes only segments under them. For operators."""
+        wanted = {"name": name, "role": role, "prefixes": prefixes, "expires_seconds": expires_seconds}
+        return self.change("/v1/tokens", json.dumps(wanted), {})["token"]
+
     def digests(self):
         """The cluster's lengths of digest or UUID, and the case of each."""
         return self.call("/v1/digests", None, {})

@@ -8,11 +8,12 @@ const ID_BYTES = 256;
 
 /** A refusal. `status` is 0 when the gateway did not answer. */
 export class Problem extends Error {
-  constructor(status, detail, { type = "", unknown_segments = [], unpriced_segments = [] } = {}) {
+  constructor(status, detail, { type = "", unknown_segments = [], unpriced_segments = [], forbidden_segments = [] } = {}) {
     super(detail);
     this.status = status;
     this.type = type.split(":").at(-1);
     this.unknownSegments = unknown_segments;
+    this.forbiddenSegments = forbidden_segments;
     this.unpricedSegments = unpriced_segments;
   }
 }
@@ -53,7 +54,7 @@ export const plan = (request, signal) => call("v1/plans", request, signal);
 
 export const count = (request, signal) => call("v1/reach", request, signal);
 
-/** A search can leave a small segment out, but a count refuses exactly the IDs that are unknown. */
+/** A search can leave a small segment out, but a count refuses exactly the IDs that are unknown, or are not this token’s. */
 export async function unknownAmong(ids) {
   // One that is too long would have all refused. The plan will report it under its own field.
   const tooLong = ids.filter((id) => !fits(id));
@@ -63,6 +64,8 @@ export async function unknownAmong(ids) {
     return new Set(tooLong);
   } catch (problem) {
     if (problem.status === 422) return new Set([...tooLong, ...problem.unknownSegments]);
+    const forbidden = new Set(problem.forbiddenSegments);
+    if (forbidden.size > 0) return new Set([...forbidden, ...(await unknownAmong(ids.filter((id) => !forbidden.has(id))))]);
     throw problem;
   }
 }
@@ -77,6 +80,6 @@ export async function matchedAmong(texts) {
 
 export const search = (prefix, limit, words = "") => call(`v1/segments?${new URLSearchParams({ prefix, limit, words })}`);
 
-/** Whether the gateway turns a token away from planning. */
+/** Whether the gateway turns a token away from planning. It checks the token before it refuses an empty plan. */
 export const refuses = (secret) =>
-  call("v1/segments?limit=1", undefined, undefined, secret.trim()).then(() => false, ({ status }) => status === 401 || status === 403);
+  call("v1/plans", {}, undefined, secret.trim()).then(() => false, ({ status }) => status === 401 || status === 403);

@@ -99,6 +99,8 @@ function showWorkspace(isSignedIn) {
 function explain(problem, retry, keepsPlan = false) {
   if (problem.status === 401) {
     askForToken("That token is wrong, or has been revoked.", retry);
+  } else if (problem.forbiddenSegments?.length > 0) {
+    explainForbidden(problem);
   } else if (problem.status === 403) {
     askForToken("That token may not ask for plans. Ask your operator for a planner’s token.", retry);
   } else if (problem.unknownSegments?.length > 0) {
@@ -146,6 +148,17 @@ function explainUnknown(ids) {
   showProblem({
     title: count(ids.length, "unknown segment"),
     detail: `No household is in ${ids.length === 1 ? ids[0] : "these"}. An ID must match exactly, capitals and spaces included.${columnsHint(ids)}`,
+    listed: ids.length === 1 ? [] : ids,
+    actionLabel: "Remove from the question",
+    action: removeUnknown,
+  });
+}
+
+function explainForbidden({ forbiddenSegments: ids, message }) {
+  pickers.forEach((picker) => picker.markUnknown(ids));
+  showProblem({
+    title: `${count(ids.length, "segment")} that your token may not use`,
+    detail: `${message}.`,
     listed: ids.length === 1 ? [] : ids,
     actionLabel: "Remove from the question",
     action: removeUnknown,
@@ -280,7 +293,7 @@ async function compareWith(saved) {
     byId("overlap").scrollIntoView({ block: "nearest" });
     announce(byId("overlap-title").textContent);
   } catch (problem) {
-    const isItsFault = [400, 413, 422].includes(problem.status);
+    const isItsFault = [400, 403, 413, 422].includes(problem.status);
     if (isItsFault) showProblem({ title: `${quoted(saved.name)} cannot be compared`, detail: problem.message }, true);
     else if (!signal.aborted) explain(problem, () => compareWith(saved), true);
   }

@@ -90,7 +90,7 @@ async function showBreakdown({ segments, question, snapshot, cluster, exact }) {
 function showOpened(answer, saved, isInForm) {
   const isUnclear = !(answer.exact && saved.exact) && answer.reach_low <= saved.reach_high && saved.reach_low <= answer.reach_high;
   const next = isInForm ? "Run the plan to pick anew." : "Its target has more lists than the form has boxes, so the form is as it was.";
-  const retired = answer.retired.length > 0 ? ` Left out, since no household is in them now:` : "";
+  const retired = answer.retired.length > 0 ? " Left out, since they have no household now, or your token may not use them:" : "";
   fill({
     "plan-title": `${count(answer.segments.length, "segment")} from ${quoted(saved.name)}`,
     "opened-note": `These are the saved picks, counted again. ${next}${retired}`,

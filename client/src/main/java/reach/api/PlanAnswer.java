@@ -80,11 +80,15 @@ public record PlanAnswer(
   }
 
   public PlanAnswer withCluster(String cluster) {
-    return with(segments, sketch, cluster, question);
+    return with(segments, sketch, unmatched, cluster, question);
+  }
+
+  public PlanAnswer withUnmatched(List<String> unmatched) {
+    return with(segments, sketch, unmatched, cluster, question);
   }
 
   public PlanAnswer withQuestion(PlanRequest question) {
-    return with(segments, sketch, cluster, question);
+    return with(segments, sketch, unmatched, cluster, question);
   }
 
   /// A count of its picks and target on the newest data, which skips picks that have been retired.
@@ -96,12 +100,13 @@ public record PlanAnswer(
 
   /// With the picks told in more detail, and what that took in all.
   public PlanAnswer withSegments(List<Pick> segments, Effort sketch) {
-    return with(segments, sketch, cluster, question);
+    return with(segments, sketch, unmatched, cluster, question);
   }
 
   private PlanAnswer with(
       List<Pick> segments,
       Effort sketch,
+      List<String> unmatched,
       @Nullable String cluster,
       @Nullable PlanRequest question) {
     return new PlanAnswer(

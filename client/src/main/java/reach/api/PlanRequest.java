@@ -55,6 +55,11 @@ public record PlanRequest(
         k, candidates, exclude, include, target, exact, compare, /* prove= */ true, pricing, when);
   }
 
+  public PlanRequest withPool(@Nullable Selection candidates, Selection exclude) {
+    return new PlanRequest(
+        k, candidates, exclude, include, target, exact, compare, prove, pricing, when);
+  }
+
   public PlanRequest withPricing(Pricing pricing) {
     return new PlanRequest(
         k, candidates, exclude, include, target, exact, compare, prove, pricing, when);

@@ -42,10 +42,10 @@ public final class Refusal extends RuntimeException {
     this.segments = List.copyOf(segments);
   }
 
-  /// Refuses CSV as `MALFORMED`, and names the first of its bad rows.
+  /// Refuses CSV, and names the first of its bad rows.
   ///
   /// @param cutShort whether the search for them was given up
-  public static Refusal ofBadRows(List<BadRow> badRows, boolean cutShort) {
+  public static Refusal ofBadRows(Reason reason, List<BadRow> badRows, boolean cutShort) {
     BadRow first = badRows.get(0);
     String others =
         badRows.size() == 1
@@ -53,7 +53,7 @@ public final class Refusal extends RuntimeException {
             : "; bad_rows lists %s%s rows"
                 .formatted(cutShort ? "the first " : "", Words.grouped(badRows.size()));
     String detail = "line " + first.line() + ": " + first.detail() + others;
-    return new Refusal(Reason.MALFORMED, detail, List.of(), badRows);
+    return new Refusal(reason, detail, List.of(), badRows);
   }
 
   /// This refusal of one attempt at a change, where another attempt got no answer.

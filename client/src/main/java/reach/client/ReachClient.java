@@ -28,6 +28,7 @@ import reach.api.DigestCase;
 import reach.api.DigestSettings;
 import reach.api.Erasure;
 import reach.api.ExpiryRule;
+import reach.api.IssuedToken;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
 import reach.api.Overlap;
@@ -42,6 +43,7 @@ import reach.api.SearchRequest;
 import reach.api.SegmentList;
 import reach.api.Selection;
 import reach.api.Target;
+import reach.api.TokenRequest;
 import reach.api.Waiver;
 import reach.api.When;
 import reach.base.Json;
@@ -85,6 +87,8 @@ public final class ReachClient implements AutoCloseable {
   record Latest(long snapshot) {}
 
   record Upgraded(int level) {}
+
+  record Tokens(List<IssuedToken> tokens) {}
 
   record Purge(boolean purged) {}
 
@@ -366,6 +370,20 @@ public final class ReachClient implements AutoCloseable {
   public void setDigestCase(int length, DigestCase letterCase, boolean force) {
     var body = Map.of("length", length, "case", letterCase, "force", force);
     change("POST", "/v1/digests", body, DigestSettings.Length.class);
+  }
+
+  /// Issues a token, and returns its secret, which cannot be had again.
+  public String createToken(TokenRequest request) {
+    return Objects.requireNonNull(post("/v1/tokens", request, IssuedToken.class).token());
+  }
+
+  /// The issued tokens that have not expired, without their secrets.
+  public List<IssuedToken> tokens() {
+    return get("/v1/tokens", Tokens.class).tokens();
+  }
+
+  public void revokeToken(String name) {
+    delete("/v1/tokens/" + encode(name));
   }
 
   private <T> T change(String method, String path, @Nullable Object body, Class<T> type) {

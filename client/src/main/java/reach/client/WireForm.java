@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.api.PlanAnswer;
 import reach.base.Json;
@@ -28,6 +29,7 @@ final class WireForm {
       @Nullable String detail,
       @Nullable List<String> unknownSegments,
       @Nullable List<String> unpricedSegments,
+      @Nullable List<String> forbiddenSegments,
       @Nullable List<Refusal.BadRow> badRows) {}
 
   static byte[] write(Object body) {
@@ -76,9 +78,11 @@ final class WireForm {
     return new Refusal(
         reason(status, Objects.requireNonNullElse(problem.type(), "")),
         detail,
-        Objects.requireNonNullElse(
-            problem.unknownSegments(),
-            Objects.requireNonNullElse(problem.unpricedSegments(), List.of())),
+        Stream.of(
+                problem.unknownSegments(), problem.unpricedSegments(), problem.forbiddenSegments())
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(List.of()),
         Objects.requireNonNullElse(problem.badRows(), List.of()));
   }
 
@@ -94,7 +98,7 @@ final class WireForm {
   }
 
   private static Problem problemIn(byte[] body) {
-    var blank = new Problem(null, null, null, null, null);
+    var blank = new Problem(null, null, null, null, null, null);
     try {
       return Objects.requireNonNullElse(read(body, Problem.class), blank);
     } catch (Refusal notAProblem) {

@@ -59,7 +59,7 @@ public final class DescribeCommand implements Callable<Integer> {
     boolean piped = file.toString().equals("-");
     String name = piped ? "standard input" : file.toString();
     try (InputStream in = piped ? System.in : Files.newInputStream(file)) {
-      DetailCsv.read(in, Long.MAX_VALUE, parts::add);
+      DetailCsv.readFile(in, parts::add);
       return true;
     } catch (IOException e) {
       throw FileErrors.cannotRead(name, e);

@@ -201,16 +201,8 @@ public final class PlanCommand implements Callable<Integer> {
     Set<String> unmatched = Set.copyOf(client.plan(request).unmatched());
     List<String> meant =
         ids.stream().map(id -> unmatched.contains(id) ? IdLists.bare(id) : id).toList();
-    return new PlanRequest(
-        request.k(),
+    return request.withPool(
         request.candidates(),
-        new Selection(request.exclude().prefixes(), meant, request.exclude().words()),
-        request.include(),
-        request.target(),
-        request.exact(),
-        request.compare(),
-        request.prove(),
-        request.pricing(),
-        request.when());
+        new Selection(request.exclude().prefixes(), meant, request.exclude().words()));
   }
 }

@@ -4,12 +4,18 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import reach.api.IssuedToken;
+import reach.api.TokenRequest;
+import reach.base.Json;
 import reach.cli.Columns;
 import reach.cli.ConnectionOptions;
 import reach.client.ReachClient;
@@ -21,15 +27,7 @@ import reach.manifest.Token;
     name = "token",
     description = "Creates, lists and revokes tokens, and prints the metrics token.")
 public final class TokenCommand {
-  private static final String PATH = "/v1/tokens";
-
   @Spec private CommandSpec spec;
-
-  private record Named(String name, String role) {}
-
-  private record Issued(String token) {}
-
-  private record Listed(List<Named> tokens) {}
 
   @Command(description = "Creates a token and prints it. It cannot be shown again.")
   void create(
@@ -40,22 +38,42 @@ public final class TokenCommand {
               paramLabel = "ROLE",
               required = true,
               description = "planner, producer or operator.")
-          Token.Role role) {
+          Token.Role role,
+      @Option(
+              names = "--prefix",
+              paramLabel = "TEXT",
+              description =
+                  "Let it see and change only segments whose ID starts with this. Up to 32.")
+          @Nullable List<String> prefixes,
+      @Option(
+              names = "--expires-seconds",
+              paramLabel = "S",
+              description = "End it after 60 to 31,536,000 seconds.")
+          @Nullable Integer expiresSeconds) {
     try (ReachClient client = connection.open()) {
-      Named wanted = new Named(name, role.label());
-      spec.commandLine().getOut().println(client.post(PATH, wanted, Issued.class).token());
+      var wanted = new TokenRequest(name, role.label(), prefixes, expiresSeconds);
+      spec.commandLine().getOut().println(client.createToken(wanted));
     }
   }
 
   @Command(description = "Lists the issued tokens.")
   void list(@Mixin ConnectionOptions connection) {
     try (ReachClient client = connection.open()) {
-      List<List<String>> rows = new ArrayList<>(List.of(List.of("NAME", "ROLE")));
-      for (Named token : client.get(PATH, Listed.class).tokens()) {
-        rows.add(List.of(token.name(), token.role()));
+      List<List<String>> rows =
+          new ArrayList<>(List.of(List.of("NAME", "ROLE", "EXPIRES", "PREFIXES")));
+      for (IssuedToken token : client.tokens()) {
+        String end = Objects.requireNonNullElse(token.expiresAt(), "never");
+        rows.add(List.of(token.name(), token.role(), end, quoted(token.prefixes())));
       }
       Columns.ofText(rows).forEach(spec.commandLine().getOut()::println);
     }
+  }
+
+  /// As in JSON, so that blanks and control characters show.
+  private static String quoted(@Nullable List<String> prefixes) {
+    return prefixes == null
+        ? "all"
+        : prefixes.stream().map(Json.MAPPER::writeValueAsString).collect(Collectors.joining(" "));
   }
 
   @Command(description = "Revokes a token. Every gateway refuses it within a second.")
@@ -63,7 +81,7 @@ public final class TokenCommand {
       @Mixin ConnectionOptions connection,
       @Parameters(paramLabel = "NAME", description = "The token's name.") String name) {
     try (ReachClient client = connection.open()) {
-      client.delete(PATH + "/" + ReachClient.encode(name));
+      client.revokeToken(name);
       spec.commandLine().getOut().println("Revoked " + name + ".");
     }
   }

@@ -9,19 +9,27 @@ import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.SearchRequest;
 import reach.api.SegmentList;
+import reach.base.Scope;
 
-/// The segments that match a prefix and some words: the largest, or a page in the order of IDs.
+/// A scope's segments that match a prefix and some words: the largest, or a page in the order of
+/// IDs.
 public final class SearchQuery implements Query<SegmentList> {
   private final SearchRequest request;
   private final SegmentFilter filter;
+  private final boolean matchesAll;
   private final Names names;
   private final NameOrder byName;
 
-  public SearchQuery(SearchRequest request, Names names, WordMatches.Finder words, WorkLimit work) {
+  public SearchQuery(
+      SearchRequest request, Scope scope, Names names, WordMatches.Finder words, WorkLimit work) {
     work.holdBytes(SizeTable.surveyBytes(names.size()));
     this.request = request;
     this.names = names.checkedBy(work::checkpoint);
-    filter = new SegmentFilter(List.of(request.prefix()), request.words(), this.names, words);
+    List<String> prefixes = scope.narrow(List.of(request.prefix()));
+    // Words that are left with no prefix would search every segment.
+    filter =
+        new SegmentFilter(prefixes, prefixes.isEmpty() ? "" : request.words(), this.names, words);
+    matchesAll = prefixes.contains("") && request.words().isEmpty();
     byName = new NameOrder(names, work);
   }
 
@@ -34,10 +42,7 @@ public final class SearchQuery implements Query<SegmentList> {
   public Job<SegmentList> survey(SizeTable sizes) {
     RoaringBitmap pool = sizes.present(filter.matches(sizes.limit()));
     long matches = pool.getLongCardinality();
-    long pairs =
-        request.prefix().isEmpty() && request.words().isEmpty()
-            ? sizes.pairs()
-            : pairsIn(pool, sizes);
+    long pairs = matchesAll ? sizes.pairs() : pairsIn(pool, sizes);
     int limit = request.limit();
     // One more than the page shows whether another follows.
     int[] found =

@@ -29,7 +29,7 @@ public final class Secrets {
   }
 
   /// The time that this takes depends only on the length of what is offered.
-  static boolean match(String offered, String secret) {
+  public static boolean match(String offered, String secret) {
     return MessageDigest.isEqual(offered.getBytes(UTF_8), secret.getBytes(UTF_8));
   }
 }

@@ -2,6 +2,7 @@ package reach.gateway;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,26 +15,57 @@ import reach.manifest.Authenticator;
 import reach.manifest.Token;
 import reach.runtime.Timing;
 
-/// Checks bearer tokens. The founding token and the metrics token work even without the catalog.
+/// Checks bearer tokens, and decides which routes each may use and which segments it sees. The
+/// founding token and the metrics token work even without the catalog.
 record Access(FoundingToken foundingToken, Authenticator tokens) {
 
   /// A healthy catalog answers within this, so most requests never have their body read early.
   private static final Duration FIRST_TRY = Duration.ofMillis(100);
+
+  /// The routes that are known to keep to a [Caller]'s scope. Any other refuses a token with
+  /// prefixes.
+  private static final Set<String> TEAM_ROUTES =
+      Set.of(
+          "POST /v1/batches",
+          "POST /v1/loads",
+          "GET /v1/loads/{id}",
+          "POST /v1/loads/{id}/commit",
+          "DELETE /v1/loads/{id}",
+          "POST /v1/deletions",
+          "POST /v1/reverts",
+          "POST /v1/details",
+          "POST /v1/plans",
+          "POST /v1/reach",
+          "GET /v1/segments",
+          "GET /v1/snapshot",
+          "GET /v1/fence",
+          "GET /v1/sketch-specs/current",
+          "GET /v1/digests",
+          "GET /v1/pin-period",
+          "GET /v1/status",
+          "GET /metrics");
 
   /// What a route asks of a token.
   enum Right {
     METRICS,
     STATUS,
     READ,
+    SEARCH,
     PLAN,
     PRODUCE,
+    /// To delete and revert whole segments.
+    OWN,
     OPERATE;
 
-    boolean heldBy(Token.Role role) {
+    boolean heldBy(Token token) {
+      Token.Role role = token.role();
+      boolean ownsItsSegments = role == Token.Role.PRODUCER && token.team() != null;
       return switch (this) {
         case METRICS, STATUS, READ -> true;
+        case SEARCH -> role != Token.Role.PRODUCER || ownsItsSegments;
         case PLAN -> role != Token.Role.PRODUCER;
         case PRODUCE -> role != Token.Role.PLANNER;
+        case OWN -> role == Token.Role.OPERATOR || ownsItsSegments;
         case OPERATE -> role == Token.Role.OPERATOR;
       };
     }
@@ -44,33 +76,41 @@ record Access(FoundingToken foundingToken, Authenticator tokens) {
     }
   }
 
+  /// @param route a method and a path
   /// @param deadline is asked for only if the catalog is slow
   /// @param onName hears the name of a valid token, even one that lacks the right
-  void check(
+  Caller check(
       @Nullable String authorization,
+      String route,
       Right right,
       Supplier<Deadline> deadline,
       Consumer<String> onName) {
     String secret = Bearer.tokenIn(authorization);
     if (foundingToken.is(secret)) {
       onName.accept("(founding)");
-      return;
+      return Caller.UNLIMITED;
     }
     if (foundingToken.isMetricsToken(secret)) {
       onName.accept("(metrics)");
       if (right != Right.METRICS) {
         throw new Refusal(Reason.FORBIDDEN, "the metrics token may only read /metrics");
       }
-      return;
+      return Caller.UNLIMITED;
     }
     Token token =
         find(secret, deadline)
             .orElseThrow(
-                () -> new Refusal(Reason.UNAUTHENTICATED, "the token is wrong or revoked"));
+                () ->
+                    new Refusal(
+                        Reason.UNAUTHENTICATED, "the token is wrong or revoked, or has expired"));
     onName.accept(token.name());
-    if (!right.heldBy(token.role())) {
+    if (!right.heldBy(token)) {
       throw new Refusal(Reason.FORBIDDEN, "a " + token.role().label() + " token may not do this");
     }
+    if (token.team() != null && !TEAM_ROUTES.contains(route)) {
+      throw new Refusal(Reason.FORBIDDEN, "a token with prefixes may not do this");
+    }
+    return Caller.of(token);
   }
 
   private Optional<Token> find(String secret, Supplier<Deadline> deadline) {

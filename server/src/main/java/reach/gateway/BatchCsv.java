@@ -21,6 +21,7 @@ import reach.base.IdRules.Artifact;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Refusal.BadRow;
+import reach.base.Scope;
 import reach.base.Words;
 
 /// Streams the rows of a batch as bytes, without making strings: strict RFC 4180, except that a
@@ -70,7 +71,10 @@ final class BatchCsv {
 
   private final InputStream in;
   private final @Nullable IdRules rules;
-  private final byte[] prefix;
+  private final Scope scope;
+  private final Scope load;
+  private final boolean takesAnySegment;
+  private Reason reason = Reason.MALFORMED;
   private final List<BadRow> badRows = new ArrayList<>();
   private final byte[] buffer = new byte[BUFFER_BYTES + Long.BYTES];
   private final CharsetDecoder utf8 = UTF_8.newDecoder();
@@ -89,8 +93,10 @@ final class BatchCsv {
 
   private boolean inQuotes;
 
-  private BatchCsv(InputStream in, @Nullable IdRules rules, String prefix) {
-    this.prefix = prefix.getBytes(UTF_8);
+  private BatchCsv(InputStream in, @Nullable IdRules rules, Scope scope, Scope load) {
+    this.scope = scope;
+    this.load = load;
+    takesAnySegment = scope.isAll() && load.isAll();
     this.in = in;
     this.rules = rules;
   }
@@ -98,17 +104,14 @@ final class BatchCsv {
   /// Reads to the end of the stream, and returns the number of rows. A refusal lists the bad rows.
   ///
   /// @param rules null to take every ID as written
-  static int read(InputStream in, @Nullable IdRules rules, Sink sink) throws IOException {
-    return read(in, rules, "", sink);
-  }
-
+  /// @param scope that of the request's token
   /// @param prefix that of the batch's load, which every segment must start with
-  static int read(InputStream in, @Nullable IdRules rules, String prefix, Sink sink)
+  static int read(InputStream in, @Nullable IdRules rules, Scope scope, String prefix, Sink sink)
       throws IOException {
-    var csv = new BatchCsv(in, rules, prefix);
+    var csv = new BatchCsv(in, rules, scope, new Scope(List.of(prefix)));
     int rows = csv.readAll(sink);
     if (!csv.badRows.isEmpty()) {
-      throw Refusal.ofBadRows(csv.badRows, csv.badRows.size() == MOST_BAD_ROWS);
+      throw Refusal.ofBadRows(csv.reason, csv.badRows, csv.badRows.size() == MOST_BAD_ROWS);
     }
     return rows;
   }
@@ -213,6 +216,9 @@ final class BatchCsv {
           "line %d: a batch holds at most %s rows"
               .formatted(rowLine, Words.grouped(Limits.BATCH_ROWS)));
     }
+    if (!takesAnySegment && pastHeader) {
+      requireInside(segment, segmentLength);
+    }
     if (rules != null && pastHeader) {
       if (namesColumn(household, householdLength) && namesColumn(segment, segmentLength)) {
         throw bad("the row is a second header; send files that were joined one by one");
@@ -224,22 +230,20 @@ final class BatchCsv {
           household,
           householdLength);
     }
-    if (prefix.length > 0 && pastHeader) {
-      requirePrefix(segment, segmentLength);
-    }
     if (badRows.isEmpty()) {
       sink.row(buffer, segment, segmentLength, household, householdLength, removes);
     }
   }
 
-  private void requirePrefix(int start, int length) {
-    if (length < prefix.length
-        || !Arrays.equals(buffer, start, start + prefix.length, prefix, 0, prefix.length)) {
+  private void requireInside(int start, int length) {
+    if (!scope.covers(buffer, start, length)) {
+      reason = Reason.FORBIDDEN;
+      throw bad("the segment " + scope.objectionTo(new String(buffer, start, length, UTF_8)));
+    }
+    if (!load.covers(buffer, start, length)) {
       throw bad(
           "the segment %s is outside the load's prefix %s"
-              .formatted(
-                  Limits.quoted(new String(buffer, start, length, UTF_8)),
-                  Limits.quoted(new String(prefix, UTF_8))));
+              .formatted(Limits.quoted(new String(buffer, start, length, UTF_8)), load));
     }
   }
 

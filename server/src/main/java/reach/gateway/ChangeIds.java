@@ -5,6 +5,7 @@ import java.util.regex.Pattern;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.cluster.Secrets;
 
 /// The IDs of one kind of change, such as `load-c0215fe0aa82c9d0-815`. The number is the change's
 /// snapshot, which means something only beside the cluster's name.
@@ -23,6 +24,19 @@ record ChangeIds(String kind, Reason lost, ClusterName cluster) {
 
   String idOf(long snapshot) {
     return kind + "-" + cluster.get() + "-" + snapshot;
+  }
+
+  /// The snapshot of a change whose ID was [signed][Caller#signed] for its maker. A team may name
+  /// only its own.
+  long ownSnapshotOf(String signedId, Exchange exchange) {
+    String id = signedId.split("\\.", 2)[0];
+    Caller caller = exchange.caller();
+    if (FORM.matcher(id).matches()
+        && !caller.scope().isAll()
+        && !Secrets.match(signedId, caller.signed(id))) {
+      throw new Refusal(Reason.FORBIDDEN, "this token did not begin that " + kind);
+    }
+    return snapshotOf(id, exchange.deadline());
   }
 
   long snapshotOf(String id, Deadline deadline) {

@@ -16,7 +16,7 @@ record ChosenSegments(Selection selection, Names names) {
   static final String KNOWN_ONLY = "known_only";
 
   /// A prefix may not be empty, as it would match everything.
-  static final JsonBody.Ids LIST = new JsonBody.Ids(1, 0);
+  static final JsonBody.Ids LIST = new JsonBody.Ids(0);
 
   /// @param verb what the change does, for the message
   static Selection selectionIn(JsonBody body, String verb) {

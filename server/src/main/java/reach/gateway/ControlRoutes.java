@@ -1,23 +1,16 @@
 package reach.gateway;
 
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import reach.api.When;
 import reach.base.Deadline;
-import reach.base.Reason;
-import reach.base.Refusal;
 import reach.gateway.JsonBody.Fields;
 import reach.gateway.JsonBody.Shape;
-import reach.gateway.JsonBody.Text;
 import reach.gateway.JsonBody.Whole;
 import reach.log.Saved;
 import reach.manifest.Administration;
 import reach.manifest.ManifestReader;
-import reach.manifest.Token;
 import reach.runtime.Timing;
 import reach.sketch.SketchSpec;
 
@@ -32,7 +25,6 @@ record ControlRoutes(Backend backend, ClusterName cluster) {
               "covered_households", SETTING,
               "degree_cap", SETTING,
               "sketch_pairs", SETTING));
-  static final Fields TOKEN = new Fields(Map.of("name", new Text(), "role", new Text()));
 
   record CurrentSpec(
       int spec,
@@ -46,10 +38,6 @@ record ControlRoutes(Backend backend, ClusterName cluster) {
   record Upgraded(long level, long snapshot) {}
 
   record FenceMark(long mark, String cluster) {}
-
-  record ListedToken(String name, String role) {}
-
-  record IssuedToken(String name, String role, String token) {}
 
   Reply snapshot(Exchange exchange) {
     return Reply.ok(
@@ -93,52 +81,6 @@ record ControlRoutes(Backend backend, ClusterName cluster) {
         idempotency.settled(
             () -> new Saved(admin.changeSpec(change, exchange.deadline()).number(), false));
     return Idempotency.reply(spec, 202, Map.of("spec", spec.snapshot()));
-  }
-
-  Reply tokens(Exchange exchange) {
-    List<ListedToken> tokens =
-        exchange.solve(When.NOW, administration()::tokens).stream()
-            .map(token -> new ListedToken(token.name(), token.role().label()))
-            .sorted(Comparator.comparing(ListedToken::name))
-            .toList();
-    return Reply.ok(Map.of("tokens", tokens));
-  }
-
-  Reply issueToken(Exchange exchange) throws IOException {
-    var idempotency = new Idempotency(exchange, backend);
-    JsonBody body = idempotency.readJson(TOKEN);
-    String name = body.text("name");
-    String role = body.text("role");
-    Token.Role known =
-        Arrays.stream(Token.Role.values())
-            .filter(candidate -> candidate.label().equals(role))
-            .findAny()
-            .orElseThrow(
-                () -> new Refusal(Reason.MALFORMED, "role must be planner, producer or operator"));
-    Deadline deadline = exchange.deadline();
-    Administration admin = idempotency.administration();
-    try {
-      String secret = admin.createToken(name, known, () -> exchange.checkToken(deadline), deadline);
-      return Reply.json(201, new IssuedToken(name, role, secret));
-    } catch (Refusal refusal) {
-      Saved first = idempotency.settle(refusal);
-      return Idempotency.reply(
-          first, 201, new IssuedToken(name, role, admin.recallToken(first.snapshot())));
-    }
-  }
-
-  Reply revokeToken(Exchange exchange) throws IOException {
-    String name = exchange.context().pathParam("name");
-    var idempotency = new Idempotency(exchange, backend);
-    idempotency.skipBody();
-    Administration admin = idempotency.administration();
-    Saved saved = new Saved(0, false);
-    try {
-      admin.revokeToken(name, exchange.deadline());
-    } catch (Refusal refusal) {
-      saved = idempotency.settle(refusal);
-    }
-    return Idempotency.reply(saved, Map.of("revoked", name));
   }
 
   Reply init(Exchange exchange) throws IOException {

@@ -69,7 +69,7 @@ record DetailRoute(Backend backend, Sharding sharding) {
     return exchange.read(
         BODY_BYTES,
         csv -> {
-          DetailCsv.read(idempotency.digesting(csv), DetailCsv.REQUEST_ROWS, keep);
+          DetailCsv.readRequest(idempotency.digesting(csv), exchange.caller().scope(), keep);
           return rows;
         });
   }

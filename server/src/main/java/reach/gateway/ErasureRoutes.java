@@ -29,7 +29,7 @@ import reach.sketch.Sharding;
 
 /// Erases households, and tells when their pairs have left every disk.
 record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
-  static final Fields ERASURE = new Fields(Map.of("households", new JsonBody.Ids(1, 0)));
+  static final Fields ERASURE = new Fields(Map.of("households", new JsonBody.Ids(0)));
 
   /// The answer to a committed erasure waits this long for the shards' count.
   private static final Duration FINDING_TIME = Duration.ofSeconds(10);

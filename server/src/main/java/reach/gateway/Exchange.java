@@ -68,6 +68,7 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   private boolean reading;
   private boolean answered;
   private Consumer<Supplier<Deadline>> tokenCheck = _ -> {};
+  private @Nullable Caller caller;
 
   /// A client can take any time over its body, so its token is checked again before the next step.
   private boolean readSinceTokenCheck;
@@ -103,9 +104,13 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   /// Checks the request's token now, and again once its body has been read.
   ///
   /// @param check refuses a bad token, and may wait until the deadline that it is given
-  void authorize(Consumer<Supplier<Deadline>> check) {
-    tokenCheck = check;
-    check.accept(this::statedDeadline);
+  void authorize(Function<Supplier<Deadline>, Caller> check) {
+    tokenCheck = deadline -> caller = check.apply(deadline);
+    tokenCheck.accept(this::statedDeadline);
+  }
+
+  Caller caller() {
+    return Objects.requireNonNull(caller, "the token has not been checked");
   }
 
   void checkToken(Deadline deadline) {
@@ -234,7 +239,8 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
 
   /// Reads a short JSON object.
   JsonBody readJson(JsonBody.Fields shape) throws IOException {
-    return read(Limits.CONTROL_BYTES, json -> JsonBody.read(json, shape, _ -> {}));
+    return read(
+        Limits.CONTROL_BYTES, json -> JsonBody.read(json, shape, caller().scope(), _ -> {}));
   }
 
   /// Parses JSON that may hold long lists of IDs.

@@ -6,9 +6,11 @@ import static io.javalin.http.HandlerType.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reach.gateway.Access.Right.METRICS;
 import static reach.gateway.Access.Right.OPERATE;
+import static reach.gateway.Access.Right.OWN;
 import static reach.gateway.Access.Right.PLAN;
 import static reach.gateway.Access.Right.PRODUCE;
 import static reach.gateway.Access.Right.READ;
+import static reach.gateway.Access.Right.SEARCH;
 import static reach.gateway.Access.Right.STATUS;
 
 import io.javalin.Javalin;
@@ -135,9 +137,9 @@ public final class Gateway implements AutoCloseable {
     router.add(POST, "/v1/loads/{id}/commit", PRODUCE, queues.control(), loads::commit);
     router.add(DELETE, "/v1/loads/{id}", PRODUCE, queues.control(), loads::abandon);
     var deletions = new DeletionRoute(backend, config.sharding());
-    router.add(POST, "/v1/deletions", OPERATE, queues.batches(), deletions::delete);
+    router.add(POST, "/v1/deletions", OWN, queues.batches(), deletions::delete);
     var reverts = new RevertRoute(backend, config.sharding(), queues.heldBatches());
-    router.add(POST, "/v1/reverts", OPERATE, queues.batches(), reverts::revert);
+    router.add(POST, "/v1/reverts", OWN, queues.batches(), reverts::revert);
     var details = new DetailRoute(backend, config.sharding());
     router.add(POST, "/v1/details", PRODUCE, queues.batches(), details::describe);
     var erasures = new ErasureRoutes(backend, config.sharding(), ChangeIds.ofErasures(cluster));
@@ -147,7 +149,7 @@ public final class Gateway implements AutoCloseable {
     var queries = new QueryRoutes(backend.queries(), cluster);
     router.add(POST, "/v1/plans", PLAN, queues::forQuery, queries::plan);
     router.add(POST, "/v1/reach", PLAN, queues::forQuery, queries::reach);
-    router.add(GET, "/v1/segments", PLAN, queues.searches(), queries::search);
+    router.add(GET, "/v1/segments", SEARCH, queues.searches(), queries::search);
 
     var control = new ControlRoutes(backend, cluster);
     AdmissionQueue queue = queues.control();
@@ -158,9 +160,10 @@ public final class Gateway implements AutoCloseable {
     router.add(POST, "/v1/sketch-specs", OPERATE, queue, control::changeSpec);
     router.add(POST, "/v1/upgrade", OPERATE, queue, control::upgrade);
     router.add(GET, "/v1/status", STATUS, queue, control::status);
-    router.add(GET, "/v1/tokens", OPERATE, queue, control::tokens);
-    router.add(POST, "/v1/tokens", OPERATE, queue, control::issueToken);
-    router.add(DELETE, "/v1/tokens/{name}", OPERATE, queue, control::revokeToken);
+    var tokens = new TokenRoutes(backend);
+    router.add(GET, "/v1/tokens", OPERATE, queue, tokens::list);
+    router.add(POST, "/v1/tokens", OPERATE, queue, tokens::issue);
+    router.add(DELETE, "/v1/tokens/{name}", OPERATE, queue, tokens::revoke);
     router.add(POST, "/v1/nodes/{name}/drain", OPERATE, queue, control::drain);
     router.add(DELETE, "/v1/nodes/{name}/drain", OPERATE, queue, control::undrain);
     var digests = new DigestRoutes(backend);

@@ -60,7 +60,7 @@ final class Idempotency {
     require(
         given.size() <= 1 && given.stream().allMatch(KEY.asMatchPredicate()),
         Headers.IDEMPOTENCY_KEY + " must be given once, with 1 to 255 printable ASCII characters");
-    name = given.isEmpty() ? null : given.getFirst();
+    name = given.isEmpty() ? null : exchange.caller().signed(given.getFirst());
     List<String> fences = Collections.list(context.req().getHeaders(Headers.FENCE));
     fence = fences.isEmpty() ? null : Fence.parse(String.join(", ", fences));
     require(fence == null || hasKey(), Headers.FENCE + " needs an " + Headers.IDEMPOTENCY_KEY);
@@ -104,13 +104,16 @@ final class Idempotency {
   /// Parses a change whose JSON may hold long lists of IDs, and digests it on the way.
   JsonBody parseLists(JsonBody.Fields shape) {
     return exchange.parseLists(
-        json -> JsonBody.read(digesting(json), shape, exchange.reservation()::growTo));
+        json ->
+            JsonBody.read(
+                digesting(json), shape, exchange.caller().scope(), exchange.reservation()::growTo));
   }
 
   /// Parses a short JSON object, and digests it on the way.
   JsonBody readJson(JsonBody.Fields shape) throws IOException {
     return exchange.read(
-        Limits.CONTROL_BYTES, json -> JsonBody.read(digesting(json), shape, _ -> {}));
+        Limits.CONTROL_BYTES,
+        json -> JsonBody.read(digesting(json), shape, exchange.caller().scope(), _ -> {}));
   }
 
   /// For a request whose body, if it has one, says nothing.

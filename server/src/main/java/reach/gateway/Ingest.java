@@ -28,6 +28,7 @@ import reach.base.Deadline;
 import reach.base.IdRules;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.Scope;
 import reach.change.Change;
 import reach.change.PairBatch;
 import reach.change.SliceFormat;
@@ -264,13 +265,14 @@ final class Ingest {
     try (var batch =
         new Batch(
             backend.dictionary(), scratch, expectedRows, turn::charge, checkOpColumn, digests)) {
-      var guard = new SwapGuard(backend.dictionary().names(), batch);
+      Scope scope = exchange.caller().scope();
+      var guard = new SwapGuard(backend.dictionary().names(), scope, batch);
       try {
         rows.set(
             exchange.read(
                 Limits.BATCH_BYTES,
                 turn::over,
-                csv -> BatchCsv.read(idempotency.digesting(csv), rules, prefix, guard)));
+                csv -> BatchCsv.read(idempotency.digesting(csv), rules, scope, prefix, guard)));
       } finally {
         turn.give();
       }
@@ -307,7 +309,7 @@ final class Ingest {
     }
     List<String> ids = exchange.context().queryParams("load");
     require(ids.size() == 1, "load must be given once, with the ID from POST /v1/loads");
-    return loads.snapshotOf(ids.getFirst(), exchange.deadline());
+    return loads.ownSnapshotOf(ids.getFirst(), exchange);
   }
 
   private Sliced staged(

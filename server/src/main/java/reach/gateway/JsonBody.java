@@ -12,6 +12,7 @@ import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +20,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.Scope;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -52,8 +54,14 @@ final class JsonBody {
 
   record Text() implements Shape {}
 
+  /// IDs or prefixes, which must all lie inside the caller's scope.
+  ///
   /// @param maxInnerLists how many items may be lists of IDs themselves
-  record Ids(int minBytes, int maxInnerLists) implements Shape {}
+  record Ids(int maxInnerLists) implements Shape {}
+
+  /// Prefixes that only select. Unlike [Ids], they may lie outside the caller's scope, so the route
+  /// must [narrow][Scope#narrow] them.
+  record Filter() implements Shape {}
 
   record Fields(Map<String, Shape> byName) implements Shape {}
 
@@ -62,7 +70,9 @@ final class JsonBody {
 
   private final Map<String, List<String>> lists = new HashMap<>();
   private final Map<String, List<List<String>>> innerLists = new HashMap<>();
+  private final Set<String> forbidden = new LinkedHashSet<>();
   private final JsonParser parser;
+  private final Scope scope;
   private final LongConsumer charge;
   private String reading = "the body";
   private long memoryBytes;
@@ -70,17 +80,20 @@ final class JsonBody {
   /// In the field that is being read, with its inner lists.
   private int idsRead;
 
-  private JsonBody(JsonParser parser, LongConsumer charge) {
+  private JsonBody(JsonParser parser, Scope scope, LongConsumer charge) {
+    this.scope = scope;
     this.parser = parser;
     this.charge = charge;
   }
 
   /// @param charge told, as it grows, about how much memory the values take
-  static JsonBody read(InputStream in, Fields shape, LongConsumer charge) throws IOException {
+  static JsonBody read(InputStream in, Fields shape, Scope scope, LongConsumer charge)
+      throws IOException {
     var text = new InputStreamReader(in, UTF_8.newDecoder());
     try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), text)) {
-      var body = new JsonBody(parser, charge);
+      var body = new JsonBody(parser, scope, charge);
       body.readAll(shape);
+      body.refuseForbidden();
       return body;
     }
   }
@@ -115,7 +128,22 @@ final class JsonBody {
     if (bytes < 1 || bytes > Limits.ID_BYTES) {
       throw malformed(path + " must be 1 to " + Limits.ID_BYTES + " bytes of UTF-8");
     }
+    noteIfForbidden(text(path));
+    refuseForbidden();
     return text(path);
+  }
+
+  private void noteIfForbidden(String id) {
+    if (!scope.covers(id)) {
+      forbidden.add(id);
+    }
+  }
+
+  private void refuseForbidden() {
+    if (!forbidden.isEmpty()) {
+      List<String> ids = List.copyOf(forbidden);
+      throw new Refusal(Reason.FORBIDDEN, scope.objectionTo(ids.getFirst()), ids);
+    }
   }
 
   List<String> ids(String path) {
@@ -199,19 +227,27 @@ final class JsonBody {
         expect(token == JsonToken.VALUE_STRING, "must be a string");
         yield parser.getString();
       }
-      case Ids(int minBytes, int maxInnerLists) -> {
-        expect(token == JsonToken.START_ARRAY, "must be a list of strings");
-        idsRead = 0;
-        List<String> ids = readIds(minBytes, maxInnerLists);
-        lists.put(path, ids);
+      case Ids(int maxInnerLists) -> {
+        List<String> ids = readList(path, /* minBytes= */ 1, maxInnerLists);
+        ids.forEach(this::noteIfForbidden);
+        innerLists(path).forEach(inner -> inner.forEach(this::noteIfForbidden));
         yield ids;
       }
+      case Filter() -> readList(path, /* minBytes= */ 0, /* maxInnerLists= */ 0);
       case Fields fields -> {
         expect(token == JsonToken.START_OBJECT, "must be an object");
         readFields(path + ".", fields);
         yield fields;
       }
     };
+  }
+
+  private List<String> readList(String path, int minBytes, int maxInnerLists) {
+    expect(parser.currentToken() == JsonToken.START_ARRAY, "must be a list of strings");
+    idsRead = 0;
+    List<String> ids = readIds(minBytes, maxInnerLists);
+    lists.put(path, ids);
+    return ids;
   }
 
   private List<String> readIds(int minBytes, int maxInnerLists) {

@@ -48,7 +48,10 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
     Saved saved = idempotency.append(parts(), request, exchange.deadline());
     return Idempotency.reply(
         saved,
-        new OpenLoad(ids.idOf(saved.snapshot()), saved.snapshot(), ChangeSize.maxPairs(sharding)));
+        new OpenLoad(
+            exchange.caller().signed(ids.idOf(saved.snapshot())),
+            saved.snapshot(),
+            ChangeSize.maxPairs(sharding)));
   }
 
   Reply measure(Exchange exchange) {
@@ -151,7 +154,7 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
   }
 
   private long load(Exchange exchange) {
-    return ids.snapshotOf(exchange.context().pathParam("id"), exchange.deadline());
+    return ids.ownSnapshotOf(exchange.context().pathParam("id"), exchange);
   }
 
   private BlockParts parts(Change... shared) {

@@ -23,6 +23,7 @@ record Problem(
     String detail,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unknownSegments,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unpricedSegments,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> forbiddenSegments,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Refusal.BadRow> badRows) {
   private static final Logger LOG = LoggerFactory.getLogger(Problem.class);
 
@@ -51,6 +52,7 @@ record Problem(
               detail,
               List.of(),
               List.of(),
+              List.of(),
               List.of());
     };
   }
@@ -59,14 +61,16 @@ record Problem(
     Reason reason = refusal.reason().published();
     String name = reason.name().toLowerCase(Locale.ROOT);
     String title = reason.name().charAt(0) + name.substring(1).replace('_', ' ');
+    boolean forbidden = reason == Reason.FORBIDDEN;
     boolean unpriced = reason == Reason.UNPRICED_SEGMENTS;
     return new Problem(
         "urn:reach:problem:" + name.replace('_', '-'),
         title,
         reason.status(),
         refusal.detail(),
-        unpriced ? List.of() : refusal.segments(),
+        unpriced || forbidden ? List.of() : refusal.segments(),
         unpriced ? refusal.segments() : List.of(),
+        forbidden ? refusal.segments() : List.of(),
         refusal.badRows());
   }
 

@@ -13,6 +13,7 @@ import reach.api.SearchRequest;
 import reach.api.SegmentList;
 import reach.api.When;
 import reach.base.Deadline;
+import reach.base.Scope;
 import reach.solver.Queries;
 
 /// Serves the endpoints that the solver answers.
@@ -21,23 +22,26 @@ record QueryRoutes(Queries queries, ClusterName cluster) {
 
   Reply plan(Exchange exchange) {
     refuseInQuery(exchange, Questions.PLAN);
+    Scope scope = exchange.caller().scope();
     PlanRequest request =
-        exchange.parseLists(json -> Questions.plan(json, exchange.reservation()::growTo));
+        exchange.parseLists(json -> Questions.plan(json, scope, exchange.reservation()::growTo));
     exchange.reservation().growTo((long) request.k() * BYTES_PER_PICK);
-    return Reply.ok(
-        solve(
+    Function<PlanRequest, PlanAnswer> solver =
+        question ->
+            solve(
                 exchange,
-                request.when(),
-                deadline -> queries.plan(request, exchange.tokenName(), deadline),
-                PlanAnswer::snapshot)
-            .withCluster(cluster.get())
-            .withQuestion(request));
+                question.when(),
+                deadline -> queries.plan(question, exchange.tokenName(), deadline),
+                PlanAnswer::snapshot);
+    return Reply.ok(new ScopedPlan(request, scope).answer(solver).withCluster(cluster.get()));
   }
 
   Reply reach(Exchange exchange) {
     refuseInQuery(exchange, Questions.REACH);
     ReachRequest request =
-        exchange.parseLists(json -> Questions.reach(json, exchange.reservation()::growTo));
+        exchange.parseLists(
+            json ->
+                Questions.reach(json, exchange.caller().scope(), exchange.reservation()::growTo));
     return Reply.ok(
         solve(
                 exchange,
@@ -73,7 +77,9 @@ record QueryRoutes(Queries queries, ClusterName cluster) {
         solve(
                 exchange,
                 search.when(),
-                deadline -> queries.search(search, exchange.tokenName(), deadline),
+                deadline ->
+                    queries.search(
+                        search, exchange.caller().scope(), exchange.tokenName(), deadline),
                 SegmentList::snapshot)
             .withCluster(cluster.get()));
   }

@@ -22,6 +22,7 @@ import reach.api.Target;
 import reach.api.When;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.Scope;
 import reach.gateway.JsonBody.Decimal;
 import reach.gateway.JsonBody.Fields;
 import reach.gateway.JsonBody.Flag;
@@ -33,10 +34,10 @@ import reach.question.Question.Overlaps;
 
 /// Reads the bodies of `/v1/plans` and `/v1/reach`, and refuses those that contradict themselves.
 final class Questions {
-  private static final Shape IDS = new Ids(1, 0);
-  private static final Shape ALL_OF = new Ids(1, Limits.ALTERNATIVE_LISTS);
+  private static final Shape IDS = new Ids(0);
+  private static final Shape ALL_OF = new Ids(Limits.ALTERNATIVE_LISTS);
   private static final Shape SELECTION =
-      new Fields(Map.of("prefixes", new Ids(0, 0), "segments", IDS, "words", new Text()));
+      new Fields(Map.of("prefixes", new JsonBody.Filter(), "segments", IDS, "words", new Text()));
   private static final Shape SNAPSHOT = new Whole(0, Long.MAX_VALUE);
 
   static final Fields PLAN =
@@ -64,8 +65,8 @@ final class Questions {
 
   private Questions() {}
 
-  static PlanRequest plan(InputStream json, LongConsumer charge) throws IOException {
-    JsonBody body = JsonBody.read(json, PLAN, charge);
+  static PlanRequest plan(InputStream json, Scope scope, LongConsumer charge) throws IOException {
+    JsonBody body = JsonBody.read(json, PLAN, scope, charge);
     body.require("k");
     Selection candidates = body.has("candidates") ? selection(body, "candidates") : null;
     require(
@@ -90,8 +91,8 @@ final class Questions {
     return request;
   }
 
-  static ReachRequest reach(InputStream json, LongConsumer charge) throws IOException {
-    JsonBody body = JsonBody.read(json, REACH, charge);
+  static ReachRequest reach(InputStream json, Scope scope, LongConsumer charge) throws IOException {
+    JsonBody body = JsonBody.read(json, REACH, scope, charge);
     body.require("segments");
     List<String> segments = body.ids("segments");
     if (body.flag("breakdown") && segments.size() > Overlaps.MAX_SEGMENTS) {

@@ -70,9 +70,10 @@ final class Router {
       Access.Right right,
       Function<Context, AdmissionQueue> queueOf,
       Action action) {
+    String route = method + " " + path;
     Timer wait =
         Timer.builder("reach.http.wait")
-            .tag("route", method + " " + path)
+            .tag("route", route)
             .serviceLevelObjectives(WAIT_BUCKETS)
             .register(meters);
     Action guarded = new RestoreGate(backend.manifest()).guard(path, action);
@@ -92,6 +93,7 @@ final class Router {
                 deadline ->
                     access.check(
                         context.header("Authorization"),
+                        route,
                         right,
                         deadline,
                         name -> Upload.of(context).setAttribute(AccessLog.TOKEN, name)));

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.Scope;
 import reach.base.Words;
 import reach.plan.Names;
 
@@ -32,6 +33,7 @@ final class SwapGuard implements BatchCsv.Sink {
       "if they are meant, add many_segments=true to the request, or --many-segments to `reach load`";
 
   private final Names names;
+  private final Scope scope;
   private final BatchCsv.Sink next;
   private final List<Row> newRows = new ArrayList<>();
   private int rowsToSkip;
@@ -39,8 +41,10 @@ final class SwapGuard implements BatchCsv.Sink {
 
   private record Row(String segment, String household) {}
 
+  /// @param scope the only segments whose existence a refusal may reveal
   /// @param next takes every row
-  SwapGuard(Names names, BatchCsv.Sink next) {
+  SwapGuard(Names names, Scope scope, BatchCsv.Sink next) {
+    this.scope = scope;
     this.names = names;
     this.next = next;
   }
@@ -112,7 +116,9 @@ final class SwapGuard implements BatchCsv.Sink {
   private boolean looksSwapped(String newSegment, String household) {
     // Segments and households that are both numbered share IDs by chance.
     boolean knownSegment =
-        !household.chars().allMatch(Character::isDigit) && names.find(household) >= 0;
+        !household.chars().allMatch(Character::isDigit)
+            && scope.covers(household)
+            && names.find(household) >= 0;
     boolean onlyHouseholdIsPath = household.contains("/") && !newSegment.contains("/");
     return knownSegment || (onlyHouseholdIsPath && names.size() >= FEW_SEGMENTS);
   }

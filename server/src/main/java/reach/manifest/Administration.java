@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
 import reach.base.Deadline;
+import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Secrets;
@@ -26,6 +27,9 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
 
   private static final String UNMARKED =
       "the change is in force, but voters on old disks could undo it. Repeat it";
+
+  /// Every node is sent all tokens whenever the view changes.
+  private static final int MAX_TOKEN_BYTES = 2 << 20;
 
   /// The client for whom a setting is changed.
   ///
@@ -81,9 +85,10 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
 
   /// Returns the new token's secret, which cannot be had again.
   ///
+  /// @param wanted the token, but for its secret
   /// @param checkIssuer refuses if the caller's own token is revoked. It runs after the view is
   ///   read, and a revocation changes the view, so no token is made after its maker's revocation.
-  public String createToken(String name, Token.Role role, Runnable checkIssuer, Deadline deadline) {
+  public String createToken(Token wanted, Runnable checkIssuer, Deadline deadline) {
     // A token that cannot be confirmed would take its name, and its secret might be lost.
     mark("no token was made. Ask again", deadline);
     var random = ByteBuffer.allocate(32);
@@ -95,30 +100,57 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
             deadline,
             Reason.STALE,
             () -> {
-              long decidedOn = manifest.layout().view().version();
+              long decidedOn = withRoomFor(wanted, deadline).version();
               checkIssuer.run();
               String secret =
                   keyedSecret(decidedOn).orElseGet(() -> Secrets.encode(random.array()));
-              var token = new Token(name, role, Token.digest(secret));
+              var token = wanted.withSecret(secret);
               submitAndMark(new Command.AddToken(decidedOn, token), deadline);
               return secret;
             });
-    LOG.info("Made the {} token {}", role.label(), name);
+    LOG.info("Made the {} token {}", wanted.role().label(), wanted.name());
     return made;
   }
 
-  /// The secret of the token that another copy of this request made.
+  /// Revokes the expired tokens that hold a new one's name or room, and returns the view after
+  /// that. Others are left, so that a clock that runs ahead destroys no more than it must.
+  private View withRoomFor(Token wanted, Deadline deadline) {
+    while (true) {
+      View view = manifest.layout().view();
+      boolean tooLong = Json.write(List.of(view.tokens(), wanted)).length > MAX_TOKEN_BYTES;
+      boolean full = tooLong || view.tokens().size() >= ViewChanges.MAX_TOKENS;
+      Optional<Token> inTheWay =
+          view.tokens().stream()
+              .filter(token -> token.hasExpired() && (full || token.name().equals(wanted.name())))
+              .findFirst();
+      if (inTheWay.isPresent()) {
+        manifest.submit(new Command.RevokeToken(inTheWay.get()), deadline);
+      } else if (tooLong) {
+        throw new Refusal(
+            Reason.TOO_LARGE, "all tokens and their prefixes may take 2 MiB together; revoke some");
+      } else {
+        return view;
+      }
+    }
+  }
+
+  public record Recalled(Token token, String secret) {}
+
+  /// The token that another copy of this request made.
   ///
   /// @param first that copy's [Verdict#firstSnapshot], which is one more than the view it named
-  public String recallToken(long first) {
+  public Recalled recallToken(long first) {
     String secret = keyedSecret(first - 1).orElseThrow();
     String digest = Token.digest(secret);
-    if (manifest.layout().view().tokens().stream().noneMatch(t -> t.sha256().equals(digest))) {
-      throw new Refusal(
-          Reason.CONFLICT,
-          "this request has made a token, which is revoked by now, or was another operator's");
-    }
-    return secret;
+    return manifest.layout().view().tokens().stream()
+        .filter(token -> token.sha256().equals(digest) && !token.hasExpired())
+        .map(token -> new Recalled(token, secret))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new Refusal(
+                    Reason.CONFLICT,
+                    "this request has made a token, which is revoked by now or has expired, or was another operator's"));
   }
 
   /// Secrets are stored nowhere, so a keyed request derives its own from its sender's credential,

@@ -9,12 +9,13 @@ import reach.base.Deadline;
 /// catalog. It cannot tell voters that have stopped from voters that are revoking out of its reach,
 /// so after that second it accepts no token until the catalog answers.
 public record Authenticator(ManifestClient manifest) {
-  /// The token with this secret. A new token works at once, and a revoked one for a second more.
+  /// The token with this secret, unless it has expired. A new token works at once, and a revoked
+  /// one for a second more.
   public Optional<Token> authenticate(String secret, Deadline deadline) {
     if (manifest.tokensAreOld() || lastKnownToken(secret).isEmpty()) {
       manifest.head(deadline);
     }
-    return lastKnownToken(secret);
+    return lastKnownToken(secret).filter(token -> !token.hasExpired());
   }
 
   private Optional<Token> lastKnownToken(String secret) {

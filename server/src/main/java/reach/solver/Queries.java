@@ -12,6 +12,7 @@ import reach.api.SearchRequest;
 import reach.api.SegmentList;
 import reach.api.When;
 import reach.base.Deadline;
+import reach.base.Scope;
 import reach.plan.SizeQuery;
 import reach.sketch.Household;
 
@@ -30,7 +31,8 @@ public interface Queries {
 
   ReachAnswer reach(ReachRequest request, String token, Deadline deadline);
 
-  SegmentList search(SearchRequest request, String token, Deadline deadline);
+  /// Searches only the segments of a scope.
+  SegmentList search(SearchRequest request, Scope scope, String token, Deadline deadline);
 
   /// The sizes of segments at the newest snapshot.
   SizeQuery.Total total(RoaringBitmap segments, Deadline deadline);
@@ -43,7 +45,7 @@ public interface Queries {
   }
 
   default SegmentList search(String prefix, int limit) {
-    return search(new SearchRequest(prefix, "", limit), NO_TOKEN, deadlineOf(When.NOW));
+    return search(new SearchRequest(prefix, "", limit), Scope.ALL, NO_TOKEN, deadlineOf(When.NOW));
   }
 
   private static Deadline deadlineOf(When when) {

@@ -10,6 +10,7 @@ import reach.api.Target;
 import reach.api.When;
 import reach.base.Deadline;
 import reach.base.Refusal;
+import reach.base.Scope;
 import reach.runtime.Loop;
 import reach.runtime.Timing;
 
@@ -70,7 +71,7 @@ public final class Rehearsal implements Loop.Step {
     Deadline deadline = Deadline.after(Timing.ATTEMPT_TIMEOUT);
     List<String> largest =
         solver
-            .search(new SearchRequest("", "", LISTED), Queries.NO_TOKEN, deadline)
+            .search(new SearchRequest("", "", LISTED), Scope.ALL, Queries.NO_TOKEN, deadline)
             .segments()
             .stream()
             .map(SegmentList.Entry::id)

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import reach.base.Refusal;
+import reach.base.Scope;
 
 class BatchCsvTest {
   private static final String HEADER = "segment,household\n";
@@ -166,6 +167,8 @@ class BatchCsvTest {
         BatchCsv.read(
             new ByteArrayInputStream(csv),
             null,
+            Scope.ALL,
+            "",
             (bytes, segment, segmentLength, household, householdLength, _) -> {
               ids.add(new String(bytes, segment, segmentLength, UTF_8));
               ids.add(new String(bytes, household, householdLength, UTF_8));

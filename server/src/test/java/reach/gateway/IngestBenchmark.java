@@ -14,6 +14,7 @@ import java.util.Random;
 import reach.api.DigestSettings;
 import reach.base.Deadline;
 import reach.base.IdRules;
+import reach.base.Scope;
 import reach.names.Dictionary;
 import reach.names.MemoryCatalog;
 import reach.sketch.Sharding;
@@ -36,7 +37,12 @@ final class IngestBenchmark {
       for (int pass = 0; pass < 5; pass++) {
         long start = System.nanoTime();
         for (byte[] csv : batches) {
-          BatchCsv.read(new ByteArrayInputStream(csv), new IdRules(), (_, _, _, _, _, _) -> {});
+          BatchCsv.read(
+              new ByteArrayInputStream(csv),
+              new IdRules(),
+              Scope.ALL,
+              "",
+              (_, _, _, _, _, _) -> {});
         }
         long parsed = System.nanoTime();
         for (byte[] csv : batches) {
@@ -51,7 +57,9 @@ final class IngestBenchmark {
             BatchCsv.read(
                 new ByteArrayInputStream(csv),
                 new IdRules(),
-                new SwapGuard(dictionary.names(), batch));
+                Scope.ALL,
+                "",
+                new SwapGuard(dictionary.names(), Scope.ALL, batch));
             batch.finish(Deadline.after(Duration.ofMinutes(1))).slices(new Sharding(600, 200));
           }
         }

@@ -42,7 +42,7 @@ class OpenApiTest extends WithGateway {
     assertDescribes(schema("SpecChange"), ControlRoutes.SPEC);
     assertDescribes(schema("DigestChange"), DigestRoutes.SETTING);
     assertDescribes(schema("ExpiryRule"), ExpiryRoutes.RULE);
-    assertDescribes(schema("TokenRequest"), ControlRoutes.TOKEN);
+    assertDescribes(schema("TokenRequest"), TokenRoutes.TOKEN);
     assertDescribes(schema("LoadRequest"), LoadRoutes.OPENING);
     assertDescribes(schema("Revert"), RevertRoute.REVERT);
     assertDescribes(schema("PinPeriodChange"), PinRoutes.PERIOD);
@@ -65,7 +65,7 @@ class OpenApiTest extends WithGateway {
           case JsonBody.Decimal _ -> "number";
           case JsonBody.Flag _ -> "boolean";
           case JsonBody.Text _ -> "string";
-          case JsonBody.Ids _ -> "array";
+          case JsonBody.Ids _, JsonBody.Filter _ -> "array";
           case Fields(Map<String, Shape> fields) -> {
             JsonNode properties = schema.get("properties");
             assertThat(properties.propertyNames()).hasSameElementsAs(fields.keySet());

@@ -22,6 +22,7 @@ import reach.api.When;
 import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.Scope;
 import tools.jackson.databind.JsonNode;
 
 class QuestionsTest {
@@ -177,6 +178,6 @@ class QuestionsTest {
   }
 
   private static PlanRequest plan(byte[] json) throws IOException {
-    return Questions.plan(new ByteArrayInputStream(json), _ -> {});
+    return Questions.plan(new ByteArrayInputStream(json), Scope.ALL, _ -> {});
   }
 }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
 import reach.base.IdRules;
 import reach.base.Refusal;
+import reach.base.Scope;
 import reach.plan.Names;
 
 class SwapGuardTest {
@@ -47,8 +48,9 @@ class SwapGuardTest {
         IntStream.range(0, 5000)
             .mapToObj(row)
             .collect(Collectors.joining("\n", "segment,household\n", ""));
-    var guard = new SwapGuard(new KnownNames(segments), (_, _, _, _, _, _) -> {});
-    BatchCsv.read(new ByteArrayInputStream(csv.getBytes(UTF_8)), new IdRules(), guard);
+    var guard = new SwapGuard(new KnownNames(segments), Scope.ALL, (_, _, _, _, _, _) -> {});
+    BatchCsv.read(
+        new ByteArrayInputStream(csv.getBytes(UTF_8)), new IdRules(), Scope.ALL, "", guard);
     try {
       guard.check(() -> {});
       return "";

@@ -48,6 +48,7 @@ import reach.base.Deadline;
 import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.Scope;
 import reach.change.Change;
 import reach.change.Days;
 import reach.change.SliceFormat;
@@ -339,7 +340,7 @@ final class TestGateway implements AutoCloseable, Queries {
   }
 
   @Override
-  public SegmentList search(SearchRequest request, String token, Deadline deadline) {
+  public SegmentList search(SearchRequest request, Scope scope, String token, Deadline deadline) {
     record(request, deadline);
     return new SegmentList(7, 1, List.of(new SegmentList.Entry("a", 120)));
   }

@@ -36,7 +36,7 @@ class ConfirmationTest {
 
   @Test
   void aRevocationWorksAtOnceButNeitherItNorItsRepeatIsConfirmedUntilItIsMarked() {
-    admin.createToken("leaked", Token.Role.OPERATOR, () -> {}, soon());
+    admin.createToken(new Token("leaked", Token.Role.OPERATOR, ""), () -> {}, soon());
     logsAreDown.set(true);
 
     assertThatThrownBy(() -> admin.revokeToken("leaked", soon())).hasMessageContaining("in force");

@@ -158,7 +158,8 @@ class GatewayViewTest {
                   one,
                   n ->
                       new Administration(n.manifest)
-                          .createToken("ann", Token.Role.PLANNER, () -> {}, soon(n)));
+                          .createToken(
+                              new Token("ann", Token.Role.PLANNER, ""), () -> {}, soon(n)));
           assertThat(authenticate(cluster, other, secret).map(Token::name)).contains("ann");
           assertThat(authenticate(cluster, other, secret + "x")).isEmpty();
           cluster.on(

@@ -147,7 +147,8 @@ class RevokedTokenTest {
                   cluster.node("n0"),
                   node ->
                       new Administration(node.manifest)
-                          .createToken("monitor", Token.Role.PLANNER, () -> {}, soon(node)));
+                          .createToken(
+                              new Token("monitor", Token.Role.PLANNER, ""), () -> {}, soon(node)));
           cluster.passSeconds(5);
           assertThat(accepts(cluster)).isTrue();
           script.accept(cluster);

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -31,6 +32,7 @@ import reach.api.IdLimits;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Refusal.BadRow;
+import reach.base.Scope;
 import reach.base.Words;
 import reach.change.Detail;
 
@@ -51,6 +53,7 @@ public final class DetailCsv {
   private static final int QUOTED_CHARACTERS = 60;
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
   private static final Pattern DECIMAL = Pattern.compile("[0-9]{1,6}(\\.[0-9]{1,3})?");
+  private static final Pattern TEXT_MARK = Pattern.compile("'\\P{L}");
   private static final String HEADER_RULE =
       "the header must have segment, one or both of name and cpm, and nothing else";
 
@@ -64,26 +67,46 @@ public final class DetailCsv {
   private final List<BadRow> badRows = new ArrayList<>();
   private final CharsetDecoder utf8 = UTF_8.newDecoder();
   private final CharBuffer decoded = CharBuffer.allocate(IdLimits.BYTES);
+  private final Scope scope;
+  private final boolean isFile;
+  private Reason reason = Reason.MALFORMED;
+
+  /// Whether `reach segments --csv` wrote it, with apostrophes that keep its cells text.
+  private boolean isListing;
+
   private int columns;
   private int segmentColumn;
   private int nameColumn;
   private int cpmColumn;
 
-  private DetailCsv() {}
+  private DetailCsv(Scope scope, boolean isFile) {
+    this.scope = scope;
+    this.isFile = isFile;
+  }
 
   /// Passes on the rows before the first bad one, and then refuses with a list of the bad ones. It
   /// leaves the stream open.
   ///
-  /// @param mostRows more are refused as `TOO_LARGE`
-  public static void read(InputStream in, long mostRows, Consumer<Row> sink) throws IOException {
-    var csv = new DetailCsv();
+  /// @param scope that of the request's token
+  public static void readRequest(InputStream in, Scope scope, Consumer<Row> sink)
+      throws IOException {
+    new DetailCsv(scope, /* isFile= */ false).read(in, REQUEST_ROWS, sink);
+  }
+
+  /// The same for a file of any length. Its header may have capitals, and it may be the output of
+  /// `reach segments --csv`.
+  public static void readFile(InputStream in, Consumer<Row> sink) throws IOException {
+    new DetailCsv(Scope.ALL, /* isFile= */ true).read(in, Long.MAX_VALUE, sink);
+  }
+
+  private void read(InputStream in, long mostRows, Consumer<Row> sink) throws IOException {
     try {
-      csv.readAll(recordsIn(in), mostRows, sink);
+      readAll(recordsIn(in), mostRows, sink);
     } catch (UncheckedIOException e) {
       throw requireNonNull(e.getCause());
     }
-    if (!csv.badRows.isEmpty()) {
-      throw Refusal.ofBadRows(csv.badRows, csv.badRows.size() == MOST_BAD_ROWS);
+    if (!badRows.isEmpty()) {
+      throw Refusal.ofBadRows(reason, badRows, badRows.size() == MOST_BAD_ROWS);
     }
   }
 
@@ -159,13 +182,16 @@ public final class DetailCsv {
         : lineOf(record) + (int) (String.join(",", record.getFields()) + ",").lines().count();
   }
 
-  private boolean takeHeader(List<String> header) {
+  private boolean takeHeader(List<String> written) {
+    List<String> header =
+        isFile ? written.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList() : written;
+    isListing = isFile && header.contains("size");
     columns = header.size();
     segmentColumn = header.indexOf("segment");
     nameColumn = header.indexOf("name");
     cpmColumn = header.indexOf("cpm");
     long details = IntStream.of(nameColumn, cpmColumn).filter(column -> column >= 0).count();
-    return segmentColumn >= 0 && details > 0 && columns == 1 + details;
+    return segmentColumn >= 0 && details > 0 && columns == (isListing ? 2 : 1) + details;
   }
 
   private void take(CsvRecord record, Consumer<Row> sink) {
@@ -178,8 +204,8 @@ public final class DetailCsv {
     }
     var row =
         new Row(
-            record.getField(segmentColumn).getBytes(ISO_8859_1),
-            nameColumn < 0 ? null : record.getField(nameColumn).getBytes(ISO_8859_1),
+            textOf(record.getField(segmentColumn)),
+            nameColumn < 0 ? null : textOf(record.getField(nameColumn)),
             cpmColumn < 0 ? null : record.getField(cpmColumn));
     faultIn(row).ifPresent(fault -> badRows.add(new BadRow(lineOf(record), fault)));
     if (badRows.isEmpty()) {
@@ -187,9 +213,19 @@ public final class DetailCsv {
     }
   }
 
+  private byte[] textOf(String cell) {
+    byte[] bytes = cell.getBytes(ISO_8859_1);
+    boolean marked = isListing && TEXT_MARK.matcher(new String(bytes, UTF_8)).lookingAt();
+    return marked ? Arrays.copyOfRange(bytes, 1, bytes.length) : bytes;
+  }
+
   private Optional<String> faultIn(Row row) {
     if (row.segment.length == 0) {
       return Optional.of("the segment is empty");
+    }
+    if (!scope.covers(row.segment, 0, row.segment.length)) {
+      reason = Reason.FORBIDDEN;
+      return Optional.of("the segment " + scope.objectionTo(new String(row.segment, UTF_8)));
     }
     String cpm = row.cpm;
     if (cpm != null

@@ -202,6 +202,11 @@ class DetailsIT extends WithCluster {
         .hasSize(1 + Math.ceilDiv(SEGMENTS, 7))
         .startsWith("segment,size,name,cpm", "\"p0/0\",1,,0.125")
         .contains("\"p0/7000\",1,\"'=Électric, \"\"bikes\",0.125");
+    String listing = launch("segments", "lectric", "--csv").succeeded();
+    Path edited =
+        Files.writeString(temp.resolve("listing.csv"), listing.replace("name,cpm", "Name,CPM"));
+    assertThat(launch("describe", edited).succeeded()).contains("Sent 120 rows");
+    assertThat(launch("segments", "lectric", "--csv").succeeded()).isEqualTo(listing);
     assertThat(launch("segments", "now", "--json").succeeded()).contains("\"cpm\":1000}");
     assertThat(launch("plan", "--words", "lectric", "--exclude-words", "=", "--csv").succeeded())
         .matches("rank,.*,estimated,name,cpm\n1,\"p1/1\",1,1,1,\\d+,false,\"Now électric\",1000\n");

@@ -25,7 +25,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import reach.api.TokenRequest;
 import reach.base.Json;
+import reach.client.ReachClient;
 import reach.faults.TestPorts;
 
 /// The example Kafka consumer, over a stand-in for Kafka's library whose broker is a folder.
@@ -36,12 +38,14 @@ class KafkaConsumerIT extends WithCluster {
   private final List<Process> consumers = new ArrayList<>();
   private URI gateway;
   private String cluster;
+  private String token;
 
   @BeforeEach
   void startCluster() throws Exception {
     assumeTrue(Outcome.ofProcess(temp, "sh", "-c", "command -v python3").exit() == 0);
     up("--nodes", 1, "--port", TestPorts.reserve()).succeeded();
     gateway = folder().blueprint().urls().getFirst();
+    token = folder().token();
     ingest("s");
     cluster = Json.MAPPER.readTree(get(0, "/v1/fence").body()).path("cluster").asString();
     Files.createDirectory(temp.resolve("offsets"));
@@ -94,6 +98,15 @@ class KafkaConsumerIT extends WithCluster {
     publish(0, message("NA", "h1", "add"), message("NA", "NULL", "add"));
     copyThrough("2", "--allow-segment", "NA");
     assertThat(count("NA")).isEqualTo(1);
+  }
+
+  @Test
+  void aMessageOutsideItsTokensPrefixesStopsIt() throws Exception {
+    try (ReachClient client = client()) {
+      token = client.createToken(new TokenRequest("feed", "producer", List.of("acme/"), null));
+    }
+    publish(0, message("zenith/1", "h1", "add"));
+    assertThat(refusal()).contains("outside the token's prefixes");
   }
 
   @Test
@@ -326,7 +339,7 @@ class KafkaConsumerIT extends WithCluster {
   private Process consumer(URI url, String... options) throws Exception {
     Path folder = Files.createTempDirectory(temp, "consumer");
     Files.write(folder.resolve("cluster.json"), Json.write(Map.of("urls", List.of(url))));
-    Files.copy(dir().resolve("token"), folder.resolve("token"));
+    Files.writeString(folder.resolve("token"), token);
     Path program = Outcome.LAUNCHER.resolveSibling("docs/examples/kafka_consumer.py");
     var python =
         new ProcessBuilder(

@@ -31,6 +31,7 @@ import picocli.CommandLine;
 import reach.api.ReachRequest;
 import reach.api.Selection;
 import reach.api.Target;
+import reach.api.TokenRequest;
 import reach.api.When;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -875,6 +876,21 @@ class PageIT {
             "In both 0 10",
             "Only in this plan 1 90",
             "Only in <img src=x>.json 1 40");
+  }
+
+  @Test
+  void aTeamKeepsItsTokenWhenItNamesAnotherTeamsSegment() {
+    var team = new TokenRequest("team", "planner", List.of("cars/u"), null);
+    browser.open(page + "#token=" + client.createToken(team));
+    browser.awaitText("#blank", "No plan yet");
+    browser.paste("#pool", "cars/");
+    browser.find("#none_of").sendKeys("geo/ohio", Keys.ENTER);
+    run(5);
+    browser.awaitText("#problem", "1 segment that your token may not use");
+    browser.find("#problem-action").click();
+    run(5);
+    browser.awaitText("#reach", "60");
+    assertThat(browser.texts("#picks .id")).containsExactly("cars/used");
   }
 
   private static Path save() {

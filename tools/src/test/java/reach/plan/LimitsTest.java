@@ -18,6 +18,7 @@ import reach.api.PlanAnswer;
 import reach.api.SearchRequest;
 import reach.base.Deadline;
 import reach.base.Reason;
+import reach.base.Scope;
 import reach.change.PairBatch;
 import reach.names.FixedNames;
 import reach.plan.loop.PlanQuery;
@@ -121,7 +122,11 @@ class LimitsTest {
         List.<Supplier<Query<?>>>of(
             () ->
                 new SearchQuery(
-                    new SearchRequest("s/", "", 3), NAMES, WordMatches.Finder.inIdsOf(NAMES), late),
+                    new SearchRequest("s/", "", 3),
+                    Scope.ALL,
+                    NAMES,
+                    WordMatches.Finder.inIdsOf(NAMES),
+                    late),
             () ->
                 PlanQuery.within(
                     late,

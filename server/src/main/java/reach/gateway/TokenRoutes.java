@@ -1,0 +1,103 @@
+package reach.gateway;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import reach.api.IssuedToken;
+import reach.api.When;
+import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.gateway.JsonBody.Fields;
+import reach.gateway.JsonBody.Ids;
+import reach.gateway.JsonBody.Text;
+import reach.gateway.JsonBody.Whole;
+import reach.log.Saved;
+import reach.manifest.Administration;
+import reach.manifest.Token;
+
+/// Serves `/v1/tokens`.
+record TokenRoutes(Backend backend) {
+  static final Fields TOKEN =
+      new Fields(
+          Map.of(
+              "name", new Text(),
+              "role", new Text(),
+              "prefixes", new Ids(0),
+              "expires_seconds", new Whole(60, 31_536_000)));
+
+  Reply list(Exchange exchange) {
+    List<IssuedToken> tokens =
+        exchange.solve(When.NOW, new Administration(backend.manifest())::tokens).stream()
+            .filter(token -> !token.hasExpired())
+            .map(token -> shown(token, null))
+            .sorted(Comparator.comparing(IssuedToken::name))
+            .toList();
+    return Reply.ok(Map.of("tokens", tokens));
+  }
+
+  Reply issue(Exchange exchange) throws IOException {
+    var idempotency = new Idempotency(exchange, backend);
+    Token wanted = tokenIn(idempotency.readJson(TOKEN));
+    Deadline deadline = exchange.deadline();
+    Administration admin = idempotency.administration();
+    try {
+      String secret = admin.createToken(wanted, () -> exchange.checkToken(deadline), deadline);
+      return Reply.json(201, shown(wanted, secret));
+    } catch (Refusal refusal) {
+      Saved first = idempotency.settle(refusal);
+      Administration.Recalled made = admin.recallToken(first.snapshot());
+      return Idempotency.reply(first, 201, shown(made.token(), made.secret()));
+    }
+  }
+
+  Reply revoke(Exchange exchange) throws IOException {
+    String name = exchange.context().pathParam("name");
+    var idempotency = new Idempotency(exchange, backend);
+    idempotency.skipBody();
+    Administration admin = idempotency.administration();
+    Saved saved = new Saved(0, false);
+    try {
+      admin.revokeToken(name, exchange.deadline());
+    } catch (Refusal refusal) {
+      saved = idempotency.settle(refusal);
+    }
+    return Idempotency.reply(saved, Map.of("revoked", name));
+  }
+
+  /// It has no secret yet.
+  private static Token tokenIn(JsonBody body) {
+    Token.Role role =
+        Arrays.stream(Token.Role.values())
+            .filter(candidate -> candidate.label().equals(body.text("role")))
+            .findAny()
+            .orElseThrow(
+                () -> new Refusal(Reason.MALFORMED, "role must be planner, producer or operator"));
+    Long seconds = body.whole("expires_seconds");
+    return new Token(
+        body.text("name"),
+        role,
+        /* sha256= */ "",
+        body.has("prefixes")
+            ? new Token.Team(body.ids("prefixes"), UUID.randomUUID().toString())
+            : null,
+        seconds == null ? null : Token.Term.fromNow(seconds.intValue()));
+  }
+
+  private static IssuedToken shown(Token token, @Nullable String secret) {
+    Token.Team team = token.team();
+    Token.Term term = token.term();
+    return new IssuedToken(
+        token.name(),
+        token.role().label(),
+        team == null ? null : team.prefixes(),
+        term == null ? null : term.seconds(),
+        term == null ? null : Instant.ofEpochMilli(term.endMillis()).toString(),
+        secret);
+  }
+}
