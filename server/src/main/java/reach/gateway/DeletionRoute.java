@@ -19,7 +19,7 @@ import reach.plan.SizeQuery;
 import reach.sketch.Sharding;
 
 /// Serves `POST /v1/deletions`.
-record DeletionRoute(Backend backend, Sharding sharding) {
+record DeletionRoute(Backend backend, Sharding sharding, LargeChanges large) {
   static final Fields DELETION =
       new Fields(Map.of("segments", ChosenSegments.LIST, "prefixes", ChosenSegments.LIST));
 
@@ -37,7 +37,7 @@ record DeletionRoute(Backend backend, Sharding sharding) {
   private Saved delete(
       Selection selection, boolean knownOnly, Idempotency idempotency, Deadline deadline) {
     ChangeRequest request = idempotency.request(null, ChangeRequest.Kind.REMOVES);
-    Runnable checks = () -> parts(find(selection, knownOnly, deadline), deadline);
+    Runnable checks = () -> measure(find(selection, knownOnly, deadline), deadline);
     Outcome judged = idempotency.judge(request, checks, deadline);
     long first = judged.verdicts().getFirst().firstSnapshot();
     if (first > 0) {
@@ -47,8 +47,7 @@ record DeletionRoute(Backend backend, Sharding sharding) {
     List<String> unknown = chosen.unknownIds();
     if (!unknown.isEmpty()) {
       try {
-        return idempotency.append(
-            parts(chosen, deadline), request.unlessAddedSince(judged.number()), deadline);
+        return append(chosen, request.unlessAddedSince(judged.number()), idempotency, deadline);
       } catch (Refusal refusal) {
         if (refusal.reason() != Reason.STALE) {
           throw refusal;
@@ -56,7 +55,17 @@ record DeletionRoute(Backend backend, Sharding sharding) {
         number(unknown, deadline);
       }
     }
-    return idempotency.append(parts(chosen, deadline), request, deadline);
+    return append(chosen, request, idempotency, deadline);
+  }
+
+  private Saved append(
+      ChosenSegments chosen, ChangeRequest request, Idempotency idempotency, Deadline deadline) {
+    long pairs = measure(chosen, deadline);
+    RoaringBitmap matches = chosen.numbers();
+    matches.runOptimize();
+    var parts = BlockParts.sharing(sharding.groups(), new Change.Delete(matches));
+    return large.inTurn(
+        pairs, idempotency, deadline, () -> idempotency.append(parts, request, deadline));
   }
 
   private ChosenSegments find(Selection selection, boolean knownOnly, Deadline deadline) {
@@ -79,12 +88,11 @@ record DeletionRoute(Backend backend, Sharding sharding) {
     backend.dictionary().sync(deadline);
   }
 
-  private BlockParts parts(ChosenSegments chosen, Deadline deadline) {
-    RoaringBitmap matches = chosen.numbers();
-    SizeQuery.Total total = backend.queries().total(matches, deadline);
+  /// How many pairs the segments have. It refuses too many.
+  private long measure(ChosenSegments chosen, Deadline deadline) {
+    SizeQuery.Total total = backend.queries().total(chosen.numbers(), deadline);
     new ChangeSize(total.present().getLongCardinality(), total.pairs(), sharding)
         .check("the deletion");
-    matches.runOptimize();
-    return BlockParts.sharing(sharding.groups(), new Change.Delete(matches));
+    return total.pairs();
   }
 }

@@ -131,14 +131,15 @@ public final class Gateway implements AutoCloseable {
         queues.batches(),
         new Ingest(config, backend, cluster, queues.heldBatches(), meters)::accept);
 
-    var loads = new LoadRoutes(backend, config.sharding(), ChangeIds.ofLoads(cluster));
+    var large = new LargeChanges(backend, config.sharding());
+    var loads = new LoadRoutes(backend, config.sharding(), large, ChangeIds.ofLoads(cluster));
     router.add(POST, "/v1/loads", PRODUCE, queues.control(), loads::open);
     router.add(GET, "/v1/loads/{id}", PRODUCE, queues.control(), loads::measure);
     router.add(POST, "/v1/loads/{id}/commit", PRODUCE, queues.control(), loads::commit);
     router.add(DELETE, "/v1/loads/{id}", PRODUCE, queues.control(), loads::abandon);
-    var deletions = new DeletionRoute(backend, config.sharding());
+    var deletions = new DeletionRoute(backend, config.sharding(), large);
     router.add(POST, "/v1/deletions", OWN, queues.batches(), deletions::delete);
-    var reverts = new RevertRoute(backend, config.sharding(), queues.heldBatches());
+    var reverts = new RevertRoute(backend, config.sharding(), large, queues.heldBatches());
     router.add(POST, "/v1/reverts", OWN, queues.batches(), reverts::revert);
     var details = new DetailRoute(backend, config.sharding());
     router.add(POST, "/v1/details", PRODUCE, queues.batches(), details::describe);

@@ -79,6 +79,10 @@ final class Idempotency {
     return name != null;
   }
 
+  boolean wasOvertaken() {
+    return fence != null && fence.overtaken() > 0;
+  }
+
   /// The key, or else one that no other request has.
   String keyOrUnique() {
     return name != null ? name : UUID.randomUUID().toString();

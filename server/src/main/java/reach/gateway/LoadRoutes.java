@@ -29,7 +29,7 @@ import reach.sketch.Sharding;
 
 /// Opens, measures and ends loads, each of which replaces whole segments. [Ingest] takes their
 /// batches.
-record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
+record LoadRoutes(Backend backend, Sharding sharding, LargeChanges large, ChangeIds ids) {
   static final Fields OPENING =
       new Fields(Map.of("mode", new JsonBody.Text(), "prefix", new JsonBody.Text()));
 
@@ -99,8 +99,9 @@ record LoadRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
     check(size, allowShrink);
     figure.set(size.pairsBefore() << SEGMENT_BITS | size.segmentsEmptied());
     var closing = new CloseLoad(load, Fate.COMMITTED, figure.get());
-    return new LoadCommit(closing, contents, unnamed, /* resetsDays= */ false)
-        .append(backend, idempotency, deadline);
+    var commit = new LoadCommit(closing, contents, unnamed, /* resetsDays= */ false);
+    return large.inTurn(
+        size.pairs(), idempotency, deadline, () -> commit.append(backend, idempotency, deadline));
   }
 
   private void check(LoadSize size, boolean allowShrink) {

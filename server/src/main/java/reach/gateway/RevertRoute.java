@@ -2,6 +2,7 @@ package reach.gateway;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 import reach.admission.AdmissionQueue;
 import reach.api.RevertReceipt;
@@ -42,17 +43,21 @@ final class RevertRoute {
   private record Order(long snapshot, Selection selection, boolean knownOnly) {}
 
   /// @param contents what the load holds once it has every page
-  private record Work(List<RevertPage> pages, LoadContents contents, RoaringBitmap emptied) {}
+  /// @param pairs the most that may change
+  private record Work(
+      List<RevertPage> pages, LoadContents contents, RoaringBitmap emptied, long pairs) {}
 
   private final Backend backend;
   private final Sharding sharding;
+  private final LargeChanges large;
   private final AdmissionQueue bulkWork;
   private final SendWindow window;
 
   /// @param bulkWork where a revert holds its memory, so that live batches never queue behind it
-  RevertRoute(Backend backend, Sharding sharding, AdmissionQueue bulkWork) {
+  RevertRoute(Backend backend, Sharding sharding, LargeChanges large, AdmissionQueue bulkWork) {
     this.backend = backend;
     this.sharding = sharding;
+    this.large = large;
     this.bulkWork = bulkWork;
     window = new SendWindow(backend.manifest(), SendWindow.Traffic.BULK, Role.GATEWAY);
   }
@@ -105,8 +110,12 @@ final class RevertRoute {
     Deadline committing = exchange.deadline();
     // Filling the load may have taken minutes.
     exchange.checkToken(committing);
-    return LoadCommit.retrying(
-        () -> commit.append(backend, idempotency, committing), backend, committing);
+    Supplier<Saved> attempt = () -> commit.append(backend, idempotency, committing);
+    return large.inTurn(
+        work.pairs,
+        idempotency,
+        committing,
+        () -> LoadCommit.retrying(attempt, backend, committing));
   }
 
   private Work measure(Order order, Deadline deadline) {
@@ -126,7 +135,10 @@ final class RevertRoute {
             RoaringBitmap.orCardinality(restored, now.present()), rows + now.pairs(), sharding)
         .check("the revert");
     return new Work(
-        pages, LoadContents.of(rows, restored), RoaringBitmap.andNot(segments, restored));
+        pages,
+        LoadContents.of(rows, restored),
+        RoaringBitmap.andNot(segments, restored),
+        rows + now.pairs());
   }
 
   /// A commit has a snapshot to itself, so all that the snapshot changed is the revert's doing.

@@ -1,0 +1,74 @@
+package reach.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reach.gateway.TestGateway.json;
+
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class LargeChangesTest extends WithGateway {
+  @Test
+  void largeChangesThatComeTogetherEachWaitUntilTheLastIsApplied() {
+    json(server.upload("segment,household\na,1\nb,1\n"), 200);
+    String load =
+        json(server.post("/v1/loads", "{\"mode\":\"replace\"}"), 200).get("load").asString();
+    json(server.post("/v1/batches?load=" + load, "segment,household\nc,1\n"), 200);
+    server.segmentSize = 1_000_000;
+    var reads = new AtomicInteger();
+    var allMeasured = new CompletableFuture<Void>();
+    var unapplied = new AtomicInteger();
+    var backlogs = new CopyOnWriteArrayList<Integer>();
+    server.onCommit = (_, _) -> backlogs.add(unapplied.incrementAndGet());
+    server.beforeTotal =
+        () -> {
+          unapplied.set(0);
+          if (reads.incrementAndGet() == 3) {
+            allMeasured.complete(null);
+          }
+          allMeasured.join();
+        };
+
+    List.of(
+            inBackground(() -> delete("a")),
+            inBackground(() -> delete("b")),
+            inBackground(() -> server.post("/v1/loads/" + load + "/commit?allow_shrink=true", "")))
+        .forEach(answer -> json(answer.join(), 200));
+
+    assertThat(backlogs).containsExactly(1, 1, 1);
+  }
+
+  @Test
+  void aSmallDeletionPassesALargeOne() {
+    json(server.upload("segment,household\na,1\nb,1\n"), 200);
+    server.segmentSize = 1_000_000;
+    var hasTurn = new CompletableFuture<Void>();
+    var released = new CompletableFuture<Void>();
+    server.beforeAppend =
+        () -> {
+          if (hasTurn.complete(null)) {
+            released.join();
+          }
+        };
+    var large = inBackground(() -> delete("a"));
+    hasTurn.join();
+    server.segmentSize = 1_000;
+
+    json(delete("b"), 200);
+
+    released.complete(null);
+    json(large.join(), 200);
+  }
+
+  private HttpResponse<String> delete(String segment) {
+    return server.post("/v1/deletions", "{\"segments\":[\"" + segment + "\"]}");
+  }
+
+  private static <T> CompletableFuture<T> inBackground(Supplier<T> call) {
+    return CompletableFuture.supplyAsync(call, Thread::startVirtualThread);
+  }
+}
