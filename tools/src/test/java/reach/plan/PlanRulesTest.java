@@ -24,6 +24,7 @@ import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.api.ReachAnswer;
 import reach.api.ReachRequest;
+import reach.api.Selection;
 import reach.api.Target;
 import reach.api.When;
 import reach.base.Reason;
@@ -171,6 +172,14 @@ class PlanRulesTest {
         .hasFieldOrPropertyWithValue("segments", List.of("a", "b", "c", "d", "e"));
     assertThatThrownBy(() -> lab.reach(count("a", Target.EVERYONE), SketchSpec.DEFAULT))
         .hasFieldOrPropertyWithValue("segments", List.of("a"));
+  }
+
+  @Test
+  void aSegmentMayNotBeIncludedAndAlsoExcludedByWords() {
+    var toys = new Selection(List.of(), List.of(), "TOY");
+    PlanRequest request = Ask.plan(2).including("fifty/1", "toy/A").request().withPool(null, toys);
+    assertThatThrownBy(() -> lab.plan(request, SketchSpec.DEFAULT))
+        .hasMessage("include has \"toy/A\" but exclude.words rules it out");
   }
 
   private static ReachRequest count(String segment, Target target) {
