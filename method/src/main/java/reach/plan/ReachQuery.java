@@ -65,9 +65,13 @@ public final class ReachQuery implements Query<ReachAnswer> {
     }
     int[] noted = Arrays.stream(numbers).map(sizes::sizeOf).toArray();
     Audience audience = target.audience(sizes);
+    double untargeted = ReachCounter.guess(noted, (double) sizes.population());
+    double filling = Math.min(target.maxHouseholds(sizes), untargeted);
+    double independent =
+        untargeted * target.guessHouseholds(sizes) / (double) Math.max(1, sizes.population());
+    // A breakdown asks more of each round, so it guesses low enough that a second is rare.
     double guess =
-        Math.min(
-            target.maxHouseholds(sizes), ReachCounter.guess(noted, (double) sizes.population()));
+        request.breakdown() ? Math.clamp(0.8 * independent, filling / 4, filling) : filling;
     long most = target.maxReach(segments, sizes);
     long targetBound = (long) target.maxHouseholds(sizes);
     boolean targetIsKnown = target.hasKnownSize() && sizes.population() < Integer.MAX_VALUE;

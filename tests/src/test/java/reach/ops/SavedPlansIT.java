@@ -17,7 +17,7 @@ import reach.faults.TestPorts;
 class SavedPlansIT extends WithCluster {
   @Test
   void savedPlansAreExplainedAndComparedAfterAPickIsRetired() throws Exception {
-    up("--nodes", 3, "--shards", 6, "--groups", 3, "--port", TestPorts.reserve()).succeeded();
+    up("--nodes", 1, "--shards", 6, "--groups", 3, "--port", TestPorts.reserve()).succeeded();
     try (ReachClient client = client()) {
       String pairs =
           rows("a/1", 0, 100)

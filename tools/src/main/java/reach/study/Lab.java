@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
@@ -21,6 +22,7 @@ import reach.generate.PairSource;
 import reach.plan.Budgets;
 import reach.plan.Names;
 import reach.plan.Prices;
+import reach.plan.Query;
 import reach.plan.ReachQuery;
 import reach.plan.loop.PlanQuery;
 import reach.sketch.Household;
@@ -106,7 +108,11 @@ public final class Lab implements AutoCloseable {
   }
 
   public ReachAnswer reach(ReachRequest request, SketchSpec spec) {
-    return product.answer(new ReachQuery(request, names), spec);
+    return answer(known -> new ReachQuery(request, known), spec);
+  }
+
+  public <A> A answer(Function<Names, Query<A>> query, SketchSpec spec) {
+    return product.answer(query.apply(names), spec);
   }
 
   public long targetHouseholds(PlanRequest request) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
 import reach.api.ReachAnswer;
 import reach.api.ReachAnswer.Part;
 import reach.api.ReachRequest;
@@ -100,6 +101,30 @@ class BreakdownTest {
     var strict = new ReachRequest(List.of("few"), inX, false, When.NOW).skippingUnknown();
     assertThatThrownBy(() -> lab.reach(strict, Ask.seeded(0)))
         .isInstanceOfSatisfying(Refusal.class, e -> assertThat(e.segments()).containsExactly("x"));
+  }
+
+  @Test
+  void aTargetThatItsSegmentsDoNotFillStillTakesOneRound() {
+    var target = new Target(List.of("even", "rest"), List.of(), List.of());
+    var request = new ReachRequest(OVERLAPPING, target, false, When.NOW).withBreakdown();
+    Integer rounds = lab.answer(names -> new Rounds(new ReachQuery(request, names)), Ask.seeded(0));
+    assertThat(rounds).isOne();
+  }
+
+  private record Rounds(Query<?> query) implements Query<Integer> {
+    @Override
+    public RoaringBitmap segments() {
+      return query.segments();
+    }
+
+    @Override
+    public Job<Integer> survey(SizeTable sizes) {
+      Job<?> job = query.survey(sizes);
+      return setting -> {
+        job.run(setting);
+        return setting.shards().usage().rounds();
+      };
+    }
   }
 
   private static void check(List<String> ids, Target target, IntPredicate member, boolean sampled) {
