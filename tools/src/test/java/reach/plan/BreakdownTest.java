@@ -78,11 +78,15 @@ class BreakdownTest {
     check(OVERLAPPING, few, h -> h % 2_000 == 0 && h >= 400_000, /* sampled= */ false);
   }
 
-  /// Half of the small ones are estimated above their sizes, by over 2% of the reach in all.
+  /// Half of the small ones are estimated above their sizes, by nearly 2% of the reach in all.
   @Test
   void theExcessOfManySmallGainsDoesNotLandOnALargeOne() {
     List<String> ids = Stream.concat(DISJOINT.stream(), Stream.of("rest")).toList();
     check(ids, Target.EVERYONE, _ -> true, /* sampled= */ true);
+    var request = new ReachRequest(ids, Target.EVERYONE, false, When.NOW).withBreakdown();
+    // Five standard deviations of its own count.
+    assertThat(lab.reach(request, Ask.seeded(0)).segments().getLast().gain())
+        .isCloseTo(900_600, within(13_000L));
   }
 
   @Test
