@@ -76,6 +76,7 @@ final class CommandFuzzTest {
             "requests-v3.jsonl",
             "history-v1.jsonl",
             "cases-v3.jsonl",
+            "refresh-v4.jsonl",
             "requests-v4.jsonl")) {
       Files.readAllLines(GOLDEN.resolve(file))
           .forEach(line -> commands.add(Json.MAPPER.readTree(line)));
