@@ -63,7 +63,7 @@ public final class ReachClient implements AutoCloseable {
   /// Giving up on a correction leaves it in doubt, so it outlasts a gateway's own limit twice over.
   private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(70);
 
-  /// The largest revert of 200 shard groups takes about five minutes.
+  /// A revert passes its pairs through one gateway, which takes minutes for the largest.
   private static final Duration REVERT_TIMEOUT = Duration.ofMinutes(10);
 
   private static final int MIN_THREADS = 3;

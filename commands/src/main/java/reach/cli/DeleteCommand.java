@@ -93,6 +93,9 @@ public final class DeleteCommand implements Callable<Integer> {
         Terminal.note("nor %s more".formatted(Words.grouped(unmatched.size() - UNMATCHED_SHOWN)));
       }
     } catch (Refusal refusal) {
+      if (deletions > 0 || refusal.inDoubt()) {
+        before.note();
+      }
       throw deletions == 0
           ? refusal
           : new Refusal(

@@ -83,6 +83,9 @@ public final class EraseCommand implements Callable<Integer> {
   private int eraseAll(ReachClient client, SnapshotBefore before) {
     LoadReport report = files.read(paths, System.in, households -> erase(client, households));
     report.notes().forEach(Terminal::note);
+    if (!report.succeeded() && (erased.get() > 0 || report.inDoubt())) {
+      before.note();
+    }
     if (report.failure() != null && erased.get() > 0) {
       Terminal.error(
           "%s. Stopped with %s erased; a request that got no answer may have taken effect too. Repeat the command to finish."

@@ -26,6 +26,7 @@ import picocli.CommandLine.Parameters;
 import reach.api.BatchOption;
 import reach.api.Waiver;
 import reach.base.Clock;
+import reach.base.Refusal;
 import reach.client.FileErrors;
 import reach.client.ReachClient;
 import reach.io.s3.S3Access;
@@ -228,12 +229,23 @@ public final class LoadCommand implements Callable<Integer> {
       if (prefix != null) {
         replacer.setRefresh(PrefixRefresh.of(client, prefix, before.snapshot()));
       }
-      Replacer.Result result = replacer.run(allowShrink);
+      Replacer.Result result;
+      try {
+        result = replacer.run(allowShrink);
+      } catch (Refusal refusal) {
+        if (replacer.hasBegunCommitting()) {
+          before.note();
+        }
+        throw refusal;
+      }
       return new Outcome(
           result.read(), amount -> List.of(replaced(result, amount, before)), result.left());
     }
     LoadReport report =
         loader.load(csv -> throttle.save(() -> save(client, csv, timeout, meant)), parallel, bar);
+    if (!report.succeeded() && report.sent() && (report.pairs() > 0 || report.inDoubt())) {
+      before.note();
+    }
     return new Outcome(report, amount -> List.of(loaded(report, amount, before)));
   }
 

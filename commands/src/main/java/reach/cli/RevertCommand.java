@@ -77,7 +77,7 @@ public final class RevertCommand implements Callable<Integer> {
       try {
         revert(client, all);
       } catch (Refusal refusal) {
-        throw explained(refusal);
+        throw explained(refusal, before);
       }
       String split =
           made.size() == 1
@@ -123,11 +123,12 @@ public final class RevertCommand implements Callable<Integer> {
         .formatted(AnswerText.count(added, "pair"), Words.grouped(removed));
   }
 
-  private Refusal explained(Refusal refusal) {
+  private Refusal explained(Refusal refusal, SnapshotBefore before) {
     String detail = refusal.detail().replace("add known_only=false", "pass --allow-unknown");
     if (made.isEmpty() && !refusal.inDoubt()) {
       return new Refusal(refusal.reason(), detail);
     }
+    before.note();
     String remedy =
         refusal.reason() == Reason.SNAPSHOT_EXPIRED ? "" : "; repeat the command to finish";
     return new Refusal(

@@ -5,7 +5,7 @@ import java.util.function.LongSupplier;
 import reach.base.Refusal;
 
 /// The snapshot from before a command's first change, to which `reach revert` can go back. If the
-/// command fails or is interrupted before it has told it, a note does.
+/// command is interrupted before it closes this, a note tells it.
 final class SnapshotBefore implements AutoCloseable {
   private final long snapshot;
   private final AtomicBoolean told = new AtomicBoolean();
@@ -17,7 +17,7 @@ final class SnapshotBefore implements AutoCloseable {
     } catch (Refusal refusal) {
       throw new Refusal(refusal.reason(), refusal.detail() + ". Nothing was saved.");
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    Runtime.getRuntime().addShutdownHook(new Thread(this::note));
   }
 
   long snapshot() {
@@ -31,10 +31,15 @@ final class SnapshotBefore implements AutoCloseable {
     return "The snapshot before was %d.".formatted(snapshot);
   }
 
-  @Override
-  public void close() {
+  /// For a command that has failed, and may have changed some pairs.
+  void note() {
     if (!told.getAndSet(true)) {
       Terminal.note("the snapshot before this command was %d.".formatted(snapshot));
     }
+  }
+
+  @Override
+  public void close() {
+    told.set(true);
   }
 }

@@ -190,6 +190,11 @@ public final class Replacer {
     }
   }
 
+  /// Until then, a failure has changed nothing.
+  public boolean hasBegunCommitting() {
+    return committing;
+  }
+
   private int count(byte[] segment) {
     rows.computeIfAbsent(new String(segment, UTF_8), _ -> new LongAdder()).increment();
     return 0;

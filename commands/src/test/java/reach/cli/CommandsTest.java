@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -233,6 +234,32 @@ class CommandsTest {
   }
 
   @Test
+  void revertSplitsWhatIsTooMuchAmongTheSegmentsOfThenAndOfNow() throws IOException {
+    List<String> reverted = new CopyOnWriteArrayList<>();
+    Function<FakeGateway.Request, FakeGateway.Reply> gateway =
+        request -> {
+          if (request.uri().startsWith("/v1/segments")) {
+            return deletingTwoAtMost(
+                Set.of("a/both", request.uri().contains("snapshot=1") ? "a/then" : "a/now"),
+                request);
+          }
+          var asked = Json.MAPPER.readTree(request.body());
+          if (!asked.get("prefixes").isEmpty() || asked.get("segments").size() > 2) {
+            return new FakeGateway.Reply(413, "{}");
+          }
+          asked.get("segments").forEach(id -> reverted.add(id.asString()));
+          return new FakeGateway.Reply(200, "{\"snapshot\":9,\"added\":5,\"removed\":1}");
+        };
+
+    Run run = run(new RevertCommand(), gateway, "--to", "1", "--prefix", "a/", "b");
+
+    assertThat(reverted).containsExactly("a/both", "a/now", "a/then", "b");
+    assertThat(run.out()).contains("added 10 pairs and removed 2", "into 2", "before was 2");
+    assertThat(run(new RevertCommand(), 410, "{\"detail\":\"gone\"}", "--to", "1", "b").err())
+        .isEqualTo("reach: gone\n");
+  }
+
+  @Test
   void deleteDoesNotClaimWhatMatchedNothing() throws IOException {
     var segments = new TreeSet<>(List.of("a/1"));
     Run run =
@@ -407,10 +434,10 @@ class CommandsTest {
         Files.writeString(folder.resolve("a.csv"), "segment,household\na,1\n").toString();
     var lost = FakeGateway.Reply.HANG_UP;
     assertThat(run(new LoadCommand(), revokedAfter("/batches", lost), pairs).err())
-        .contains("may have been saved")
+        .contains("may have been saved", "before this command was 2")
         .doesNotContain("Nothing was");
     assertThat(run(new LoadCommand(), revokedAfter("/commit", lost), "--replace", pairs).err())
-        .contains("the next may have been")
+        .contains("the next may have been", "before this command was 2")
         .doesNotContain("Nothing was");
 
     Path many =
