@@ -15,8 +15,8 @@ import reach.rpc.Refusals;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
-/// Has another gateway answer one kind of query, when its snapshot needs a solver that this build
-/// lacks. That happens only while the gateways run two releases.
+/// Has another gateway answer one kind of query: while this one is starting, and when the snapshot
+/// needs a solver that this build lacks, which happens only while the gateways run two releases.
 final class Forwarder<Q, A> {
   /// Ends a query whose snapshot needs another build's solver.
   static final class OtherSolver extends RuntimeException {
@@ -42,8 +42,12 @@ final class Forwarder<Q, A> {
   private final String method;
   private final Class<A> answerType;
   private final Local<Q, A> local;
+  private final BooleanSupplier warm;
 
-  Forwarder(Routes routes, String method, Class<A> answerType, Local<Q, A> local) {
+  /// @param warm false while this gateway is starting
+  Forwarder(
+      Routes routes, String method, Class<A> answerType, Local<Q, A> local, BooleanSupplier warm) {
+    this.warm = warm;
     this.routes = routes;
     this.method = method;
     this.answerType = answerType;
@@ -67,16 +71,31 @@ final class Forwarder<Q, A> {
         });
   }
 
+  /// For a gateway that could answer too, but only after seconds. It is empty if no other is ready,
+  /// or one refuses, since this gateway may yet have room for the query.
+  private Optional<A> answerElsewhere(Q request, String token, Deadline deadline) {
+    // The answer will carry the cluster's name, which must be as current as for a local one.
+    routes.manifest.head(deadline);
+    try {
+      return askOthers(request, token, deadline);
+    } catch (Refusal _) {
+      return Optional.empty();
+    }
+  }
+
   /// If no gateway has the solver, a pinned query is refused. Any other waits, since the leader
   /// soon gives new snapshots a solver that runs.
   A answer(Q request, When when, String token, Deadline deadline) {
+    Optional<A> sooner =
+        warm.getAsBoolean() ? Optional.empty() : answerElsewhere(request, token, deadline);
+    if (sooner.isPresent()) {
+      return sooner.get();
+    }
     while (true) {
       try {
         return local.answer(request, token, deadline);
       } catch (OtherSolver lacking) {
-        byte[] message =
-            Versioned.write(new Forwarded(Json.MAPPER.writeValueAsString(request), token));
-        Optional<A> answer = askOthers(message, deadline);
+        Optional<A> answer = askOthers(request, token, deadline);
         if (answer.isPresent()) {
           return answer.get();
         }
@@ -90,11 +109,15 @@ final class Forwarder<Q, A> {
   }
 
   /// Asks them in a random order, which spreads the work.
-  private Optional<A> askOthers(byte[] message, Deadline deadline) {
+  private Optional<A> askOthers(Q request, String token, Deadline deadline) {
+    byte[] message = Versioned.write(new Forwarded(Json.MAPPER.writeValueAsString(request), token));
     var others = new ArrayList<>(routes.manifest.allGateways());
     others.removeIf(gateway -> gateway.name().equals(routes.self));
     Collections.shuffle(others);
     for (Member gateway : others) {
+      if (deadline.passed()) {
+        break;
+      }
       CompletableFuture<byte[]> call =
           routes.transport.call(gateway.rpc(), method, message, deadline);
       try {

@@ -19,6 +19,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +47,7 @@ import reach.question.Question;
 import reach.question.Request;
 import reach.question.Segments;
 import reach.rpc.LocalNetwork;
+import reach.rpc.Refusals;
 import reach.runtime.Hedgers;
 import reach.runtime.Signal;
 import reach.runtime.SystemDisk;
@@ -131,9 +133,13 @@ class SolverTest {
   }
 
   private Solver solverOn(String host, Names names) {
+    return solverOn(host, names, _ -> {});
+  }
+
+  private Solver solverOn(String host, Names names, Consumer<Deadline> syncNames) {
     Routes routes = routesOf(host, new Address(host, 1, host));
     var saved = new SavedSizes(new SystemDisk(), dir.resolve(host));
-    return new Solver(routes, names, _ -> {}, saved, 8, new SimpleMeterRegistry());
+    return new Solver(routes, names, syncNames, saved, 8, new SimpleMeterRegistry());
   }
 
   private Routes routesOf(String name, Address address) {
@@ -537,6 +543,27 @@ class SolverTest {
       assertThat(starting.search("", 1).segments())
           .containsExactly(new SegmentList.Entry("all", 600));
       assertThat(starting.ready()).isTrue();
+    }
+  }
+
+  @Test
+  void gatewayThatIsStillReadingNamesHasAReadyOneAnswerItsPlans() {
+    commit();
+    commit();
+    PlanAnswer expected = solver.plan(plan(5).from("s/").request());
+    gateways = List.of(new Member("gateway", List.of(Role.GATEWAY), "d", "gateway", 0));
+    var allRead = new CompletableFuture<>();
+    try (var starting = solverOn("starting", NAMES, _ -> Refusals.await(allRead))) {
+      starting.forwardUntil(starting::ready);
+      assertThat(starting.plan(plan(5).from("s/").request()).segments())
+          .isEqualTo(expected.segments());
+      assertThat(starting.ready()).isFalse();
+
+      allRead.complete(true);
+      starting.search("", 1);
+      assertThat(starting.plan(plan(5).from("s/").request()).segments())
+          .isEqualTo(expected.segments());
+      assertThat(starting.plansAsked()).isOne();
     }
   }
 
