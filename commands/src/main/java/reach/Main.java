@@ -35,6 +35,7 @@ import reach.ops.DemoCommand;
 import reach.ops.DigestsCommand;
 import reach.ops.DownCommand;
 import reach.ops.DrainCommand;
+import reach.ops.ForgetCommand;
 import reach.ops.InitCommand;
 import reach.ops.NodeCommand;
 import reach.ops.PruneCommand;
@@ -45,6 +46,7 @@ import reach.ops.TokenCommand;
 import reach.ops.UndrainCommand;
 import reach.ops.UpCommand;
 import reach.ops.UpgradeCommand;
+import reach.ops.VoterCommand;
 
 /// Runs one command. It exits with 0 on success, 1 on a failure and 2 on bad usage.
 @Command(
@@ -74,6 +76,8 @@ import reach.ops.UpgradeCommand;
       DigestsCommand.class,
       DrainCommand.class,
       UndrainCommand.class,
+      ForgetCommand.class,
+      VoterCommand.class,
       UpgradeCommand.class,
       ConfigureCommand.class,
       NodeCommand.class,

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -44,6 +45,7 @@ import reach.api.SegmentList;
 import reach.api.Selection;
 import reach.api.Target;
 import reach.api.TokenRequest;
+import reach.api.Voters;
 import reach.api.Waiver;
 import reach.api.When;
 import reach.base.Json;
@@ -404,6 +406,30 @@ public final class ReachClient implements AutoCloseable {
   /// their level. Refuses as `CONFLICT`, naming the nodes that are on an older one.
   public int upgrade() {
     return post("/v1/upgrade", Map.of(), Upgraded.class).level();
+  }
+
+  public Voters voters() {
+    return get("/v1/voters", Voters.class);
+  }
+
+  /// Begins to give a running node a vote. [#voters] tells when that is done. This and the next two
+  /// refuse as `CONFLICT` if the change would risk the catalog's quorum.
+  public void addVoter(String node) {
+    post("/v1/voters", Map.of("add", node), Latest.class);
+  }
+
+  public void removeVoter(String node) {
+    post("/v1/voters", Map.of("remove", node), Latest.class);
+  }
+
+  /// Begins to give the vote of `old`, which may be dead, to a running node.
+  public void replaceVoter(String old, String successor) {
+    post("/v1/voters", new TreeMap<>(Map.of("add", successor, "remove", old)), Latest.class);
+  }
+
+  /// Drops a drained node that has no vote from the cluster, for good.
+  public void forget(String node) {
+    delete("/v1/nodes/" + encode(node));
   }
 
   /// A snapshot that holds every batch acknowledged so far.

@@ -37,9 +37,7 @@ record Blueprint(
     require(
         voters % 2 == 1 && voters <= 5,
         "the catalog needs 1, 3 or 5 nodes (5 is best), got " + voters);
-    require(
-        count(added, Role.CATALOG) == 0,
-        "the catalog's nodes are fixed when a cluster is made; an added node cannot be one");
+
     require(pinSeconds >= 0, "--pin-seconds must not be negative, got " + pinSeconds);
     require(deadSeconds >= 1, "--dead-seconds must be at least 1, got " + deadSeconds);
   }

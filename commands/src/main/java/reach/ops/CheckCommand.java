@@ -51,7 +51,7 @@ public final class CheckCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     try (var _ = FolderLock.take(config.data(), Duration.ZERO)) {
       report("history", () -> IncarnationTracker.verify(config));
-      if (config.self().has(Role.CATALOG)) {
+      if (config.self().has(Role.CATALOG) || Voter.hasFiles(config)) {
         report("catalog", () -> Voter.verify(config));
       }
       if (config.self().has(Role.LOG)) {

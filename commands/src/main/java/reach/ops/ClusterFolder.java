@@ -29,10 +29,12 @@ import tools.jackson.databind.node.ObjectNode;
 ///     ca.key, ca.pem    the certificate authority
 ///     token             the first operator token
 ///     cluster.json      addresses and processes, for clients
+///     forgotten/NAME    empty; the cluster has forgotten that node
 ///     nodes/NAME/       node.json, founders.json, jvm.options, secrets/, data/, members/, node.log
 final class ClusterFolder {
   private static final String BLUEPRINT = "blueprint.json";
   private static final String LISTING = "cluster.json";
+  private static final String FORGOTTEN = "forgotten";
   static final String DATA = "data";
 
   /// The mode bit of a folder such as `/tmp`.
@@ -108,7 +110,7 @@ final class ClusterFolder {
     Authority authority = Authority.load(dir);
     String founders =
         Json.MAPPER.writeValueAsString(
-            new NodeFile.Founders(NodeFile.VERSION, blueprint.founders()));
+            new NodeFile.Founders(NodeFile.VERSION, blueprint.founders(), blueprint.added()));
     missing.parallelStream().forEach(member -> buildNode(member, blueprint, authority, founders));
   }
 
@@ -132,10 +134,12 @@ final class ClusterFolder {
   /// Writes `cluster.json`.
   void list(Blueprint blueprint, Map<Member, Long> pids) throws IOException {
     List<Entry> entries = new ArrayList<>();
-    for (Member member : blueprint.members()) {
+    List<URI> urls = new ArrayList<>();
+    for (Member member : members(blueprint)) {
       List<String> roles = new ArrayList<>(member.roles().stream().map(Role::label).toList());
       if (member.has(Role.GATEWAY)) {
         roles.add("solver");
+        urls.add(blueprint.url(member));
       }
       Path folder = node(member);
       entries.add(
@@ -147,8 +151,29 @@ final class ClusterFolder {
               blueprint.url(member),
               folder.toString()));
     }
-    OwnFiles.write(
-        dir.resolve(LISTING), SettingsFile.format(new Listing(blueprint.urls(), entries, false)));
+    OwnFiles.write(dir.resolve(LISTING), SettingsFile.format(new Listing(urls, entries, false)));
+  }
+
+  /// The blueprint's members that are not forgotten.
+  List<Member> members(Blueprint blueprint) {
+    return blueprint.members().stream()
+        .filter(member -> !Files.exists(dir.resolve(FORGOTTEN).resolve(member.name())))
+        .toList();
+  }
+
+  /// Takes a node off `cluster.json`, now and whenever that is written again.
+  void forget(Blueprint blueprint, Member member) throws IOException {
+    OwnFiles.write(OwnFiles.createFolder(dir.resolve(FORGOTTEN)).resolve(member.name()), "");
+    Path file = dir.resolve(LISTING);
+    if (Files.exists(file) && Json.MAPPER.readTree(file) instanceof ObjectNode listing) {
+      listing
+          .withArrayProperty("nodes")
+          .removeIf(node -> node.path("name").asString().equals(member.name()));
+      listing
+          .withArrayProperty("urls")
+          .removeIf(url -> url.asString().equals(blueprint.url(member).toString()));
+      OwnFiles.write(file, SettingsFile.format(listing));
+    }
   }
 
   void listAsStopped() throws IOException {

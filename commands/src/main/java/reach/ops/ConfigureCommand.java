@@ -113,7 +113,7 @@ public final class ConfigureCommand implements Callable<Integer> {
       boolean existed = ClusterFolder.holdsCluster(dir);
       Blueprint blueprint =
           existed
-              ? grown(folder.blueprint(), listed, https)
+              ? grown(folder, listed, https)
               : options.found(
                   SuggestedRoles.fill(listed, List.of(), dense, gateways),
                   /* local= */ false,
@@ -126,7 +126,7 @@ public final class ConfigureCommand implements Callable<Integer> {
         folder.reissue(blueprint, Duration.ofDays(reissueDays));
       }
       folder.list(blueprint, Map.of());
-      ListWarnings.of(blueprint, listed)
+      ListWarnings.of(folder.members(blueprint), listed)
           .forEach(warning -> spec.commandLine().getErr().println("warning: " + warning));
       report(blueprint);
       if (kubernetes) {
@@ -145,7 +145,9 @@ public final class ConfigureCommand implements Callable<Integer> {
   }
 
   /// Nodes that are no longer listed keep their folders: `drain` is what removes a node.
-  private Blueprint grown(Blueprint existing, List<Member> lines, boolean https) {
+  private Blueprint grown(ClusterFolder folder, List<Member> lines, boolean https)
+      throws IOException {
+    Blueprint existing = folder.blueprint();
     require(!existing.local(), dir + " was made by `up`; add nodes with `up --nodes`");
     options.checkUnchanged(existing);
     require(
@@ -154,7 +156,7 @@ public final class ConfigureCommand implements Callable<Integer> {
     require(
         !existing.https() || !plainHttp,
         "this cluster serves HTTPS, which cannot change; leave --plain-http out, or use a new --dir");
-    requireVoters(existing, lines);
+    requireVoters(folder.members(existing), lines);
     List<Member> listed = SuggestedRoles.fill(lines, existing.members(), dense, gateways);
     Map<String, Member> known =
         existing.members().stream().collect(Collectors.toMap(Member::name, member -> member));
@@ -164,16 +166,27 @@ public final class ConfigureCommand implements Callable<Integer> {
           "the roles, port and domain of %s cannot change; drain it and add a new node"
               .formatted(member.name()));
     }
-    return existing.with(listed.stream().filter(m -> !known.containsKey(m.name())).toList());
+    List<Member> added = listed.stream().filter(m -> !known.containsKey(m.name())).toList();
+    added.stream()
+        .filter(member -> member.has(Role.CATALOG))
+        .forEach(
+            member ->
+                spec.commandLine()
+                    .getOut()
+                    .printf(
+                        "%s gets a vote only from `reach voter replace` or `add`, once it runs.%n",
+                        member.name()));
+    return existing.with(added);
   }
 
-  /// A line with another host or port is a new node, which would never get the old one's vote.
-  private static void requireVoters(Blueprint existing, List<Member> lines) {
+  /// A line with another host or port is a new node, which does not get the old one's vote by
+  /// itself.
+  private static void requireVoters(List<Member> existing, List<Member> lines) {
     Set<String> listed = lines.stream().map(Member::name).collect(Collectors.toSet());
-    for (Member member : existing.founders()) {
+    for (Member member : existing) {
       require(
           !member.has(Role.CATALOG) || listed.contains(member.name()),
-          "%s is a voter, so its line cannot be renamed or removed; put it back. To replace its machine, point %s at the new one and start its folder there with an empty data/. To change the voters, restore a backup into a new cluster"
+          "%s is a voter, so its line cannot be renamed or removed; put it back. To replace its machine, point %s at the new one and start its folder there with an empty data/. To move its vote, add a line for the new machine, and run `reach voter replace`, `drain` and `forget`"
               .formatted(member.name(), member.host()));
     }
   }

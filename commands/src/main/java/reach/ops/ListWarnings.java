@@ -16,11 +16,11 @@ final class ListWarnings {
   private ListWarnings() {}
 
   /// Nodes that have left the list are taken to be drained, and count for no role.
-  static List<String> of(Blueprint blueprint, List<Member> lines) {
+  static List<String> of(List<Member> members, List<Member> lines) {
     Set<String> names = lines.stream().map(Member::name).collect(Collectors.toSet());
     List<String> warnings = new ArrayList<>();
     List<Member> listed = new ArrayList<>();
-    for (Member member : blueprint.members()) {
+    for (Member member : members) {
       if (names.contains(member.name())) {
         listed.add(member);
       } else {

@@ -42,7 +42,7 @@ final class LocalCluster {
     Map<Member, Long> pids = new LinkedHashMap<>();
     List<Member> down = new ArrayList<>();
     Deadline released = Deadline.after(PORT_RELEASE);
-    for (Member member : blueprint.members()) {
+    for (Member member : folder.members(blueprint)) {
       ProcessHandle process = running.get(NodeProcesses.real(folder.node(member)));
       if (process != null) {
         pids.put(member, process.pid());

@@ -115,6 +115,7 @@ record PodFolder(Path dir) {
         blueprint.clusterId(),
         self.orElseThrow(),
         blueprint.founders(),
+        blueprint.added(),
         blueprint.sharding(),
         bind,
         blueprint.https(),

@@ -28,6 +28,7 @@ import reach.base.Refusal;
 import reach.client.ReachClient;
 import reach.cluster.Member;
 import reach.manifest.ClusterStatus;
+import reach.node.Node;
 
 /// Waits until every node of a local cluster has caught up and all data has its full copies.
 final class Readiness {
@@ -132,14 +133,16 @@ final class Readiness {
 
   /// The nodes that are not ready, each with the cause that it gives.
   private SequencedMap<Member, String> unreadyNodes(HttpClient http) {
-    List<Member> members = blueprint.members();
+    List<Member> members = folder.members(blueprint);
     var probes = members.stream().map(member -> probe(http, member)).toList();
     var unready = new LinkedHashMap<Member, String>();
     for (int i = 0; i < members.size(); i++) {
       Optional<HttpResponse<String>> answer = probes.get(i).join();
       Member member = members.get(i);
       answer.ifPresent(response -> refuseIfStuck(member, response));
-      if (answer.filter(ready -> ready.statusCode() == 200).isEmpty()) {
+      if (answer
+          .filter(ready -> ready.statusCode() == 200 || cause(ready).equals(Node.FORGOTTEN))
+          .isEmpty()) {
         unready.put(member, answer.map(Readiness::cause).orElse("this node does not answer yet"));
       }
     }

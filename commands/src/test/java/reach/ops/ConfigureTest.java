@@ -45,7 +45,7 @@ class ConfigureTest {
     assertThat(config.self())
         .isEqualTo(
             new Member("192.0.2.7-9000", List.of(Role.SHARD), "192.0.2.7", "192.0.2.7", 9000));
-    assertThat(config.voters()).extracting(Member::domain).containsExactly("rack-1");
+    assertThat(config.firstVoters()).extracting(Member::domain).containsExactly("rack-1");
     assertThat(config.sharding().shards()).isEqualTo(8);
     assertThat(config.data()).isEqualTo(moved.resolve("data")).isEmptyDirectory();
     assertThat(config.secrets().resolve("node.key")).exists().startsWith(moved);
@@ -167,7 +167,7 @@ class ConfigureTest {
     configure(HOSTS);
 
     assertThat(configure(HOSTS, "--shards", 9).err()).contains("made with --shards 600");
-    assertThat(configure(HOSTS + "b.example catalog").err()).contains("cannot be one");
+
     assertThat(configure(HOSTS.replace("rack-1", "rack-9")).err()).contains("cannot change");
     assertThat(Outcome.of("up", "--dir", dir()).err()).contains("made by `configure`");
   }
@@ -179,6 +179,19 @@ class ConfigureTest {
 
     assertThat(configure(edited).err()).contains("a is a voter", "put it back");
     assertThat(ClusterFolder.existing(dir()).blueprint().added()).isEmpty();
+  }
+
+  @Test
+  void anAddedCatalogNodeNeedsAVoteAndAForgottenVotersLineMayGo() throws IOException {
+    configure("a\nb\nc").succeeded();
+    assertThat(configure("a\nb\nc\nd catalog").succeeded())
+        .contains("d gets a vote only from `reach voter");
+
+    ClusterFolder folder = ClusterFolder.existing(dir());
+    folder.forget(folder.blueprint(), folder.blueprint().founders().getFirst());
+
+    configure("b\nc\nd catalog").succeeded();
+    assertThat(dir().resolve("cluster.json")).content().doesNotContain("\"a\"");
   }
 
   @Test

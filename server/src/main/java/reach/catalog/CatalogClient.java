@@ -1,15 +1,13 @@
 package reach.catalog;
 
-import static reach.base.Checks.require;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import reach.base.Deadline;
 import reach.catalog.CatalogProtocol.CommitReply;
 import reach.catalog.CatalogProtocol.Entry;
 import reach.catalog.CatalogProtocol.Kind;
-import reach.cluster.Address;
 import reach.cluster.Member;
 import reach.runtime.Hedger;
 import reach.runtime.Hedger.Reply;
@@ -20,9 +18,10 @@ public final class CatalogClient implements Catalog {
   /// because each commit's news reaches them with the next entry.
   private static final int BULK_BYTES = 64 << 10;
 
-  private final List<Member> voters;
-  private final List<Address> addresses;
+  private final Supplier<List<Member>> known;
   private final Hedger hedger;
+
+  /// A place in the list of voters, and only a hint, since that list can change.
   private volatile int leader;
 
   /// The voter that serves this client's names in bulk. Clients start at random ones, to spread the
@@ -32,12 +31,11 @@ public final class CatalogClient implements Catalog {
   /// The size of recent replies with names. It rises at once and falls slowly.
   private volatile int replyBytes;
 
-  public CatalogClient(List<Member> voters, Hedger hedger) {
-    require(!voters.isEmpty(), "the catalog needs at least one voter");
-    this.voters = List.copyOf(voters);
-    addresses = voters.stream().map(Member::rpc).toList();
+  /// @param known the voters as last heard; it must not block
+  public CatalogClient(Supplier<List<Member>> known, Hedger hedger) {
+    this.known = known;
     this.hedger = hedger;
-    reader = ThreadLocalRandom.current().nextInt(voters.size());
+    reader = ThreadLocalRandom.current().nextInt(known.get().size());
   }
 
   @Override
@@ -70,10 +68,11 @@ public final class CatalogClient implements Catalog {
 
   /// The same as a long poll: the leader waits up to `hold` for an entry if it has none.
   public List<byte[]> readNames(long from, Duration hold, Deadline deadline) {
+    List<Member> voters = known.get();
     int usual = replyBytes;
     // Every gateway reads every name, which in bulk would starve the leader's own work.
     boolean bulk = usual > BULK_BYTES;
-    int first = bulk ? follower() : leader;
+    int first = bulk ? follower(voters) : leader;
     Duration held = bulk ? Duration.ZERO : hold;
     byte[] request = new CatalogProtocol.NamesRequest(from, held).encode();
     Duration delay = LeaderCall.delayFor(usual).plus(held);
@@ -83,14 +82,14 @@ public final class CatalogClient implements Catalog {
             .fromAnyVoter(first);
     replyBytes = Math.max(reply.bytes().length, usual - usual / 16);
     if (bulk) {
-      reader = voterOf(reply);
-    } else if (voterOf(reply) != first) {
-      leader = voterOf(reply);
+      reader = voterOf(reply, voters);
+    } else if (voterOf(reply, voters) != first) {
+      leader = voterOf(reply, voters);
     }
     return CatalogProtocol.decodeList(reply.bytes());
   }
 
-  private int follower() {
+  private int follower(List<Member> voters) {
     if (reader != leader) {
       return reader;
     }
@@ -99,16 +98,17 @@ public final class CatalogClient implements Catalog {
   }
 
   private byte[] commit(Entry entry, Deadline deadline) {
+    List<Member> voters = known.get();
     byte[] request = entry.encode();
     var call =
         new Hedger.Call(
             CatalogProtocol.COMMIT, request, LeaderCall.delayFor(request.length), deadline);
     Reply reply = new LeaderCall(voters, hedger, call).committed(leader);
-    leader = voterOf(reply);
+    leader = voterOf(reply, voters);
     return CommitReply.decode(reply.bytes()).result();
   }
 
-  private int voterOf(Reply reply) {
-    return addresses.indexOf(reply.from());
+  private static int voterOf(Reply reply, List<Member> voters) {
+    return voters.stream().map(Member::rpc).toList().indexOf(reply.from());
   }
 }

@@ -84,7 +84,8 @@ final class LeaderCall {
             .map(Member::rpc)
             .findAny()
             .orElse(null);
-    if (leader != null && !leader.equals(reply.from())) {
+    // The leader may have become a voter since this call began.
+    if (!outcome.leader().isEmpty() && !reply.from().equals(leader)) {
       relayThrough(reply.from());
     }
     return new Verdict(false, leader);

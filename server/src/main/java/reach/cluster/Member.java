@@ -1,6 +1,7 @@
 package reach.cluster;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /// One node as the others know it.
 ///
@@ -19,6 +20,11 @@ public record Member(String name, List<Role> roles, String domain, String host, 
 
   public Member withRoles(List<Role> others) {
     return new Member(name, others, domain, host, port);
+  }
+
+  public Member withVote(boolean votes) {
+    return withRoles(
+        Stream.of(Role.values()).filter(role -> role == Role.CATALOG ? votes : has(role)).toList());
   }
 
   public Address http() {

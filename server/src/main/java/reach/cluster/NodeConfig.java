@@ -8,7 +8,9 @@ import reach.sketch.Sharding;
 ///
 /// @param clusterId tells this cluster's files from another's
 /// @param founders the members that the cluster was made with; the first placement comes from them,
-///   and the catalog's voters are among them. A node added later is not listed.
+///   and the catalog's first voters are among them. A node added later is not listed.
+/// @param added those that had been added when the node's folder was made. It can ask them for the
+///   voters when no founder is left.
 /// @param bind the interface to listen on
 /// @param https whether gateways serve HTTPS rather than HTTP
 /// @param data the folder that holds all that the node stores
@@ -20,6 +22,7 @@ public record NodeConfig(
     String clusterId,
     Member self,
     List<Member> founders,
+    List<Member> added,
     Sharding sharding,
     String bind,
     boolean https,
@@ -31,9 +34,10 @@ public record NodeConfig(
 
   public NodeConfig {
     founders = List.copyOf(founders);
+    added = List.copyOf(added);
   }
 
-  /// With `members` beside `secrets`.
+  /// With no nodes added, and `members` beside `secrets`.
   public NodeConfig(
       String clusterId,
       Member self,
@@ -49,6 +53,7 @@ public record NodeConfig(
         clusterId,
         self,
         founders,
+        List.of(),
         sharding,
         bind,
         https,
@@ -68,7 +73,7 @@ public record NodeConfig(
     return data.resolve("names");
   }
 
-  public List<Member> voters() {
-    return founders.stream().filter(member -> member.has(Role.CATALOG)).toList();
+  public List<Member> firstVoters() {
+    return VoterSet.of(founders).seated();
   }
 }

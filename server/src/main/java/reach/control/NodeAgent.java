@@ -92,7 +92,7 @@ public final class NodeAgent implements AutoCloseable {
 
   /// Without a leader the totals are old, and the node can hear no working majority of the voters.
   private int silentNodes(Heartbeat.Totals last) {
-    int majority = host.config().voters().size() / 2 + 1;
+    int majority = host.voters().all().size() / 2 + 1;
     return manifest.hearsLeader() ? last.silentNodes() : Math.max(last.silentNodes(), majority);
   }
 

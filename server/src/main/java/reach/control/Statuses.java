@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
+import reach.cluster.VoterSet;
 import reach.log.LogNode;
 import reach.manifest.Block;
 import reach.manifest.ClusterStatus;
@@ -77,6 +78,7 @@ final class Statuses {
             unservable.orElse(null),
             Stream.of(
                     restoring(layout).stream(),
+                    changingVoters(layout.voters()).stream(),
                     failingDisks(observation),
                     fullHeaps(observation),
                     idleShardNodes(layout, nodes).stream())
@@ -112,6 +114,15 @@ final class Statuses {
         .map(
             "%s has stopped applying batches, as its heap has no room for more households. Its groups move to nodes that have room. If none has, give it a larger heap."
                 ::formatted);
+  }
+
+  private static Optional<String> changingVoters(VoterSet voters) {
+    return voters
+        .changing()
+        .map(
+            node ->
+                "%s is %s the voters."
+                    .formatted(node, voters.joining() == null ? "leaving" : "joining"));
   }
 
   private static Optional<String> restoring(Layout layout) {

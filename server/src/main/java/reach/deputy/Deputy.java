@@ -46,7 +46,7 @@ public final class Deputy implements AutoCloseable {
 
   private Deputy(Host host) {
     this.host = host;
-    catalog = new CatalogClient(host.config().voters(), host.hedger());
+    catalog = new CatalogClient(host.voters()::all, host.hedger());
     greeting = new Loop(host.scheduler(), "greeting");
   }
 
@@ -61,16 +61,12 @@ public final class Deputy implements AutoCloseable {
     if (deputies.all().contains(self)) {
       node.serveNodes(deputies.spacing());
     }
-    if (self.has(Role.CATALOG)) {
-      var sieve = new NameSieve(host.scheduler(), SIFT_SPACING, node.catalog::appendNames);
-      node.serve(
-          SIFT_NAMES, (entry, until) -> CatalogProtocol.encodeNumber(sieve.append(entry, until)));
-    }
-    var above = new ArrayList<>(deputies.of(self));
-    if (self.has(Role.LOG) || self.has(Role.CATALOG)) {
-      above.addAll(host.config().voters());
-    }
-    node.greeting.start(() -> node.greet(above));
+    // Any node may come to vote.
+    var sieve = new NameSieve(host.scheduler(), SIFT_SPACING, node.catalog::appendNames);
+    node.serve(
+        SIFT_NAMES, (entry, until) -> CatalogProtocol.encodeNumber(sieve.append(entry, until)));
+
+    node.greeting.start(() -> node.greet(deputies.of(self)));
     return node;
   }
 
@@ -106,7 +102,7 @@ public final class Deputy implements AutoCloseable {
   private long siftAtVoter(byte[] entry, Deadline deadline) {
     Duration hedgeDelay = SIFT_HEDGE_DELAY.plusMillis(entry.length / SLOWEST_BYTES_PER_MILLI);
     var call = new Hedger.Call(SIFT_NAMES, entry, hedgeDelay, deadline);
-    return CatalogProtocol.decodeNumber(host.hedger().callOne(host.config().voters(), call));
+    return CatalogProtocol.decodeNumber(host.hedger().callOne(host.voters().all(), call));
   }
 
   private void serve(String method, Transport.Handler handler) {
@@ -114,7 +110,11 @@ public final class Deputy implements AutoCloseable {
   }
 
   /// A failover then costs no handshake, and finds no route that has gone cold.
-  private Duration greet(List<Member> peers) {
+  private Duration greet(List<Member> deputies) {
+    var peers = new ArrayList<>(deputies);
+    if (host.config().self().has(Role.LOG) || host.voters().includesSelf()) {
+      peers.addAll(host.voters().all());
+    }
     Deadline deadline = host.scheduler().after(GREETING_PERIOD);
     for (Member peer : peers) {
       var _ = host.transport().ping(peer.rpc(), deadline);

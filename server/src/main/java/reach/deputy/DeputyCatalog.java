@@ -35,7 +35,7 @@ public final class DeputyCatalog implements Catalog {
   private volatile int lastReplyBytes;
 
   public DeputyCatalog(Host host) {
-    voters = new CatalogClient(host.config().voters(), host.hedger());
+    voters = new CatalogClient(host.voters()::all, host.hedger());
     deputies = new DeputyCalls(host.config(), host.hedger());
   }
 

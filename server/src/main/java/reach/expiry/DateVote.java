@@ -54,7 +54,7 @@ public final class DateVote {
 
   static Reading count(Host host) {
     Deadline deadline = host.scheduler().after(Timing.BRIEF_TIMEOUT);
-    List<Member> voters = host.config().voters();
+    List<Member> voters = host.voters().all();
     Map<String, Reading> votes = new ConcurrentSkipListMap<>();
     var agreed = new CompletableFuture<Reading>();
     List<CompletableFuture<?>> calls = new ArrayList<>();

@@ -43,6 +43,7 @@ record Access(FoundingToken foundingToken, Authenticator tokens) {
           "GET /v1/digests",
           "GET /v1/pin-period",
           "GET /v1/status",
+          "GET /v1/voters",
           "GET /metrics");
 
   /// What a route asks of a token.

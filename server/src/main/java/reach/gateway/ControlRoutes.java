@@ -2,11 +2,16 @@ package reach.gateway;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import reach.api.Voters;
 import reach.api.When;
 import reach.base.Deadline;
+import reach.cluster.Member;
+import reach.cluster.VoterSet;
 import reach.gateway.JsonBody.Fields;
 import reach.gateway.JsonBody.Shape;
+import reach.gateway.JsonBody.Text;
 import reach.gateway.JsonBody.Whole;
 import reach.log.Saved;
 import reach.manifest.Administration;
@@ -34,6 +39,8 @@ record ControlRoutes(Backend backend, ClusterName cluster) {
       int degreeCap,
       int sketchPairs,
       int solver) {}
+
+  static final Fields VOTER_CHANGE = new Fields(Map.of("add", new Text(), "remove", new Text()));
 
   record Upgraded(long level, long snapshot) {}
 
@@ -101,6 +108,46 @@ record ControlRoutes(Backend backend, ClusterName cluster) {
         level,
         new Upgraded(
             level.snapshot(), idempotency.agreed(backend.manifest().progress().snapshot())));
+  }
+
+  Reply voters(Exchange exchange) {
+    VoterSet set = exchange.solve(When.NOW, administration()::voters);
+    Member joining = set.joining();
+    return Reply.ok(
+        new Voters(
+            set.seated().stream().map(Member::name).toList(),
+            joining == null ? null : joining.name(),
+            set.leaving()));
+  }
+
+  Reply changeVoters(Exchange exchange) throws IOException {
+    var idempotency = new Idempotency(exchange, backend);
+    JsonBody body = idempotency.readJson(VOTER_CHANGE);
+    String add = body.has("add") ? body.text("add") : null;
+    String remove = body.has("remove") ? body.text("remove") : null;
+    return changeMembers(
+        idempotency, 202, admin -> admin.changeVoters(add, remove, exchange.deadline()));
+  }
+
+  Reply forget(Exchange exchange) throws IOException {
+    String name = exchange.context().pathParam("name");
+    var idempotency = new Idempotency(exchange, backend);
+    idempotency.skipBody();
+    return changeMembers(idempotency, 200, admin -> admin.forget(name, exchange.deadline()));
+  }
+
+  private Reply changeMembers(
+      Idempotency idempotency, int status, Consumer<Administration> change) {
+    Saved saved =
+        idempotency.settled(
+            () -> {
+              change.accept(idempotency.administration());
+              return new Saved(0, false);
+            });
+    return Idempotency.reply(
+        saved,
+        status,
+        Map.of("snapshot", idempotency.agreed(backend.manifest().progress().snapshot())));
   }
 
   Reply drain(Exchange exchange) throws IOException {

@@ -167,6 +167,9 @@ public final class Gateway implements AutoCloseable {
     router.add(DELETE, "/v1/tokens/{name}", OPERATE, queue, tokens::revoke);
     router.add(POST, "/v1/nodes/{name}/drain", OPERATE, queue, control::drain);
     router.add(DELETE, "/v1/nodes/{name}/drain", OPERATE, queue, control::undrain);
+    router.add(DELETE, "/v1/nodes/{name}", OPERATE, queue, control::forget);
+    router.add(GET, "/v1/voters", READ, queue, control::voters);
+    router.add(POST, "/v1/voters", OPERATE, queue, control::changeVoters);
     var digests = new DigestRoutes(backend);
     router.add(GET, "/v1/digests", READ, queue, digests::show);
     router.add(POST, "/v1/digests", OPERATE, queue, digests::set);

@@ -17,6 +17,7 @@ import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Secrets;
+import reach.cluster.VoterSet;
 import reach.manifest.ManifestReader.ActiveSpec;
 import reach.runtime.Timing;
 import reach.sketch.SketchSpec;
@@ -226,6 +227,48 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
     submitAndMark(new Command.RaiseLevel(status.newestLevel()), deadline);
     LOG.info("The cluster is at format level {}", status.newestLevel());
     return status.newestLevel();
+  }
+
+  /// Begins to give one node a vote, to take another's, or both. [#voters] tells when that is done.
+  public void changeVoters(@Nullable String add, @Nullable String remove, Deadline deadline) {
+    // Three log nodes must store each step, so without them it could only begin.
+    mark("the voters were not changed. Ask again", deadline);
+    manifest.retrying(
+        deadline,
+        Reason.STALE,
+        () -> {
+          manifest.head(deadline);
+          Layout known = manifest.layout();
+          VoterSet next = VoterChanges.begin(known, add, remove);
+          if (known.voters().changing().isEmpty()) {
+            VoterChanges.requireQuorum(next, down(deadline));
+          }
+          return submitAndMark(
+              new Command.ChangeVoters(known.voters().version(), add, remove), deadline);
+        });
+  }
+
+  public VoterSet voters(Deadline deadline) {
+    manifest.head(deadline);
+    return manifest.layout().voters();
+  }
+
+  /// Drops a drained node that has no vote from the members, for good.
+  public void forget(String node, Deadline deadline) {
+    manifest.head(deadline);
+    Layout known = manifest.layout();
+    var _ = ViewChanges.forget(known, node);
+    if (manifest.isDeputy(node)) {
+      throw new Refusal(
+          Reason.CONFLICT, node + " is a deputy, and must keep running although it is drained");
+    }
+    // Only its reports show whether it has the last copy of a group that has moved on.
+    if (status(deadline).nodes().stream()
+        .anyMatch(each -> each.name().equals(node) && !each.drained())) {
+      throw ViewChanges.notDrained(node);
+    }
+    submitAndMark(new Command.Forget(node), deadline);
+    LOG.info("Forgot the node {}", node);
   }
 
   private Set<String> down(Deadline deadline) {

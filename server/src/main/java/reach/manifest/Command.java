@@ -174,6 +174,17 @@ public sealed interface Command {
   /// lacks it. A repeat does nothing.
   record RaiseLevel(int level) implements Command {}
 
+  /// Begins to give one node a vote, to take another's, or both, or takes back the step that is
+  /// under way. It names the version of the [reach.cluster.VoterSet] that it was decided on.
+  record ChangeVoters(long version, @Nullable String add, @Nullable String remove)
+      implements Command {}
+
+  /// Records that Raft has taken the step of that version of the set. A repeat does nothing.
+  record StepVoters(long version) implements Command {}
+
+  /// Ends the membership of a drained node that has no vote. A repeat does nothing.
+  record Forget(String node) implements Command {}
+
   /// Adds a token, unless the view has changed since `viewVersion`. Without that test, a delayed
   /// repeat could bring back a token that has been revoked.
   record AddToken(long viewVersion, Token token) implements Command {}
@@ -196,7 +207,16 @@ public sealed interface Command {
 
   /// Ends the present history at the newest snapshot, and begins this one with a [Skip]. A repeat
   /// does nothing.
-  record Fork(String history) implements Command {}
+  ///
+  /// @param knownVoters the version of the [reach.cluster.VoterSet] that the voters restarted
+  ///   under. If the log has lost it, the log's set gets a later version, so that nodes go back to
+  ///   that.
+  record Fork(String history, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long knownVoters)
+      implements Command {
+    public Fork(String history) {
+      this(history, null);
+    }
+  }
 
   /// Begins to fill an empty cluster from a backup, or drops an unfinished restore of another
   /// backup for this one. It names the view that it was decided on, so that a late repeat cannot

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,21 +19,28 @@ import java.util.stream.Stream;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
+import reach.cluster.VoterSet;
 
-/// A [View] joined with the founders, and indexed. Immutable.
+/// A [View] joined with the founders, and indexed. A member has the catalog's role just while it is
+/// in the [VoterSet]. Immutable.
 public final class Layout {
   /// How many copies of each block and each group a large enough cluster keeps.
   public static final int COPIES = 3;
 
   private final List<Member> founders;
   private final View view;
+  private final VoterSet voters;
   private final Map<String, Member> members = new LinkedHashMap<>();
   private final Map<Role, List<Member>> rings = new HashMap<>();
 
   private Layout(List<Member> founders, View view) {
     this.founders = founders;
     this.view = view;
+    voters = Objects.requireNonNullElseGet(view.voters(), () -> VoterSet.of(founders));
+    var forgotten = Set.copyOf(view.forgotten());
     Stream.concat(founders.stream(), view.joined().stream())
+        .filter(member -> !forgotten.contains(member.name()))
+        .map(voters::withRole)
         .forEach(member -> members.put(member.name(), member));
     for (Role role : Role.values()) {
       var active = members().stream().filter(m -> m.has(role) && !isDraining(m.name()));
@@ -84,6 +92,19 @@ public final class Layout {
     return List.copyOf(members.values());
   }
 
+  public VoterSet voters() {
+    return voters;
+  }
+
+  /// The members that are not draining.
+  public List<Member> active() {
+    return members.values().stream().filter(member -> !isDraining(member.name())).toList();
+  }
+
+  public boolean isForgotten(String name) {
+    return view.forgotten().contains(name);
+  }
+
   public Optional<Member> member(String name) {
     return Optional.ofNullable(members.get(name));
   }
@@ -118,7 +139,10 @@ public final class Layout {
   /// are gateways, or shard nodes during a restore.
   public List<Member> logsFor(Member writer) {
     List<Member> writers = ring(writer.has(Role.GATEWAY) ? Role.GATEWAY : Role.SHARD);
-    return ringFrom(Role.LOG, Math.max(0, writers.indexOf(writer)), Math.max(1, writers.size()));
+    return ringFrom(
+        Role.LOG,
+        Math.max(0, writers.indexOf(voters.withRole(writer))),
+        Math.max(1, writers.size()));
   }
 
   /// The full number of copies on nodes of this role.

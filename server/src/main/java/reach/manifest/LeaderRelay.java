@@ -22,13 +22,12 @@ public final class LeaderRelay {
 
   private final Host host;
   private final ManifestClient manifest;
-  private final List<Member> sources;
+  private final List<Member> deputies;
 
   private LeaderRelay(Host host, ManifestClient manifest) {
     this.host = host;
     this.manifest = manifest;
-    List<Member> deputies = new Deputies(host.config()).of(host.config().self());
-    sources = deputies.isEmpty() ? host.config().voters() : deputies;
+    deputies = new Deputies(host.config()).of(host.config().self());
   }
 
   /// Lets this node pass on what the leader itself has just told it.
@@ -57,6 +56,7 @@ public final class LeaderRelay {
     if (!host.config().self().has(Role.GATEWAY) || !manifest.missesHeartbeats()) {
       return;
     }
+    List<Member> sources = deputies.isEmpty() ? host.voters().all() : deputies;
     Deadline deadline = host.scheduler().after(Timing.QUICK_TIMEOUT);
     var call = new Hedger.Call(BULLETIN, new byte[0], Timing.LEADER_HEDGE_DELAY, deadline);
     try {

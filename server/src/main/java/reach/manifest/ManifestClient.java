@@ -19,11 +19,13 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.Catalog;
+import reach.cluster.KnownVoters;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.rpc.Transport;
 import reach.runtime.Coalescer;
+import reach.runtime.Deputies;
 import reach.runtime.DeputyCalls;
 import reach.runtime.Hedger;
 import reach.runtime.Retry;
@@ -55,10 +57,11 @@ public final class ManifestClient implements ManifestReader {
   private final AtomicInteger eras = new AtomicInteger();
   private final Catalog catalog;
   private final Transport transport;
-  private final List<Member> voters;
+  private final KnownVoters voters;
   private final Scheduler scheduler;
   private final Hedger hedger;
   private final DeputyCalls deputies;
+  private final List<Member> deputyNodes;
   private final Coalescer.Read<Head> head;
   private final Coalescer.Read<Long> fenceMark;
   private final Coalescer<Command.Waiter, Queued> waiters;
@@ -80,15 +83,22 @@ public final class ManifestClient implements ManifestReader {
   private volatile boolean hadOutcome;
   private volatile Optional<String> lostQuorum = Optional.empty();
 
+  /// For a cluster whose voters stay the founders.
   public ManifestClient(NodeConfig config, Catalog catalog, Hedger hedger, CommitMarker marker) {
+    this(config, new KnownVoters(config), catalog, hedger, marker);
+  }
+
+  public ManifestClient(
+      NodeConfig config, KnownVoters voters, Catalog catalog, Hedger hedger, CommitMarker marker) {
     this.marker = marker;
     self = config.self();
     this.catalog = catalog;
     this.hedger = hedger;
     transport = hedger.transport();
     scheduler = hedger.scheduler();
-    voters = config.voters();
+    this.voters = voters;
     deputies = new DeputyCalls(config, hedger);
+    deputyNodes = new Deputies(config).all();
     layout = Layout.first(config);
     bulletinExpiry = scheduler.after(Duration.ZERO);
     heartbeatDue = scheduler.after(Timing.BRIEF_TIMEOUT);
@@ -192,7 +202,7 @@ public final class ManifestClient implements ManifestReader {
     if (inDoubt && !catalogAnswers(deadline)) {
       Set<String> silent = pingVoters(deadline).keySet();
       synchronized (this) {
-        boolean lost = silent.size() > voters.size() / 2 && contactExpiry.passed();
+        boolean lost = silent.size() > voterCount() / 2 && contactExpiry.passed();
         lostQuorum =
             lost
                 ? Optional.of(
@@ -212,7 +222,7 @@ public final class ManifestClient implements ManifestReader {
 
   /// The voters that do not answer, with the cause for each.
   Map<String, Refusal> pingVoters(Deadline deadline) {
-    return ping(voters, deadline);
+    return ping(voters.all(), deadline);
   }
 
   /// The same for any nodes.
@@ -365,7 +375,7 @@ public final class ManifestClient implements ManifestReader {
   /// The voters, with the last known leader first.
   public List<Member> leaderFirst() {
     String leader = bulletin.leader();
-    return voters.stream()
+    return voters.all().stream()
         .sorted(Comparator.comparing((Member voter) -> !voter.name().equals(leader)))
         .toList();
   }
@@ -601,8 +611,12 @@ public final class ManifestClient implements ManifestReader {
     return scheduler;
   }
 
+  boolean isDeputy(String node) {
+    return deputyNodes.stream().anyMatch(deputy -> deputy.name().equals(node));
+  }
+
   int voterCount() {
-    return voters.size();
+    return voters.all().size();
   }
 
   <T> T retrying(Deadline deadline, Reason passing, Supplier<T> attempt) {

@@ -24,6 +24,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.StateMachine;
 import reach.cluster.NodeConfig;
+import reach.cluster.VoterSet;
 import reach.manifest.ManifestReader.ActiveSpec;
 import reach.runtime.Versioned;
 import reach.runtime.Watermark;
@@ -256,6 +257,7 @@ public final class ManifestMachine implements StateMachine {
           case Command.ActivateSpec activate -> activate.number();
           case Command.AddToken add -> add.viewVersion() + 1;
           case Command.RaiseLevel raise -> raise.level();
+          case Command.ChangeVoters _, Command.Forget _ -> 1;
           case Command.RevokeToken _, Command.SetDraining _, Command.SetDigestCase _ -> 1;
           default -> 0;
         };
@@ -372,6 +374,14 @@ public final class ManifestMachine implements StateMachine {
       }
       case Command.AddHolders(var holders) ->
           holders.forEach(holder -> log.addHolder(holder.snapshot(), holder.node()));
+      case Command.ChangeVoters(long decidedOn, var add, var remove) ->
+          changeVoters(decidedOn, add, remove);
+      case Command.StepVoters(long version) -> {
+        if (version == layout.voters().version()) {
+          change(layout.view().withVoters(layout.voters().stepped()));
+        }
+      }
+      case Command.Forget(String node) -> forget(node);
       case Command.Drain(String node) -> change(ViewChanges.drain(layout, node));
       case Command.SetDraining(long decidedOn, String node, boolean draining) -> {
         View next = ViewChanges.setDraining(layout, decidedOn, node, draining);
@@ -418,8 +428,10 @@ public final class ManifestMachine implements StateMachine {
       }
       case Command.RecordLoss(long lost) ->
           recordLoss(strict, () -> change(ViewChanges.recordLoss(layout.view(), lost)));
-      case Command.Fork(String id) ->
-          recordLoss(strict, () -> history = found(id, null).fork(id, log.snapshot()));
+      case Command.Fork(String id, var knownVoters) -> {
+        recordLoss(strict, () -> history = found(id, null).fork(id, log.snapshot()));
+        change(VoterChanges.outranking(layout, Objects.requireNonNullElse(knownVoters, 0L)));
+      }
     }
     return Result.NONE;
   }
@@ -435,6 +447,26 @@ public final class ManifestMachine implements StateMachine {
       levels.compute(node, (_, _) -> boot.level());
     }
     return boots.getOrDefault(node, 0L);
+  }
+
+  private void changeVoters(long decidedOn, @Nullable String add, @Nullable String remove) {
+    if (decidedOn != layout.voters().version()) {
+      throw new Refusal(Reason.STALE, "the voters have changed meanwhile");
+    }
+    VoterSet next = VoterChanges.begin(layout, add, remove);
+    if (!next.equals(layout.voters())) {
+      change(layout.view().withVoters(next));
+    }
+  }
+
+  private void forget(String node) {
+    View next = ViewChanges.forget(layout, node);
+    if (next.placements().stream().anyMatch(placement -> placement.keepers().contains(node))
+        || log.page(0, Integer.MAX_VALUE).blocks().stream()
+            .anyMatch(block -> block.holders().contains(node))) {
+      throw ViewChanges.notDrained(node);
+    }
+    change(next);
   }
 
   private boolean hasBootedSince(List<String> nodes, long earlierEpoch) {

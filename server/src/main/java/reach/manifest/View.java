@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reach.cluster.Member;
+import reach.cluster.VoterSet;
 import reach.wire.FormatLevel;
 
 /// The slowly changing part of the manifest, which every node caches. It leaves out the founders,
@@ -19,6 +20,8 @@ import reach.wire.FormatLevel;
 /// @param lostEras those of the catalog's eras of which it is known to have lost commits
 /// @param undrainedIn the last version that ended a drain
 /// @param raisedTo see [#level]; absent at the first
+/// @param voters absent while they are the founders
+/// @param forgotten the drained nodes that are members no longer
 public record View(
     long version,
     List<Member> joined,
@@ -28,7 +31,9 @@ public record View(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Restore restore,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> lostEras,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long undrainedIn,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer raisedTo) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer raisedTo,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable VoterSet voters,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> forgotten) {
 
   /// For a cluster in which no drain has ended.
   public View(
@@ -39,10 +44,22 @@ public record View(
       List<Token> tokens,
       @Nullable Restore restore,
       List<Long> lostEras) {
-    this(version, joined, draining, placements, tokens, restore, lostEras, null, null);
+    this(
+        version,
+        joined,
+        draining,
+        placements,
+        tokens,
+        restore,
+        lostEras,
+        null,
+        null,
+        null,
+        List.of());
   }
 
   public View {
+    forgotten = List.copyOf(Objects.requireNonNullElse(forgotten, List.of()));
     joined = List.copyOf(joined);
     draining = List.copyOf(draining);
     placements = List.copyOf(placements);
@@ -103,6 +120,14 @@ public record View(
     return next(draft -> draft.raisedTo = changed);
   }
 
+  View withVoters(VoterSet changed) {
+    return next(draft -> draft.voters = changed);
+  }
+
+  View withForgotten(List<String> changed) {
+    return next(draft -> draft.forgotten = changed);
+  }
+
   private View next(Consumer<Draft> change) {
     return edited(version + 1, change);
   }
@@ -119,7 +144,9 @@ public record View(
         draft.restore,
         draft.lostEras,
         draft.undrainedIn,
-        draft.raisedTo);
+        draft.raisedTo,
+        draft.voters,
+        draft.forgotten);
   }
 
   /// A copy of the fields, to change some of them.
@@ -132,5 +159,7 @@ public record View(
     List<Long> lostEras = lostEras();
     @Nullable Long undrainedIn = undrainedIn();
     @Nullable Integer raisedTo = raisedTo();
+    @Nullable VoterSet voters = voters();
+    List<String> forgotten = forgotten();
   }
 }

@@ -24,10 +24,11 @@ final class ViewChanges {
     View view = layout.view();
     Member known = layout.member(member.name()).orElse(null);
     if (known == null) {
-      require(!member.has(Role.CATALOG), "the catalog's voters are fixed when a cluster is made");
-      return view.withJoined(plus(view.joined(), member));
+      return layout.isForgotten(member.name())
+          ? view
+          : view.withJoined(plus(view.joined(), member));
     }
-    if (!known.equals(member)) {
+    if (!known.equals(layout.voters().withRole(member))) {
       throw new Refusal(Reason.CONFLICT, "%s cannot join as %s".formatted(member, known));
     }
     return view;
@@ -83,7 +84,27 @@ final class ViewChanges {
         : view;
   }
 
-  private static Member known(Layout layout, String node) {
+  static View forget(Layout layout, String node) {
+    if (layout.isForgotten(node)) {
+      return layout.view();
+    }
+    if (known(layout, node).has(Role.CATALOG)) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          node + " is a voter; give its vote to another node first, with `reach voter replace`");
+    }
+    if (!layout.isDraining(node)) {
+      throw notDrained(node);
+    }
+    return layout.view().withForgotten(plus(layout.view().forgotten(), node));
+  }
+
+  static Refusal notDrained(String node) {
+    return new Refusal(
+        Reason.CONFLICT, node + " is not drained; run `reach drain` first, and let it finish");
+  }
+
+  static Member known(Layout layout, String node) {
     return layout
         .member(node)
         .orElseThrow(() -> new Refusal(Reason.NOT_FOUND, "there is no node named " + node));

@@ -32,7 +32,7 @@ public record NodeFile(
   public static final String FOUNDERS_NAME = "founders.json";
 
   /// The content of `founders.json`.
-  public record Founders(int version, List<Member> founders) {}
+  public record Founders(int version, List<Member> founders, List<Member> added) {}
 
   public NodeFile {
     require(pinSeconds >= 0, "pin_seconds must not be negative, got " + pinSeconds);
@@ -47,8 +47,14 @@ public record NodeFile(
     Path home = folder.toRealPath();
     NodeFile file =
         SettingsFile.read(home.resolve(NAME), VERSION, NodeFile.class, NodeFile::addMembers);
-    List<Member> founders =
-        SettingsFile.read(home.resolve(FOUNDERS_NAME), VERSION, Founders.class).founders();
+    // Files from before 0.7.0 list no added nodes.
+    Founders others =
+        SettingsFile.read(
+            home.resolve(FOUNDERS_NAME),
+            VERSION,
+            Founders.class,
+            tree -> tree.withArrayProperty("added"));
+    List<Member> founders = others.founders();
     for (Member founder : founders) {
       require(
           !founder.name().equals(file.self.name()) || founder.equals(file.self),
@@ -59,6 +65,7 @@ public record NodeFile(
         file.clusterId,
         file.self,
         founders,
+        others.added(),
         file.sharding,
         file.bind,
         file.https,

@@ -2,18 +2,20 @@ package reach.runtime;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import org.apache.commons.io.function.IOFunction;
+import reach.cluster.KnownVoters;
 import reach.cluster.NodeConfig;
 import reach.rpc.Transport;
 
 /// One node's settings and its means of acting on the world.
-public record Host(NodeConfig config, Hedger hedger, MeterRegistry meters, Disk disk) {
+public record Host(
+    NodeConfig config, Hedger hedger, MeterRegistry meters, Disk disk, KnownVoters voters) {
   public Host(
       NodeConfig config,
       Transport transport,
       MeterRegistry meters,
       Scheduler scheduler,
       Disk disk) {
-    this(config, new Hedger(transport, scheduler, meters), meters, disk);
+    this(config, new Hedger(transport, scheduler, meters), meters, disk, new KnownVoters(config));
   }
 
   /// A host on the real clock and disk.
@@ -22,7 +24,7 @@ public record Host(NodeConfig config, Hedger hedger, MeterRegistry meters, Disk 
   }
 
   public Host with(Transport other) {
-    return new Host(config, hedger.over(other), meters, disk);
+    return new Host(config, hedger.over(other), meters, disk, voters);
   }
 
   public Transport transport() {

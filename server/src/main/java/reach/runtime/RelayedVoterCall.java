@@ -47,7 +47,7 @@ public final class RelayedVoterCall {
     try {
       return askVoters(request, deadline);
     } catch (Refusal refusal) {
-      List<Member> voters = host.config().voters();
+      List<Member> voters = host.voters().all();
       List<Member> reached = voters.stream().filter(not(host.hedger()::isUnreachable)).toList();
       if (reached.isEmpty() || reached.size() == voters.size()) {
         throw refusal;
@@ -68,6 +68,6 @@ public final class RelayedVoterCall {
 
   private byte[] askVoters(byte[] request, Deadline deadline) {
     return host.hedger()
-        .callOne(host.config().voters(), new Hedger.Call(method, request, HEDGE_DELAY, deadline));
+        .callOne(host.voters().all(), new Hedger.Call(method, request, HEDGE_DELAY, deadline));
   }
 }

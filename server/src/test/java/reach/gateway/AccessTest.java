@@ -26,6 +26,8 @@ class AccessTest extends WithGateway {
           "POST /v1/restores",
           "POST /v1/init",
           "POST /v1/upgrade",
+          "POST /v1/voters",
+          "DELETE /v1/nodes/{name}",
           "GET /v1/erasures/{id}",
           "GET /v1/tokens",
           "POST /v1/tokens",

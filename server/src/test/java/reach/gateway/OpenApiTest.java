@@ -40,6 +40,7 @@ class OpenApiTest extends WithGateway {
     assertDescribes(schema("PlanRequest"), Questions.PLAN);
     assertDescribes(schema("ReachRequest"), Questions.REACH);
     assertDescribes(schema("SpecChange"), ControlRoutes.SPEC);
+    assertDescribes(schema("VoterChange"), ControlRoutes.VOTER_CHANGE);
     assertDescribes(schema("DigestChange"), DigestRoutes.SETTING);
     assertDescribes(schema("ExpiryRule"), ExpiryRoutes.RULE);
     assertDescribes(schema("TokenRequest"), TokenRoutes.TOKEN);

@@ -234,6 +234,12 @@ class RoutesTest extends WithGateway {
     json(server.send(server.request("/v1/nodes/n4/drain").DELETE()), 200);
     problem(server.send(server.request("/v1/nodes/n9/drain").DELETE()), 404);
 
+    assertThat(json(server.get("/v1/voters"), 200).at("/voters/0").asString()).isEqualTo("n0");
+    assertThat(problem(server.post("/v1/voters", "{\"add\": \"n0\"}"), 409))
+        .contains("vote already");
+    problem(server.post("/v1/voters", "{}"), 400);
+    problem(server.send(server.request("/v1/nodes/n4").DELETE()), 409);
+
     assertThat(problem(server.post("/v1/upgrade", ""), 409)).contains("n4");
     for (Member member : server.machine.layout().members()) {
       server.machine.apply(Versioned.write(new Envelope(0, new Command.Boot(member, null))));

@@ -39,6 +39,7 @@ class TeamTokensTest extends WithGateway {
           "GET /v1/sketch-specs/current",
           "GET /v1/digests",
           "GET /v1/pin-period",
+          "GET /v1/voters",
           "GET /metrics");
 
   private static final Map<String, Fields> WITH_LISTS =

@@ -221,7 +221,7 @@ final class DiskFaults {
     }
   }
 
-  private Path backUp(String node) throws Exception {
+  Path backUp(String node) throws Exception {
     Path backup = Files.createDirectories(cluster.scratch());
     cluster.pause(node);
     Disks.copy(cluster.data(node), backup);

@@ -167,6 +167,12 @@ public final class Harness {
               description = "Begins with a rolling upgrade to a build made for it.")
           boolean roll,
       @Option(
+              names = "--replace-voters",
+              defaultValue = "0",
+              description =
+                  "Begins by replacing this many voters, with each kind of crash in turn.")
+          int replaced,
+      @Option(
               names = "--expiry",
               description = "Adds pairs that expire, and moves the nodes' dates.")
           boolean expiry)
@@ -194,6 +200,10 @@ public final class Harness {
                 Nemesis nemesis = new Nemesis(cluster, workload, load.seed);
                 if (next != null) {
                   nemesis.rollingUpgrade(next, mishaps);
+                }
+                VoterFaults.Twist[] twists = VoterFaults.Twist.values();
+                for (int i = 0; i < replaced; i++) {
+                  nemesis.replaceVoter(twists[i % twists.length]);
                 }
                 Duration before = older == null ? Duration.ZERO : load.duration().dividedBy(3);
                 nemesis.playFor(before, mishaps);

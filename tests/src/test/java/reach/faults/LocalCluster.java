@@ -44,6 +44,9 @@ final class LocalCluster implements AutoCloseable {
   private final Http http;
   private String launcher;
 
+  /// Empty while they are the founders.
+  private List<String> voters = List.of();
+
   LocalCluster(Path home, int nodes, int shards, int port)
       throws IOException, InterruptedException, GeneralSecurityException {
     this(home, nodes, shards, usualGroups(nodes, shards), port, LAUNCHER);
@@ -183,7 +186,11 @@ final class LocalCluster implements AutoCloseable {
 
   /// Posts an operator's request until it is accepted.
   void command(String path, Object body) throws InterruptedException {
-    Reply reply = Recorder.insist(() -> http.post(urls().getFirst() + path, body), each -> each);
+    command(urls().getFirst(), path, body);
+  }
+
+  void command(String url, String path, Object body) throws InterruptedException {
+    Reply reply = Recorder.insist(() -> http.post(url + path, body), each -> each);
     if (reply.status() / 100 != 2) {
       throw new NoProgress(path + " gave " + reply);
     }
@@ -244,7 +251,24 @@ final class LocalCluster implements AutoCloseable {
     network.cut(others(nodes), nodes);
   }
 
+  /// Waits until no change of voters is under way, and notes who they are.
+  void awaitVoters(String url) throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + UP_LIMIT.toNanos();
+    JsonNode answer;
+    do {
+      if (System.nanoTime() - deadline > 0) {
+        throw new NoProgress("a change of voters does not end");
+      }
+      Thread.sleep(POLL);
+      answer = http.get(url + "/v1/voters");
+    } while (answer.has("joining") || answer.has("leaving"));
+    voters = answer.required("voters").valueStream().map(JsonNode::asString).toList();
+  }
+
   List<String> withRole(String role) {
+    if (role.equals("catalog") && !voters.isEmpty()) {
+      return voters;
+    }
     return listing().nodes.stream().filter(n -> n.roles.contains(role)).map(Node::name).toList();
   }
 

@@ -92,6 +92,13 @@ final class Nemesis {
     workload.history().add(new Event.Roll(start, workload.history().now()));
   }
 
+  void replaceVoter(VoterFaults.Twist twist) throws Exception {
+    play(
+        "REPLACE_VOTER " + twist,
+        twist.unnoticeable(),
+        () -> new VoterFaults(cluster, disks).replace(dice, twist));
+  }
+
   private void play(String title, boolean unnoticeable, Injection injection) throws Exception {
     Thread.sleep(CALM);
     // A stream for each mishap, so that its draws do not depend on how earlier ones went.

@@ -160,6 +160,8 @@ final class FilteredRpc implements RpcType {
         Consumer<String> onUnreadableLog) {
       super(server, state, follower);
       this.onUnreadableLog = onUnreadableLog;
+      // Otherwise a voter that joins must fetch a checkpoint, even one that is behind its log.
+      follower.setAttemptedToInstallSnapshot();
     }
 
     /// The appender's own thread cannot watch, since it blocks on a connection that takes nothing.

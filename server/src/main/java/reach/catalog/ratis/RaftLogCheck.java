@@ -16,6 +16,8 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -29,7 +31,11 @@ import reach.io.SafeFiles;
 final class RaftLogCheck {
   private static final Pattern TERM = Pattern.compile("(?m)^term=(\\d{1,18})$");
 
-  private record Kept(RaftSegment segment, int bytes, long lastIndex) {}
+  private record Kept(
+      RaftSegment segment,
+      int bytes,
+      long lastIndex,
+      List<RaftConfigurationProto> configurations) {}
 
   private final Path raftDir;
   private final Path groupDir;
@@ -157,14 +163,22 @@ final class RaftLogCheck {
         breakAt(i, " does not continue the log");
         break;
       }
-      RaftSegment.Scan scan = segment.scan(Files.readAllBytes(segment.path()));
+      var configurations = new ArrayList<RaftConfigurationProto>();
+      RaftSegment.Scan scan =
+          segment.scan(
+              Files.readAllBytes(segment.path()),
+              entry -> {
+                if (entry.hasConfigurationEntry()) {
+                  configurations.add(entry.getConfigurationEntry());
+                }
+              });
       for (LogPosition entry : scan.entries()) {
         conflicts |= entry.index() == checkpoint.index() && entry.term() != checkpoint.term();
         last = entry;
         logged = entry.index() > checkpoint.index() ? logged.extendedTo(entry) : logged;
       }
       if (!scan.entries().isEmpty()) {
-        kept.add(new Kept(segment, scan.wholeBytes(), last.index()));
+        kept.add(new Kept(segment, scan.wholeBytes(), last.index(), configurations));
       }
       if (scan.damaged()) {
         breakAt(i, " is damaged after byte " + scan.wholeBytes());
@@ -184,11 +198,23 @@ final class RaftLogCheck {
     return kept.isEmpty() ? saved : logged;
   }
 
+  /// The last in the log that is kept.
+  Optional<RaftConfigurationProto> lastConfiguration() {
+    return kept.stream()
+        .flatMap(keep -> keep.configurations().stream())
+        .reduce((_, later) -> later);
+  }
+
+  /// Gives Ratis a configuration for its next start alone.
+  void seedConfiguration(LogEntryProto entry) throws IOException {
+    SafeFiles.replace(current.resolve("raft-meta.conf"), entry.toByteArray());
+  }
+
   /// Durably moves to `atLeast` if it is later, and returns the term. Ratis must not be running.
   ///
-  /// The term and vote have no checksum, and recovery does not rely on them. The voters are fixed,
-  /// so Ratis's unchecked copies of them are not needed either. It would not start on a damaged
-  /// one.
+  /// The term and vote have no checksum, and recovery does not rely on them. The log and the
+  /// checkpoint name the voters, so Ratis's unchecked copies of them are not needed either. It
+  /// would not start on a damaged one.
   long raiseTerm(long atLeast) throws IOException {
     Files.deleteIfExists(current.resolve("raft-meta.conf"));
     Files.deleteIfExists(current.resolve("raft-meta.bootstrap"));

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -14,11 +15,13 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import reach.base.Deadline;
@@ -36,6 +39,12 @@ final class RaftMessageFilter {
   private volatile @Nullable RecoveryBounds bounds;
 
   private volatile Deadline abstaining = Deadline.after(Duration.ZERO);
+
+  private volatile BooleanSupplier mayStand = () -> false;
+
+  private final Object voting = new Object();
+  private long votedIn;
+  private ByteString votedFor = ByteString.EMPTY;
 
   RaftMessageFilter(RaftGroupId group) {
     this.group = group;
@@ -58,7 +67,33 @@ final class RaftMessageFilter {
       return;
     }
     // Ratis has no call for this, but takes the term of a candidate even when its log loses.
-    server.requestVote(voteRequest(server, server.getId(), term, new LogPosition(0, 0)).build());
+    RaftPeerId known = isConfigured(server, server.getId()) ? server.getId() : anotherVoter(server);
+    server.requestVote(
+        from(known, voteRequest(server, server.getId(), term, new LogPosition(0, 0)).build()));
+    if (currentTerm(server) < term) {
+      throw new IOException("the voters changed while this one moved to a later term");
+    }
+  }
+
+  private boolean isConfigured(RaftServer server, RaftPeerId voter) throws IOException {
+    return RaftPeers.names(server.getDivision(group).getRaftConf().getCurrentPeers())
+        .contains(voter.toString());
+  }
+
+  private RaftPeerId anotherVoter(RaftServer server) throws IOException {
+    return server.getDivision(group).getRaftConf().getCurrentPeers().stream()
+        .map(RaftPeer::getId)
+        .filter(voter -> !voter.equals(server.getId()))
+        .findFirst()
+        .orElseThrow(() -> new IOException("this voter is the only one"));
+  }
+
+  private static RequestVoteRequestProto from(
+      RaftPeerId candidate, RequestVoteRequestProto request) {
+    return request.toBuilder()
+        .setServerRequest(
+            request.getServerRequest().toBuilder().setRequestorId(candidate.toByteString()))
+        .build();
   }
 
   RequestVoteRequestProto.Builder voteRequest(
@@ -78,8 +113,15 @@ final class RaftMessageFilter {
     abstaining = Deadline.after(duration);
   }
 
+  void standOnlyIf(BooleanSupplier condition) {
+    mayStand = condition;
+  }
+
   /// Throws unless this voter may ask for a vote now.
   void checkCandidacy(RequestVoteRequestProto request) throws IOException {
+    if (!mayStand.getAsBoolean()) {
+      throw new IOException("this voter does not stand while it is unsure who the voters are");
+    }
     if (request.getPreVote() && !abstaining.passed()) {
       throw new IOException("this voter leaves the lead to a quicker one");
     }
@@ -106,8 +148,30 @@ final class RaftMessageFilter {
     if (request.getPreVote()) {
       return preVote(server, request);
     }
-    // Ratis discards the vote of an empty log. Behind the rules, that vote is sound.
-    return server.requestVote(request).toBuilder().clearLastEntry().build();
+    synchronized (voting) {
+      return vote(server, request);
+    }
+  }
+
+  /// Raft lets a voter support a candidate that has joined since its own log ends, and an election
+  /// may need that. Ratis does not, so it is asked in the name of a voter that it knows, and this
+  /// keeps the vote from being given twice.
+  private RequestVoteReplyProto vote(RaftServer server, RequestVoteRequestProto request)
+      throws IOException {
+    ByteString candidate = request.getServerRequest().getRequestorId();
+    if (request.getCandidateTerm() == votedIn && !candidate.equals(votedFor)) {
+      return reply(request, false, currentTerm(server));
+    }
+    RequestVoteReplyProto reply =
+        server.requestVote(
+            isConfigured(server, RaftPeerId.valueOf(candidate))
+                ? request
+                : from(anotherVoter(server), request));
+    if (reply.getServerReply().getSuccess()) {
+      votedIn = request.getCandidateTerm();
+      votedFor = candidate;
+    }
+    return reply(request, reply.getServerReply().getSuccess(), reply.getTerm());
   }
 
   CompletableFuture<AppendEntriesReplyProto> appendEntries(
@@ -154,6 +218,16 @@ final class RaftMessageFilter {
     boolean led =
         info.isLeader()
             || (info.getLeaderId() != null && silentMillis < RatisSettings.ELECTION_MIN_MILLIS);
+    return reply(
+        request,
+        !led && candidateLast(request).atLeast(lastEntry(division)),
+        info.getCurrentTerm());
+  }
+
+  /// It names no last entry, since Ratis discards the vote of an empty log. Behind the rules, that
+  /// vote is sound.
+  private static RequestVoteReplyProto reply(
+      RequestVoteRequestProto request, boolean granted, long term) {
     RaftRpcRequestProto call = request.getServerRequest();
     return RequestVoteReplyProto.newBuilder()
         .setServerReply(
@@ -162,8 +236,8 @@ final class RaftMessageFilter {
                 .setReplyId(call.getReplyId())
                 .setRaftGroupId(call.getRaftGroupId())
                 .setCallId(call.getCallId())
-                .setSuccess(!led && candidateLast(request).atLeast(lastEntry(division))))
-        .setTerm(info.getCurrentTerm())
+                .setSuccess(granted))
+        .setTerm(term)
         .build();
   }
 

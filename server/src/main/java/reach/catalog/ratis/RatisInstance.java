@@ -8,23 +8,28 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongPredicate;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -47,7 +52,9 @@ import reach.catalog.recovery.VoterReport;
 import reach.catalog.recovery.Witness;
 import reach.catalog.storage.Checkpoint;
 import reach.catalog.storage.NameLog;
+import reach.cluster.Member;
 import reach.cluster.NodeConfig;
+import reach.rpc.Refusals;
 import reach.runtime.Timing;
 
 /// One run of a Ratis server on a checked disk. After any failure it is closed, never reused.
@@ -56,12 +63,12 @@ public final class RatisInstance implements Closeable {
   private static final long ADMIN_TIMEOUT_MILLIS = Timing.LONG_TIMEOUT.toMillis();
   private static final long NO_COPY = -1;
 
-  private final NodeConfig config;
   private final CheckpointSource source;
   private final VoterDisk disk;
   private final RaftGroupId group;
   private final RaftMessageFilter filter;
   private final RatisStateMachine state;
+  private final ConfigurationGuard configuration;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ClientId clientId = ClientId.randomId();
@@ -69,6 +76,7 @@ public final class RatisInstance implements Closeable {
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final AtomicReference<@Nullable String> logDamage = new AtomicReference<>();
   private volatile boolean caughtUp;
+  private volatile boolean reconfiguring;
 
   /// The era in which an unfinished copy of another voter's names began.
   private final AtomicLong copyEra = new AtomicLong(NO_COPY);
@@ -88,17 +96,18 @@ public final class RatisInstance implements Closeable {
       byte[] initial,
       CheckpointSource source)
       throws IOException {
-    this.config = config;
+
     this.source = source;
     this.disk = disk;
     group = RatisSettings.groupId(config.clusterId());
     filter = new RaftMessageFilter(group);
     state = new RatisStateMachine(machine, disk, this::fetchFrom, this::fail);
     state.load(disk.checkpoint().orElse(new Checkpoint(Lineage.START, 0, initial)));
+    configuration = new ConfigurationGuard(config, disk.log(), state);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(config.self().name()))
-            .setGroup(RatisSettings.group(config))
+            .setGroup(RaftGroup.valueOf(group, configuration.initial()))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(RatisSettings.properties(config, disk.raftDir()))
             .setParameters(
@@ -112,6 +121,7 @@ public final class RatisInstance implements Closeable {
       server.close();
       throw e;
     }
+    filter.standOnlyIf(() -> !reconfiguring && configuration.mayStand(division));
   }
 
   public VoterDisk disk() {
@@ -276,16 +286,67 @@ public final class RatisInstance implements Closeable {
   /// so a deposed leader would go on answering.
   ///
   /// @param majorityIsIn asks the other voters now whether enough of them are still in a term
-  public Optional<CommitResult> read(List<byte[]> reads, LongPredicate majorityIsIn) {
+  public Optional<CommitResult> read(
+      List<byte[]> reads, BiPredicate<Set<String>, Long> majorityIsIn) {
     long term = info().getCurrentTerm();
     // A leader knows of every earlier commit only once it has applied an entry of its own.
     if (!isLeader() || state.applied().term() != term) {
       return Optional.empty();
     }
     long committed = division.getRaftLog().getLastCommittedIndex();
-    return majorityIsIn.test(term) && info().getCurrentTerm() == term
+    return majorityIsIn.test(voters(), term) && info().getCurrentTerm() == term
         ? state.read(reads, committed)
         : Optional.empty();
+  }
+
+  /// The voters that Ratis goes by. They change by one at a time, so a majority of them meets every
+  /// majority of those before.
+  private Set<String> voters() {
+    return RaftPeers.names(division.getRaftConf().getCurrentPeers());
+  }
+
+  /// Whether this voter leads, and has committed just these as the voters.
+  public boolean leadsExactly(List<Member> voters) {
+    RaftConfiguration inForce = division.getRaftConf();
+    return isLeader()
+        && inForce.getPreviousPeers().isEmpty()
+        && inForce.getLogEntryIndex() <= division.getRaftLog().getLastCommittedIndex()
+        && RaftPeers.names(inForce.getCurrentPeers()).equals(RaftPeers.names(RaftPeers.of(voters)));
+  }
+
+  /// Has Ratis bring any new voter up to date and move to these, and returns when it has done so or
+  /// given up. They must differ from the present ones by one voter: a new leader of Ratis ends a
+  /// joint configuration without committing it, which is safe only then.
+  ///
+  /// The voter stands for no election meanwhile. So the request cannot take effect in a later term
+  /// than the one in which it was `wanted`.
+  public void reconfigure(List<Member> voters, BooleanSupplier wanted) {
+    reconfiguring = true;
+    try {
+      if (isLeader() && wanted.getAsBoolean()) {
+        var request =
+            new SetConfigurationRequest(
+                clientId,
+                server.getId(),
+                group,
+                callIds.incrementAndGet(),
+                SetConfigurationRequest.Arguments.newBuilder()
+                    .setServersInNewConf(RaftPeers.of(voters))
+                    .build());
+        awaitWhileLeading(server.setConfigurationAsync(request));
+      }
+      reconfiguring = false;
+    } catch (IOException | RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  private void awaitWhileLeading(CompletableFuture<?> request) throws IOException {
+    while (!Refusals.endsWithin(request, Timing.URGENT_PERIOD)) {
+      if (!isLeader() && !Refusals.endsWithin(request, Timing.BRIEF_TIMEOUT)) {
+        throw new IOException("a change of voters has outlasted its leader");
+      }
+    }
   }
 
   /// Writes a checkpoint and has Ratis purge its log, if this much has been applied since the last.
@@ -326,7 +387,7 @@ public final class RatisInstance implements Closeable {
     LOG.warn("the catalog's log is damaged, and is being replaced by a checkpoint: {}", cause);
     state.writeCheckpoint();
     var _ = division.getRaftLog().purge(state.announceCheckpoint());
-    if (isLeader() && config.voters().size() > 1) {
+    if (isLeader() && voters().size() > 1) {
       stepDown();
     }
   }
@@ -338,12 +399,14 @@ public final class RatisInstance implements Closeable {
     if (!info().isLeaderReady()) {
       return;
     }
+    Set<String> voters = voters();
     long heard =
         info().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+            .filter(follower -> voters.contains(follower.getId().getId().toStringUtf8()))
             .filter(
                 follower -> follower.getLastRpcElapsedTimeMs() <= RatisSettings.ELECTION_MAX_MILLIS)
             .count();
-    if (heard < config.voters().size() / 2) {
+    if (heard < voters.size() / 2) {
       stepDown();
     }
   }
@@ -375,6 +438,9 @@ public final class RatisInstance implements Closeable {
     Throwable cause = failure.get();
     if (cause != null) {
       throw new IOException(cause.toString(), cause);
+    }
+    if (leader().isEmpty() && configuration.needsNewStart(division)) {
+      throw new IOException("Ratis goes by other voters than its log names");
     }
     if (!info().isAlive() || server.getLifeCycleState().isClosingOrClosed()) {
       throw new IOException("Ratis closed itself");

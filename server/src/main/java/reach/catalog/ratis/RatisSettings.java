@@ -14,9 +14,7 @@ import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
-import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.security.TlsConf.CertificatesConf;
 import org.apache.ratis.security.TlsConf.PrivateKeyConf;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -26,8 +24,8 @@ import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import reach.cluster.Credentials;
-import reach.cluster.Member;
 import reach.cluster.NodeConfig;
+import reach.runtime.Timing;
 
 /// How Ratis is configured, and why.
 final class RatisSettings {
@@ -65,11 +63,6 @@ final class RatisSettings {
 
   static RaftGroupId groupId(String clusterId) {
     return RaftGroupId.valueOf(UUID.nameUUIDFromBytes(clusterId.getBytes(UTF_8)));
-  }
-
-  static RaftGroup group(NodeConfig config) {
-    return RaftGroup.valueOf(
-        groupId(config.clusterId()), config.voters().stream().map(RatisSettings::peer).toList());
   }
 
   static Parameters parameters(NodeConfig config, FilteredRpc.Hooks hooks) throws IOException {
@@ -114,6 +107,8 @@ final class RatisSettings {
     Rpc.setTimeoutMax(p, millis(ELECTION_MAX_MILLIS));
     // A deposed leader may have the only log that can win, and by default waits 10 s to stand.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(p, millis(1000));
+    // A voter that joins is given up, until the next attempt, if it is silent for this long.
+    RaftServerConfigKeys.setStagingTimeout(p, millis(Timing.ATTEMPT_TIMEOUT.toMillis()));
     // A pause loses nothing, while closing would send the voter back through recovery.
     RaftServerConfigKeys.setCloseThreshold(p, TimeDuration.valueOf(365, TimeUnit.DAYS));
   }
@@ -134,10 +129,6 @@ final class RatisSettings {
     Log.setPurgeUptoSnapshotIndex(p, true);
     Log.setPurgeGap(p, 1);
     Log.Appender.setInstallSnapshotEnabled(p, false);
-  }
-
-  private static RaftPeer peer(Member voter) {
-    return RaftPeer.newBuilder().setId(voter.name()).setAddress(voter.raft().toString()).build();
   }
 
   private static TimeDuration millis(long millis) {

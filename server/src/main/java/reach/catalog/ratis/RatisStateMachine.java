@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.commons.io.function.Uncheck;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -31,6 +32,7 @@ import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
 import reach.catalog.StateMachine;
 import reach.catalog.storage.Checkpoint;
+import reach.cluster.Address;
 import reach.runtime.Signal;
 
 /// Applies committed entries to the [StateMachine] and the [NameLog], for one run of Ratis.
@@ -68,6 +70,15 @@ final class RatisStateMachine extends BaseStateMachine {
   private LogPosition durable = LogPosition.NONE;
   private @Nullable Checkpoint fetched;
 
+  /// The voters at an entry; none stands for the founders.
+  record Configured(LogPosition at, List<Address> voters) {}
+
+  private List<Address> voters = List.of();
+
+  /// Ratis also tells of a leader's newest configuration, which need not be committed. So one
+  /// counts only if its entry is the next to be applied.
+  private Configured told = new Configured(LogPosition.NONE, List.of());
+
   /// @param fetchFrom durably copies a checkpoint and its names from the named voter
   RatisStateMachine(
       StateMachine machine,
@@ -84,6 +95,7 @@ final class RatisStateMachine extends BaseStateMachine {
     lineage = checkpoint.lineage();
     machine.restore(checkpoint.state());
     names = checkpoint.names();
+    voters = checkpoint.voters();
     announced = checkpoint.position();
     durable = announced;
     indexAtCapture = announced.index();
@@ -143,9 +155,10 @@ final class RatisStateMachine extends BaseStateMachine {
   private synchronized Supplier<Checkpoint> capture() {
     var through = new Lineage(lineage.ends(), applied());
     long nameEntries = names;
+    List<Address> configured = voters;
     Supplier<byte[]> state = machine.capture();
     indexAtCapture = through.head().index();
-    return () -> new Checkpoint(through, nameEntries, state.get());
+    return () -> new Checkpoint(through, nameEntries, state.get(), configured);
   }
 
   /// Tells Ratis of the newest durable checkpoint at once, and returns the index that it covers.
@@ -189,8 +202,24 @@ final class RatisStateMachine extends BaseStateMachine {
     }
   }
 
+  /// The voters at the last entry that is applied, or that a fetched checkpoint covers.
+  synchronized Configured configured() {
+    return fetched == null
+        ? new Configured(applied(), voters)
+        : new Configured(fetched.position(), fetched.voters());
+  }
+
+  @Override
+  public synchronized void notifyConfigurationChanged(
+      long term, long index, RaftConfigurationProto configuration) {
+    told = new Configured(new LogPosition(term, index), RaftPeers.addresses(configuration));
+  }
+
   @Override
   public synchronized void notifyTermIndexUpdated(long term, long index) {
+    if (told.at().equals(new LogPosition(term, index))) {
+      voters = told.voters();
+    }
     lineage = lineage.extendedTo(new LogPosition(term, index));
     super.notifyTermIndexUpdated(term, index);
   }

@@ -83,6 +83,14 @@ public final class VoterDisk implements Closeable {
     return config.data().resolve("catalog");
   }
 
+  /// The disk counts as blank from the first step on, so a crash leaves nothing that looks whole.
+  public static void delete(Path dir) throws IOException {
+    if (Files.deleteIfExists(dir.resolve(JOINED))) {
+      SafeFiles.sync(dir);
+    }
+    SafeFiles.deleteTree(dir);
+  }
+
   /// Keeps what passes its checks, and sets the rest aside.
   public static VoterDisk open(Path dir, String clusterId) throws IOException {
     Files.createDirectories(dir);

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import reach.base.Refusal;
 import reach.catalog.Era;
 import reach.catalog.LogPosition;
+import reach.cluster.VoterSet;
 
 /// Makes the polls that the [RecoveryRules] ask for, during one run of a voter. One thread makes
 /// attempts.
@@ -26,7 +27,6 @@ public final class RecoveryProtocol {
     List<VoterReport> take(long fenceTerm) throws IOException;
   }
 
-  private final int voters;
   private final CommitMarks marks;
   private final Runnable beforeLoss;
   private final Consumer<String> warnings;
@@ -40,9 +40,8 @@ public final class RecoveryProtocol {
   private volatile Optional<String> waiting = Optional.empty();
 
   /// @param beforeLoss runs before the voter joins although commits may be lost, and may refuse
-  public RecoveryProtocol(
-      int voters, CommitMarks marks, Runnable beforeLoss, Consumer<String> warnings) {
-    this.voters = voters;
+  public RecoveryProtocol(CommitMarks marks, Runnable beforeLoss, Consumer<String> warnings) {
+
     this.marks = marks;
     this.beforeLoss = beforeLoss;
     this.warnings = warnings;
@@ -65,14 +64,18 @@ public final class RecoveryProtocol {
 
   /// The bounds within which the voter may join, or empty if it must try again.
   ///
+  /// @param voters the set that `poll` asks
   /// @param waitForAll whether to hold out for every voter, and to warn of nothing
   /// @param acceptLoss whether the operator has said to go on from whatever is left
-  public Optional<RecoveryBounds> attempt(Poll poll, boolean waitForAll, boolean acceptLoss)
-      throws IOException {
+  public Optional<RecoveryBounds> attempt(
+      VoterSet voters, Poll poll, boolean waitForAll, boolean acceptLoss) throws IOException {
     RecoveryRules.Verdict verdict = ask(new RecoveryRules(voters, false), poll, waitForAll);
     boolean halts = verdict instanceof RecoveryRules.Halt;
     boolean strays = verdict instanceof RecoveryRules.Astray;
-    boolean waits = verdict instanceof RecoveryRules.Wait || verdict instanceof RecoveryRules.Await;
+    boolean waits =
+        verdict instanceof RecoveryRules.Wait
+            || verdict instanceof RecoveryRules.Await
+            || verdict instanceof RecoveryRules.OtherSet;
     loss = Optional.of(trouble).filter(_ -> halts && !acceptLoss);
     astray = Optional.of(trouble).filter(_ -> strays);
     boolean stuck = !waitForAll && (halts || strays || waits);
@@ -113,7 +116,7 @@ public final class RecoveryProtocol {
           .filter(node -> node.binds(origin))
           .forEach(node -> marks.keep(node.seen()));
     }
-    trouble = describe(verdict, reports);
+    trouble = describe(verdict, reports, rules);
     return verdict;
   }
 
@@ -140,7 +143,8 @@ public final class RecoveryProtocol {
     return verdict;
   }
 
-  private String describe(RecoveryRules.Verdict verdict, List<VoterReport> reports) {
+  private String describe(
+      RecoveryRules.Verdict verdict, List<VoterReport> reports, RecoveryRules rules) {
     return switch (verdict) {
       case RecoveryRules.Behind(Witness witness, LogPosition newest) ->
           "the catalog has lost commits: %s has seen entry %d of its log, which the voters that answer lack. Their log ends at entry %d of term %d, so most of their disks are old. Bring back a voter's latest disk, or accept the loss."
@@ -155,11 +159,15 @@ public final class RecoveryProtocol {
       case RecoveryRules.Await(List<String> nodes) ->
           "it cannot rule out lost writes. Most voters have restarted, and %d nodes that could vouch for their disks are silent, such as %s. Start them, with an empty data folder where a disk is gone."
               .formatted(nodes.size(), names(nodes));
+      case RecoveryRules.OtherSet(long version) when version > rules.version() ->
+          "the voters have changed, and this node has yet to hear how.";
+      case RecoveryRules.OtherSet _ when reports.size() == rules.voters() ->
+          "the catalog has lost its data: other nodes know of a change of voters that no voter's disk has. Restore the voters' disks, or empty every node's, run `reach init` and load the data again.";
       default ->
           "it cannot rule out lost writes. %d of %d voters answer: %s. Start the others."
               .formatted(
                   reports.size(),
-                  voters,
+                  rules.voters(),
                   names(
                       Line.of(reports, false).reports().stream()
                           .map(report -> "%s (%s)".formatted(report.node(), report.diskState()))

@@ -2,10 +2,13 @@ package reach.catalog.recovery;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import reach.catalog.LogPosition;
 import reach.catalog.recovery.CommitMarks.Summary;
 import reach.catalog.recovery.VoterReport.DiskState;
+import reach.cluster.VoterSet;
 
 /// Decides from one poll of the voters whether one that has just started may take part. Reads no
 /// clock, disk or network. Every report must have been made after that voter started, and its own
@@ -21,11 +24,25 @@ import reach.catalog.recovery.VoterReport.DiskState;
 ///    every entry that the [CommitMarks] name. If a disk is known to have forgotten, or to be
 ///    suspect, every node must answer.
 /// 5. Throughout, a voter whose log is of another [Line] stays out, and counts as a lost disk.
+/// 6. An old disk has an old [VoterSet] too. So the poll must be of the newest set that any answer
+///    names, and during a step these rules must hold for the voters before it and for those after.
+///    Raft takes a step only once most of each have stored it, so such a poll cannot miss one.
 ///
-/// @param voters how many voters the cluster has
+/// @param voters how many are polled
+/// @param changing the one of them that joins or leaves
+/// @param version that of their [VoterSet]
 /// @param acceptLoss the operator's override: the newest log is enough, once every voter has shown
 ///   its own
-record RecoveryRules(int voters, boolean acceptLoss) {
+record RecoveryRules(int voters, Optional<String> changing, long version, boolean acceptLoss) {
+  RecoveryRules(VoterSet set, boolean acceptLoss) {
+    this(set.all().size(), set.changing(), set.version(), acceptLoss);
+  }
+
+  /// For the founders.
+  RecoveryRules(int voters, boolean acceptLoss) {
+    this(voters, Optional.empty(), 0, acceptLoss);
+  }
+
   sealed interface Verdict {}
 
   /// Poll again.
@@ -37,6 +54,9 @@ record RecoveryRules(int voters, boolean acceptLoss) {
   /// Draw an era after this term, fence the voters into it, read the commit marks, poll again, and
   /// call [#afterMarks].
   record NewEra(long afterTerm) implements Verdict {}
+
+  /// The answers name another set of voters than the one that was polled. Poll again.
+  record OtherSet(long version) implements Verdict {}
 
   /// These nodes are silent, and may remember more than the rest. Poll again.
   record Await(List<String> nodes) implements Verdict {}
@@ -105,6 +125,10 @@ record RecoveryRules(int voters, boolean acceptLoss) {
     if (!enough(line.reports())) {
       return new Wait();
     }
+    long newest = newestVoters(summary.witnesses().stream(), line);
+    if (newest > version) {
+      return new OtherSet(newest);
+    }
     Join verdict = join(line.reports(), fence.term());
     Optional<Witness> missed = line.missed(summary.witnesses());
     if (!acceptLoss && missed.isPresent()) {
@@ -121,8 +145,9 @@ record RecoveryRules(int voters, boolean acceptLoss) {
     if (known > verdict.bounds().term()) {
       return new NewEra(known);
     }
+    // A voter that joins has an empty disk as a matter of course.
     boolean inDoubt =
-        line.reports().stream()
+        without(changing.orElse(""), line.reports()).stream()
             .map(VoterReport::diskState)
             .anyMatch(disk -> disk != DiskState.CURRENT && disk != DiskState.WHOLE);
     List<String> awaited = inDoubt ? summary.silent() : summary.awaited();
@@ -135,13 +160,39 @@ record RecoveryRules(int voters, boolean acceptLoss) {
     if (!acceptLoss && !line.rivals().isEmpty()) {
       return new Split(line.origin(), line.rivals().stream().map(VoterReport::witness).toList());
     }
-    return line.reports().getLast().diskState() == DiskState.ASTRAY
-        ? new Astray(line.origin())
-        : decision.apply(line);
+    if (line.reports().getLast().diskState() == DiskState.ASTRAY) {
+      return new Astray(line.origin());
+    }
+    long newest = newestVoters(poll.stream().map(VoterReport::witness), line);
+    return newest == version ? decision.apply(line) : new OtherSet(newest);
+  }
+
+  private static long newestVoters(Stream<Witness> nodes, Line line) {
+    return nodes
+        .filter(node -> !node.isForeignTo(line.origin()))
+        .mapToLong(Witness::votersVersion)
+        .max()
+        .orElse(0);
+  }
+
+  /// Puts the size of each set that Raft may go by, and its voters' reports, to a test.
+  private boolean inEachSet(
+      List<VoterReport> reports, BiPredicate<Integer, List<VoterReport>> test) {
+    return test.test(voters, reports)
+        && changing.stream().allMatch(odd -> test.test(voters - 1, without(odd, reports)));
+  }
+
+  private static List<VoterReport> without(String node, List<VoterReport> reports) {
+    return reports.stream().filter(report -> !report.node().equals(node)).toList();
   }
 
   private boolean mostAreCurrent(List<VoterReport> reports) {
-    return count(reports, DiskState.CURRENT) > voters / 2;
+    return inEachSet(reports, RecoveryRules::everyMajorityRemembers);
+  }
+
+  /// Whether every majority has a voter that has kept running.
+  private static boolean everyMajorityRemembers(int voters, List<VoterReport> reports) {
+    return 2 * count(reports, DiskState.CURRENT) >= voters;
   }
 
   private static List<VoterReport> fenced(Fence fence, List<VoterReport> reports) {
@@ -150,8 +201,12 @@ record RecoveryRules(int voters, boolean acceptLoss) {
 
   /// Whether, for each commit, some voter that remembers it must be among the reports.
   private boolean enough(List<VoterReport> reports) {
-    if (acceptLoss) {
-      return reports.size() == voters;
+    return acceptLoss ? reports.size() == voters : inEachSet(reports, RecoveryRules::enoughOf);
+  }
+
+  private static boolean enoughOf(int voters, List<VoterReport> reports) {
+    if (everyMajorityRemembers(voters, reports)) {
+      return true;
     }
     int spare = voters / 2;
     int silent = voters - reports.size();
@@ -160,14 +215,14 @@ record RecoveryRules(int voters, boolean acceptLoss) {
             + count(reports, DiskState.DAMAGED)
             + count(reports, DiskState.ASTRAY);
     if (silent == 0) {
-      return lost <= spare || isNewCluster(reports);
+      return lost <= spare || isNewCluster(voters, reports);
     }
     // A commit is on spare + 1 disks, so one of them answers and is whole. The first test leaves
     // room for one more disk that is old without anyone knowing.
     return silent < spare && silent + lost <= spare;
   }
 
-  private boolean isNewCluster(List<VoterReport> reports) {
+  private static boolean isNewCluster(int voters, List<VoterReport> reports) {
     // A lone voter has nobody to learn from. If its log is not empty, the commit marks decide.
     return count(reports, DiskState.DAMAGED) + count(reports, DiskState.ASTRAY) == 0
         && (voters == 1 || newestEntry(reports).equals(LogPosition.NONE));

@@ -1,19 +1,37 @@
 package reach.catalog.recovery;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import reach.catalog.LogPosition;
+import reach.cluster.VoterSet;
 
 /// What one node remembers of the catalog, apart from any log that it keeps.
 ///
 /// @param history the newest that it knows its disk to belong to; empty on a blank disk
 /// @param ended the earlier histories that an accepted loss led from to that one
 /// @param seen its commit mark in that history
+/// @param voters the newest set on its disk; absent for the founders'
 public record Witness(
-    String node, boolean votes, String history, List<String> ended, LogPosition seen) {
+    String node,
+    boolean votes,
+    String history,
+    List<String> ended,
+    LogPosition seen,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable VoterSet voters) {
+  /// For a node that knows of no change of voters.
+  public Witness(String node, boolean votes, String history, List<String> ended, LogPosition seen) {
+    this(node, votes, history, ended, seen, null);
+  }
+
   public Witness {
     ended = List.copyOf(ended);
+  }
+
+  public long votersVersion() {
+    return voters == null ? 0 : voters.version();
   }
 
   /// Whether its disk is empty or its mark damaged. After an accepted loss, marks are given up on

@@ -6,6 +6,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
+import reach.cluster.Address;
 import reach.wire.Checksum;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
@@ -20,11 +21,19 @@ import reach.wire.WireWriter;
 ///    varint  earlier eras, and then 8+8 for the last entry of each; absent in version 1, which an upgraded cluster may still have
 ///         8  entries in the name log
 ///     bytes  the machine's state
+///    varint  voters, and then for each its host, 4 for its port, and its name; absent before version 3
 ///         4  CRC32C of everything above
+///
+/// @param voters where Raft reaches those that it went by at that entry; none stands for the founders
 @SuppressWarnings("ArrayRecordComponent")
-public record Checkpoint(Lineage lineage, long names, byte[] state) {
+public record Checkpoint(Lineage lineage, long names, byte[] state, List<Address> voters) {
   private static final int MAGIC = 0x504B4352;
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+
+  /// With the founders as voters.
+  public Checkpoint(Lineage lineage, long names, byte[] state) {
+    this(lineage, names, state, List.of());
+  }
 
   /// The entry that the state follows.
   public LogPosition position() {
@@ -41,6 +50,12 @@ public record Checkpoint(Lineage lineage, long names, byte[] state) {
     lineage.ends().forEach(end -> write(end, out));
     out.writeLong(names);
     out.writeBytes(state);
+    out.writeVarint(voters.size());
+    for (Address voter : voters) {
+      out.writeText(voter.host());
+      out.writeInt(voter.port());
+      out.writeText(voter.node());
+    }
     return Checksum.seal(out.toBytes());
   }
 
@@ -66,7 +81,14 @@ public record Checkpoint(Lineage lineage, long names, byte[] state) {
     LogPosition head = read(in);
     int eras = version == 1 ? 0 : in.readCount(2 * Long.BYTES);
     List<LogPosition> ends = Stream.generate(() -> read(in)).limit(eras).toList();
-    return new Checkpoint(new Lineage(ends, head), in.readLong(), in.readBytes());
+    long names = in.readLong();
+    byte[] state = in.readBytes();
+    int count = version < 3 ? 0 : in.readCount(Integer.BYTES);
+    List<Address> voters =
+        Stream.generate(() -> new Address(in.readText(), in.readInt(), in.readText()))
+            .limit(count)
+            .toList();
+    return new Checkpoint(new Lineage(ends, head), names, state, voters);
   }
 
   private static void write(LogPosition position, WireWriter out) {

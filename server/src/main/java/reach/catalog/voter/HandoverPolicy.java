@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntSupplier;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,7 @@ final class HandoverPolicy {
   record Sample(Latency latency, Links links) {}
 
   private final String self;
-  private final int voters;
+  private final IntSupplier voters;
   private final Clock clock;
   private final Deque<Sample> samples = new ArrayDeque<>();
   private List<Report> others = List.of();
@@ -79,7 +80,7 @@ final class HandoverPolicy {
   private long handoverNanos;
   private @Nullable String handoverCause;
 
-  HandoverPolicy(String self, int voters, Clock clock) {
+  HandoverPolicy(String self, IntSupplier voters, Clock clock) {
     this.self = self;
     this.voters = voters;
     this.clock = clock;
@@ -105,7 +106,7 @@ final class HandoverPolicy {
       samples.removeFirst();
     }
     roundsWithoutMajority =
-        reached.size() < voters / 2 ? Math.min(SAMPLES, roundsWithoutMajority + 1) : 0;
+        reached.size() < voters.getAsInt() / 2 ? Math.min(SAMPLES, roundsWithoutMajority + 1) : 0;
     Optional<String> alone = findAlone().filter(_ -> leads);
     Optional<String> missed = findMissed();
     if (missed.isEmpty()) {
@@ -171,7 +172,8 @@ final class HandoverPolicy {
 
   /// Whether another voter reaches a majority without this one.
   private boolean canBeElected(Report other) {
-    return other.votersReached.stream().filter(voter -> !voter.equals(self)).count() >= voters / 2;
+    return other.votersReached.stream().filter(voter -> !voter.equals(self)).count()
+        >= voters.getAsInt() / 2;
   }
 
   private boolean isInGap() {

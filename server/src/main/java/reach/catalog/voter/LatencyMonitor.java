@@ -63,7 +63,7 @@ public final class LatencyMonitor implements AutoCloseable {
     this.ring = ring;
     links = new LinkProbe(host, ring);
     policy =
-        new HandoverPolicy(host.name(), host.config().voters().size(), host.scheduler().clock());
+        new HandoverPolicy(host.name(), () -> host.voters().all().size(), host.scheduler().clock());
     diskThread = host.scheduler().pool("disk-probe", 1);
     loop = new Loop(host.scheduler(), "latency-monitor");
   }
@@ -98,12 +98,12 @@ public final class LatencyMonitor implements AutoCloseable {
   }
 
   private Duration step() throws IOException {
-    if (!voter.ready() || host.config().voters().size() == 1) {
+    if (!voter.ready() || host.voters().all().size() == 1) {
       return PERIOD;
     }
     Deadline end = host.scheduler().after(PERIOD);
     List<Member> others =
-        host.config().voters().stream().filter(v -> !v.name().equals(host.name())).toList();
+        host.voters().all().stream().filter(v -> !v.name().equals(host.name())).toList();
     var reports = others.stream().map(other -> call(other, METHOD, end)).toList();
     var toVoters = ping(others, end);
     Supplier<Links> linked = links.begin(end);
@@ -144,7 +144,7 @@ public final class LatencyMonitor implements AutoCloseable {
     long[] voterMillis = toVoters.stream().mapToLong(t -> millis(t, end)).sorted().toArray();
     return new Latency(
         millis(disk, end),
-        voterMillis[toVoters.size() / 2 - 1],
+        voterMillis[(toVoters.size() - 1) / 2],
         (long) toGateways.stream().mapToLong(t -> millis(t, end)).average().orElse(0));
   }
 

@@ -47,7 +47,7 @@ public final class LinkProbe {
 
   private static CompletableFuture<?> callBack(Host host, String name, Deadline deadline) {
     Member voter =
-        host.config().voters().stream()
+        host.voters().all().stream()
             .filter(candidate -> candidate.name().equals(name))
             .findFirst()
             .orElseThrow(() -> new Refusal(Reason.MALFORMED, name + " is not a voter"));
@@ -71,7 +71,7 @@ public final class LinkProbe {
   /// Where there are deputies, all other nodes reach the leader through them, so a few of those do.
   private Stream<Member> asked(Role role) {
     if (role == Role.CATALOG) {
-      return host.config().voters().stream();
+      return host.voters().all().stream();
     }
     if (deputies.isEmpty()) {
       return ring.apply(role).stream();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import reach.base.Deadline;
 import reach.base.Reason;
@@ -13,6 +14,7 @@ import reach.catalog.recovery.VoterReport;
 import reach.catalog.storage.Checkpoint;
 import reach.catalog.storage.NameLog;
 import reach.cluster.Address;
+import reach.cluster.KnownVoters;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.rpc.Refusals;
@@ -21,15 +23,15 @@ import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
 /// What one voter asks of the others, outside Raft.
-record OtherVoters(NodeConfig config, Transport transport) {
+record OtherVoters(NodeConfig config, KnownVoters known, Transport transport) {
 
   /// The reports of the other voters that answer in time.
   ///
   /// @param fenceTerm a term that each moves to first, or 0
-  List<VoterReport> poll(long fenceTerm) {
+  List<VoterReport> poll(List<Member> voters, long fenceTerm) {
     List<VoterReport> reports = new ArrayList<>();
     for (CompletableFuture<byte[]> call :
-        askAll(CatalogProtocol.POLL, CatalogProtocol.encodeNumber(fenceTerm))) {
+        askAll(voters, CatalogProtocol.POLL, CatalogProtocol.encodeNumber(fenceTerm))) {
       try {
         reports.add(Versioned.read(Refusals.await(call), VoterReport.class));
       } catch (Refusal _) {
@@ -39,17 +41,20 @@ record OtherVoters(NodeConfig config, Transport transport) {
     return reports;
   }
 
-  List<Address> addresses() {
-    return config.voters().stream()
-        .filter(voter -> !voter.name().equals(config.self().name()))
+  /// Those of the named voters, apart from this one and any that its node has not heard of.
+  List<Address> addresses(Set<String> names) {
+    return known.all().stream()
+        .filter(voter -> names.contains(voter.name()) && !voter.name().equals(config.self().name()))
         .map(Member::rpc)
         .toList();
   }
 
-  private List<CompletableFuture<byte[]>> askAll(String method, byte[] request) {
+  private List<CompletableFuture<byte[]>> askAll(
+      List<Member> voters, String method, byte[] request) {
     Deadline deadline = Deadline.after(Timing.QUICK_TIMEOUT);
-    return addresses().stream()
-        .map(voter -> transport.call(voter, method, request, deadline))
+    return voters.stream()
+        .filter(voter -> !voter.name().equals(config.self().name()))
+        .map(voter -> transport.call(voter.rpc(), method, request, deadline))
         .toList();
   }
 
@@ -79,7 +84,7 @@ record OtherVoters(NodeConfig config, Transport transport) {
 
   byte[] call(String voter, String method, byte[] request, Deadline deadline) {
     Member member =
-        config.voters().stream()
+        known.all().stream()
             .filter(candidate -> candidate.name().equals(voter))
             .findFirst()
             .orElseThrow(() -> new Refusal(Reason.UNAVAILABLE, "the leader is not known"));

@@ -23,21 +23,29 @@ import reach.catalog.recovery.RecoveryBounds;
 import reach.catalog.recovery.RecoveryProtocol;
 import reach.catalog.recovery.VoterReport;
 import reach.catalog.recovery.Witness;
+import reach.cluster.Member;
 import reach.cluster.NodeConfig;
+import reach.cluster.VoterSet;
 import reach.runtime.Timing;
 
 /// Takes a voter through its states, and starts it over after any fault of its disk or of Ratis.
 ///
+///     IDLE         is not among the voters that its node knows of     to CHECKING
 ///     CHECKING     reads its files, and sets damaged ones aside       to RECOVERING
 ///     RECOVERING   polls the others; no Raft message passes           to CATCHING UP
 ///     CATCHING UP  takes part within its bounds                       to SERVING
 ///     SERVING      has applied all that it may have acknowledged
 ///
-/// A fault in any state leads back to CHECKING. A broken invariant is an [Error], which nothing here
+/// A fault in any state leads back to CHECKING, and the loss of its vote to IDLE.
+/// A broken invariant is an [Error], which nothing here
 /// catches: starting over would only meet it again.
 final class Supervisor implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
   private static final Duration RESTART_PAUSE = Duration.ofMillis(500);
+
+  /// No leader calls a voter that joins until the step begins, and each new poll may cost an
+  /// election.
+  private static final Duration JOINER_PATIENCE = Timing.STEP_TIMEOUT;
 
   private final OtherVoters others;
   private final NodeConfig config;
@@ -49,6 +57,7 @@ final class Supervisor implements Runnable {
   private final CountDownLatch stopped = new CountDownLatch(1);
   private volatile @Nullable RatisInstance current;
   private volatile @Nullable RecoveryProtocol recovering;
+  private volatile @Nullable VoterSet discardedUnder;
   private volatile Set<String> logged = Set.of();
   private Deadline quietUntil = Deadline.after(Duration.ZERO);
 
@@ -88,6 +97,10 @@ final class Supervisor implements Runnable {
     return marks.own().beside(logged);
   }
 
+  void discardFiles(VoterSet without) {
+    discardedUnder = without;
+  }
+
   void stop() {
     stopped.countDown();
   }
@@ -97,6 +110,10 @@ final class Supervisor implements Runnable {
     Path folder = VoterDisk.folder(config);
     boolean first = true;
     do {
+      if (!others.known().includesSelf()) {
+        idle(folder);
+        continue;
+      }
       try (VoterDisk disk = VoterDisk.open(folder, config.clusterId())) {
         if (first) {
           disk.dropAcceptanceOfOlderRelease();
@@ -110,15 +127,26 @@ final class Supervisor implements Runnable {
     } while (rest(RESTART_PAUSE));
   }
 
+  private void idle(Path folder) {
+    recovering = null;
+    try {
+      if (others.known().get().equals(discardedUnder)) {
+        VoterDisk.delete(folder);
+      }
+    } catch (IOException e) {
+      warn("cannot delete its files: " + e);
+    }
+  }
+
   private void runOn(VoterDisk disk) throws IOException {
     logged = disk.historiesOfEraZero(machine);
-    var recovery = new RecoveryProtocol(config.voters().size(), marks, beforeLoss, this::warn);
+    var recovery = new RecoveryProtocol(marks, beforeLoss, this::warn);
     recovering = recovery;
     // A lone voter elects itself without any message to filter, so it recovers before Ratis starts.
     Optional<RecoveryBounds> bounds = Optional.empty();
     Deadline waitForAll = Deadline.after(settings.waitForAll());
-    while (config.voters().size() == 1 && bounds.isEmpty()) {
-      bounds = recovery.attempt(poll(disk::report), !waitForAll.passed(), disk.acceptsLoss());
+    while (config.firstVoters().size() == 1 && bounds.isEmpty()) {
+      bounds = attempt(recovery, disk::report, waitForAll, disk);
       if (bounds.isEmpty() && !rest(Timing.URGENT_PERIOD)) {
         return;
       }
@@ -140,32 +168,52 @@ final class Supervisor implements Runnable {
   private void recoverAndCatchUp(RecoveryProtocol recovery, RatisInstance ratis)
       throws IOException {
     Deadline waitForAll = Deadline.after(settings.waitForAll());
+    Deadline patience = waitForAll;
     do {
       boolean hadBounds = ratis.hasBounds();
       // Bounds are taken anew if no leader appears: the only voter whose log reaches them may have
       // died since the poll.
-      if (!hadBounds || (waitForAll.passed() && ratis.leader().isEmpty())) {
+      if (!hadBounds
+          || ((isJoining() ? patience : waitForAll).passed() && ratis.leader().isEmpty())) {
         Optional<RecoveryBounds> bounds =
-            recovery.attempt(poll(ratis::report), !waitForAll.passed(), ratis.disk().acceptsLoss());
+            attempt(recovery, ratis::report, waitForAll, ratis.disk());
         if (bounds.isPresent()) {
           ratis.join(bounds.get());
         }
         if (hadBounds || bounds.isPresent()) {
+          patience = Deadline.after(JOINER_PATIENCE);
           waitForAll = Deadline.after(settings.waitForAll());
         }
       }
       ratis.noteIfCaughtUp();
       maintain(ratis);
-    } while (!ratis.isCaughtUp() && rest(Timing.URGENT_PERIOD));
+    } while (!ratis.isCaughtUp() && restAsVoter());
   }
 
   /// @param self describes this voter, after moving it to the given term if that is later
-  private RecoveryProtocol.Poll poll(IOBiFunction<Long, Witness, VoterReport> self) {
-    return fenceTerm -> {
-      List<VoterReport> reports = new ArrayList<>(others.poll(fenceTerm));
-      reports.add(self.apply(fenceTerm, witness()));
-      return reports;
-    };
+  private Optional<RecoveryBounds> attempt(
+      RecoveryProtocol recovery,
+      IOBiFunction<Long, Witness, VoterReport> self,
+      Deadline waitForAll,
+      VoterDisk disk)
+      throws IOException {
+    VoterSet voters = others.known().get();
+    RecoveryProtocol.Poll poll =
+        fenceTerm -> {
+          List<VoterReport> reports = new ArrayList<>(others.poll(voters.all(), fenceTerm));
+          reports.add(self.apply(fenceTerm, witness()));
+          return reports;
+        };
+    return recovery.attempt(voters, poll, !waitForAll.passed(), disk.acceptsLoss());
+  }
+
+  private boolean isJoining() {
+    Member joining = others.known().get().joining();
+    return joining != null && joining.name().equals(config.self().name());
+  }
+
+  private boolean restAsVoter() {
+    return rest(Timing.URGENT_PERIOD) && others.known().includesSelf();
   }
 
   private void serve(RatisInstance ratis) throws IOException {
@@ -174,7 +222,7 @@ final class Supervisor implements Runnable {
     ratis.warmUpElections();
     String leader = "";
     Deadline scrub = Deadline.after(Timing.IDLE_PERIOD);
-    while (rest(Timing.URGENT_PERIOD)) {
+    while (restAsVoter()) {
       maintain(ratis);
       if (scrub.passed()) {
         ratis.scrub();

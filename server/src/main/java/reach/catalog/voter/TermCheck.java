@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
@@ -28,6 +29,13 @@ final class TermCheck {
     this.others = others;
     this.transport = transport;
     this.hedgeDelay = hedgeDelay;
+  }
+
+  /// This check, or a new one if the other voters have changed.
+  TermCheck among(List<Address> voters) {
+    return Set.copyOf(voters).equals(Set.copyOf(others))
+        ? this
+        : new TermCheck(voters, transport, hedgeDelay);
   }
 
   /// Whether enough others to make a majority with this voter are in a term, and remember all that

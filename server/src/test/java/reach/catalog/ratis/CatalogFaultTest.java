@@ -264,7 +264,7 @@ final class CatalogFaultTest {
 
   static Catalog clientOf(Voters voters, int... asked) {
     return new CatalogClient(
-        Arrays.stream(asked).mapToObj(voters.members::get).toList(),
+        () -> Arrays.stream(asked).mapToObj(voters.members::get).toList(),
         Hedgers.over(voters.network.join(new Address("reader", voters.nextReader()))));
   }
 

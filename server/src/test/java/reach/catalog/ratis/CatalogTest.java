@@ -130,7 +130,7 @@ final class CatalogTest {
       for (int i = 0; i < 20; i++) {
         Catalog catalog =
             new CatalogClient(
-                voters.members, Hedgers.over(voters.network.join(new Address("reader", i))));
+                () -> voters.members, Hedgers.over(voters.network.join(new Address("reader", i))));
         byte[] entry = {(byte) i};
         long length = catalog.appendNames(entry, soon());
         assertThat(catalog.readNames(length - 1, soon())).first().isEqualTo(entry);

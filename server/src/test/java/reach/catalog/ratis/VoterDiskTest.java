@@ -27,6 +27,7 @@ import reach.catalog.LogPosition;
 import reach.catalog.recovery.VoterReport.DiskState;
 import reach.catalog.storage.Checkpoint;
 import reach.catalog.storage.NameLog;
+import reach.cluster.Address;
 
 /// Starts from a disk with two names, a checkpoint at entry 3, and entries 0 to 8 in three
 /// segments.
@@ -55,8 +56,11 @@ final class VoterDiskTest {
     assertThat(dir.resolve("names")).hasBinaryContent(golden("names-v1.bin"));
     var lineage = new Lineage(List.of(new LogPosition(1, 3)), new LogPosition(5L << 20, 9));
     byte[] second = golden("checkpoint-v2.bin");
-    assertThat(new Checkpoint(lineage, 2, "state".getBytes(UTF_8)).encode("test"))
-        .isEqualTo(second);
+    byte[] third = golden("checkpoint-v3.bin");
+    List<Address> voters = List.of(new Address("host", 7402, "n7"));
+    assertThat(new Checkpoint(lineage, 2, "state".getBytes(UTF_8), voters).encode("test"))
+        .isEqualTo(third);
+    assertThat(Checkpoint.decode(third, "test").voters()).isEqualTo(voters);
     assertThat(Checkpoint.decode(second, "test").lineage()).isEqualTo(lineage);
     assertThat(Checkpoint.decode(golden("checkpoint-v1.bin"), "test").encode("test"))
         .isEqualTo(Files.readAllBytes(dir.resolve("checkpoint")));

@@ -25,14 +25,19 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.CatalogClient;
+import reach.catalog.LogPosition;
+import reach.catalog.recovery.CommitMarks;
 import reach.catalog.recovery.Reports;
+import reach.catalog.recovery.Witness;
 import reach.catalog.voter.Voter;
 import reach.catalog.voter.VoterSettings;
 import reach.cluster.Address;
 import reach.cluster.Authority;
+import reach.cluster.KnownVoters;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
+import reach.cluster.VoterSet;
 import reach.rpc.LocalNetwork;
 import reach.rpc.Transport;
 import reach.runtime.Hedgers;
@@ -72,6 +77,9 @@ final class Voters implements AutoCloseable {
   private final List<byte[]> names = new ArrayList<>();
   private final Random random = new Random(7);
   private int readers;
+  private final KnownVoters[] known;
+  private final List<Member> founders;
+  private volatile VoterSet set;
 
   Voters(Path root, int count) throws IOException {
     this(root, count, BRISK);
@@ -83,6 +91,12 @@ final class Voters implements AutoCloseable {
 
   /// @param host where the voters call each other. They listen on 127.0.0.1.
   Voters(Path root, int count, VoterSettings settings, String host) throws IOException {
+    this(root, count, count, settings, host);
+  }
+
+  /// @param voting how many of the nodes are founders
+  Voters(Path root, int count, int voting, VoterSettings settings, String host) throws IOException {
+    known = new KnownVoters[count];
     this.settings = settings;
     this.root = root;
     servers = new Voter[count];
@@ -99,7 +113,9 @@ final class Voters implements AutoCloseable {
     for (ServerSocket socket : held) {
       socket.close();
     }
-    client = new CatalogClient(members, Hedgers.over(network.join(CLIENT)));
+    founders = members.subList(0, voting);
+    set = VoterSet.of(founders);
+    client = new CatalogClient(() -> set.all(), Hedgers.over(network.join(CLIENT)));
     start(all());
   }
 
@@ -138,7 +154,7 @@ final class Voters implements AutoCloseable {
           new NodeConfig(
               "test",
               self,
-              members,
+              founders,
               new Sharding(1, 1),
               "127.0.0.1",
               false,
@@ -147,11 +163,52 @@ final class Voters implements AutoCloseable {
               1,
               1);
       machines[i] = new ListMachine();
+      known[i] = new KnownVoters(config);
+      known[i].set(set);
       Transport transport = network.join(self.rpc());
       transports[i] = transport;
-      servers[i] = new Voter(config, machines[i], transport, Reports.NO_MARKS, () -> {}, settings);
+      servers[i] =
+          new Voter(config, known[i], machines[i], transport, marksOf(self), () -> {}, settings);
       servers[i].start(transport);
     }
+  }
+
+  private CommitMarks marksOf(Member node) {
+    return new CommitMarks() {
+      @Override
+      public Summary read(long term) {
+        return Reports.NO_MARKS.read(term);
+      }
+
+      @Override
+      public Witness own() {
+        return new Witness(node.name(), true, "", List.of(), LogPosition.NONE, set);
+      }
+    };
+  }
+
+  /// Tells every node that one is to take another's vote.
+  void beginReplacing(int old, int successor) {
+    announce(
+        new VoterSet(
+            set.version() + 1, set.seated(), members.get(successor), members.get(old).name()));
+  }
+
+  /// Has Raft take the next step, and tells every node.
+  void takeStep() {
+    until(() -> servers[leader()].takeStep(set, () -> true, /* stored= */ true));
+    announce(set.stepped());
+  }
+
+  void replace(int old, int successor) {
+    beginReplacing(old, successor);
+    takeStep();
+    takeStep();
+  }
+
+  private void announce(VoterSet next) {
+    set = next;
+    Stream.of(known).forEach(node -> node.set(next));
   }
 
   void stop(int... voters) {

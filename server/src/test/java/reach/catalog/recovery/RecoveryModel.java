@@ -493,6 +493,7 @@ final class RecoveryModel {
       switch (verdict) {
         case RecoveryRules.Wait _,
             RecoveryRules.Await _,
+            RecoveryRules.OtherSet _,
             RecoveryRules.Halt _,
             RecoveryRules.Astray _ -> {}
         case RecoveryRules.Fence(long term) -> voter.fence = term <= maxTerm ? (int) term : 0;

@@ -27,6 +27,7 @@ import reach.catalog.recovery.RecoveryRules.Fence;
 import reach.catalog.recovery.RecoveryRules.Join;
 import reach.catalog.recovery.RecoveryRules.NewEra;
 import reach.catalog.recovery.RecoveryRules.Wait;
+import reach.cluster.VoterSet;
 
 final class RecoveryRulesTest {
   private static final LogPosition LAST = new LogPosition(4, 90);
@@ -169,6 +170,42 @@ final class RecoveryRulesTest {
   void theCheckOfOldDisksFailsWithoutAnyOnePartOfTheMarks(Marks marks) {
     assertThat(RecoveryModel.withOldDisks(3, 4, 3, marks).explore().violation())
         .isEqualTo("an acknowledged commit was lost");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3", "4", "5", "6"})
+  void noPollDuringAChangeOfVotersMissesACommitOnceMostHaveStoredTheSet(int voters) {
+    List<VoterSet> sets = VoterChangeModel.replacingAll(voters);
+    boolean missedOtherwise = false;
+    for (int step = 1; step <= 2; step++) {
+      VoterSet set = sets.get(step);
+      assertThat(new StepPolls(sets.get(step - 1), set, set::mostAreAmong).missACommit()).isFalse();
+      missedOtherwise |= new StepPolls(sets.get(step - 1), set, _ -> true).missACommit();
+    }
+    assertThat(missedOtherwise).as("a step that begins at once").isTrue();
+  }
+
+  /// `-Drecovery.runs=50000` plays more.
+  @ParameterizedTest
+  @CsvSource({"3, false", "5, false", "3, true", "5, true"})
+  void noRunThatReplacesTheVotersLosesACommit(int voters, boolean manyForget) {
+    var result =
+        VoterChangeModel.play(
+            voters,
+            manyForget,
+            VoterChangeModel.Flaw.NONE,
+            Integer.getInteger("recovery.runs", 300));
+    System.out.printf("Replacing %d voters: %s%n", voters, result);
+    assertThat(result.violation()).as("seed %d", result.seed()).isNull();
+    assertThat(result.finished()).isPositive();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  void theCheckOfReplacedVotersFailsWithoutAnyOneRule(VoterChangeModel.Flaw flaw) {
+    var result = VoterChangeModel.play(3, false, flaw, 10_000);
+
+    assertThat(result.violation()).isNotNull();
   }
 
   @Test

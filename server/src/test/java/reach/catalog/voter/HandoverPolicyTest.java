@@ -212,7 +212,7 @@ class HandoverPolicyTest {
   private List<HandoverPolicy> policies(int count) {
     return NAMES.stream()
         .limit(count)
-        .map(name -> new HandoverPolicy(name, count, () -> nanos))
+        .map(name -> new HandoverPolicy(name, () -> count, () -> nanos))
         .toList();
   }
 

@@ -3,9 +3,9 @@ package reach.catalog.recovery.history;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import reach.cluster.KnownVoters;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
-import reach.cluster.Role;
 import reach.runtime.Broadcast;
 import reach.runtime.Host;
 
@@ -18,6 +18,7 @@ final class AddedNodes {
   private static final String INTRODUCE = "history.introduce";
 
   private final NodeConfig config;
+  private final KnownVoters voters;
   private final Broadcast broadcast;
   private final MembersFolder folder;
   private final RecoveryFiles copy;
@@ -32,6 +33,7 @@ final class AddedNodes {
   /// @param host with the transport that reaches every node, whatever its incarnation
   AddedNodes(Host host) {
     config = host.config();
+    voters = host.voters();
     broadcast = new Broadcast(host);
     folder = new MembersFolder(config);
     copy = folder.files();
@@ -51,14 +53,14 @@ final class AddedNodes {
   }
 
   void introduceSelf() {
-    var _ = broadcast.call(config.voters(), INTRODUCE, _ -> config.self(), Map.class);
+    var _ = broadcast.call(voters.all(), INTRODUCE, _ -> config.self(), Map.class);
   }
 
   /// Brings a voter's copy up to date.
   void copy(Membership current) {
     boolean same =
         current.joined().equals(copied.joined()) && current.draining().equals(copied.draining());
-    if (same || !config.self().has(Role.CATALOG)) {
+    if (same) {
       return;
     }
     boolean rebuilt = !current.joined().containsAll(copied.joined());

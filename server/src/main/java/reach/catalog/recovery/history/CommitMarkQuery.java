@@ -115,10 +115,10 @@ final class CommitMarkQuery implements CommitMarks {
     List<Member> outside = CommitMarkService.outsideKeepers(members());
     if (Stream.concat(members().stream().filter(node -> node.has(Role.LOG)), outside.stream())
             .anyMatch(this::hasForgotten)
-        || host.config().voters().stream().anyMatch(this::hasGoneBack)) {
+        || host.voters().all().stream().anyMatch(this::hasGoneBack)) {
       return silent;
     }
-    List<Member> needed = indispensable(members(), silent, host.config().voters());
+    List<Member> needed = indispensable(members(), silent, host.voters().all());
     if (!needed.isEmpty()) {
       return needed;
     }
@@ -154,6 +154,8 @@ final class CommitMarkQuery implements CommitMarks {
   }
 
   private List<Member> members() {
-    return membership.active(host.config().founders());
+    return membership.active(host.config().founders()).stream()
+        .map(host.voters().get()::withRole)
+        .toList();
   }
 }

@@ -43,6 +43,7 @@ final class CommitMarkService implements AutoCloseable {
   private final Loop copying;
 
   private volatile Membership membership;
+  private volatile boolean copiesOutside;
   private volatile Supplier<List<Member>> active;
 
   /// @param host with the transport that reaches every node, whatever its incarnation
@@ -66,11 +67,17 @@ final class CommitMarkService implements AutoCloseable {
   void start(Transport roles, ManifestClient manifest) {
     roles.serve(WRITE, this::sync);
     host.transport().serve(CommitMarkQuery.METHOD, this::promise);
-    active = () -> Membership.of(manifest.layout().view()).active(host.config().founders());
+    active = () -> manifest.layout().active();
     marks.beforeNewEra(manifest::noteNewEra);
     saving.start(() -> save(manifest));
-    if (host.config().self().has(Role.CATALOG)) {
-      copying.start(() -> outside.update(marks));
+    copying.start(() -> copiesOutside ? outside.update(marks) : Timing.CHECK_PERIOD);
+  }
+
+  /// From now on the mark and the membership are kept in the [MembersFolder] too.
+  synchronized void keepCopiesOutside() throws IOException {
+    if (!copiesOutside) {
+      new MembersFolder(host.config()).requireUsable();
+      copiesOutside = true;
     }
   }
 
@@ -158,7 +165,7 @@ final class CommitMarkService implements AutoCloseable {
     marks.saveSpare();
     boolean heard = manifest.progress().epoch() > 0 && !manifest.layoutIsOld();
     View view = manifest.layout().view();
-    if (heard) {
+    if (heard && copiesOutside) {
       added.copy(Membership.of(view));
     }
     // Version 0 is the view of a node that has not heard from the catalog yet.
@@ -172,8 +179,6 @@ final class CommitMarkService implements AutoCloseable {
   @Override
   public void close() {
     saving.close();
-    if (host.config().self().has(Role.CATALOG)) {
-      copying.close();
-    }
+    copying.close();
   }
 }

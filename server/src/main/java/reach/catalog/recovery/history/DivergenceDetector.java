@@ -11,6 +11,7 @@ import reach.base.Refusal;
 import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
 import reach.catalog.voter.Voter;
+import reach.cluster.VoterSet;
 import reach.manifest.History;
 import reach.manifest.Layout;
 import reach.runtime.Scheduler;
@@ -45,12 +46,14 @@ final class DivergenceDetector {
   /// @param loss why the catalog has halted
   /// @param servable whether every group is known to have a replica on the nodes that follow the
   ///   catalog, so that a node which cannot follow it holds no last copy
+  /// @param voters absent while they are the founders, or the catalog is not open
   record Reply(
       @Nullable History history,
       @Nullable String survivor,
       @Nullable Lineage lineage,
       @Nullable String loss,
-      boolean servable) {}
+      boolean servable,
+      @Nullable VoterSet voters) {}
 
   private record Divergence(String cause, Deadline until) {}
 
@@ -82,7 +85,8 @@ final class DivergenceDetector {
     return Optional.ofNullable(divergence).filter(d -> !d.until().passed()).map(Divergence::cause);
   }
 
-  Reply answer(Request request, History history, Layout layout) {
+  /// @param marked the set of voters on this node's disk, which may lag behind the layout's
+  Reply answer(Request request, History history, Layout layout, @Nullable VoterSet marked) {
     Claim claim = request.claim();
     if (claim != null
         && !history.includes(request.history())
@@ -104,7 +108,13 @@ final class DivergenceDetector {
       }
     }
     Lineage lineage = voter.lineage().concerning(request.era());
-    return new Reply(history, null, lineage, divergence().orElse(null), servable.getAsBoolean());
+    return new Reply(
+        history,
+        null,
+        lineage,
+        divergence().orElse(null),
+        servable.getAsBoolean(),
+        request.history().isEmpty() ? layout.view().voters() : marked);
   }
 
   private void check(Claim claim) {

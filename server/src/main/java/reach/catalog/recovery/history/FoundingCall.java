@@ -52,12 +52,12 @@ public record FoundingCall(Host host) {
             Timing.RELAY_HEDGE_DELAY,
             host.scheduler().after(Timing.ATTEMPT_TIMEOUT));
     try {
-      return Versioned.read(host.hedger().callOne(host.config().voters(), call), Reply.class);
+      return Versioned.read(host.hedger().callOne(host.voters().all(), call), Reply.class);
     } catch (Refusal _) {
       return new Reply(
           Reason.UNAVAILABLE,
           "the catalog has no leader yet. A new cluster needs all its voters to run: "
-              + String.join(" ", host.config().voters().stream().map(Member::name).toList()));
+              + String.join(" ", host.voters().all().stream().map(Member::name).toList()));
     }
   }
 }

@@ -110,22 +110,24 @@ public final class HistoryCoordinator implements AutoCloseable {
   private DivergenceDetector.Reply answer(DivergenceDetector.Request request) {
     Optional<String> loss = voter.loss();
     if (loss.isPresent()) {
-      return new DivergenceDetector.Reply(null, null, null, loss.get(), false);
+      return new DivergenceDetector.Reply(null, null, null, loss.get(), false, null);
     }
     if (!leads() || !forks.isEmpty()) {
       throw new Refusal(Reason.UNAVAILABLE, "the catalog has no leader yet");
     }
     return machine
         .history()
-        .map(history -> detector.answer(request, history, machine.layout()))
-        .orElseGet(() -> new DivergenceDetector.Reply(null, survivor, null, null, false));
+        .map(
+            history ->
+                detector.answer(request, history, machine.layout(), tracker.voterNews().stored()))
+        .orElseGet(() -> new DivergenceDetector.Reply(null, survivor, null, null, false, null));
   }
 
   private Duration step() throws IOException {
     tracker.noteVoter(voter.astray(), voter.waiting().or(() -> founding));
     for (String id : forks.list()) {
       if (leads()) {
-        commit(new Command.Fork(id));
+        commit(new Command.Fork(id, host.voters().get().version()));
       }
       if (machine.history().filter(history -> history.includes(id)).isPresent()) {
         forks.remove(id);
@@ -168,7 +170,7 @@ public final class HistoryCoordinator implements AutoCloseable {
     if (current.isEmpty() || tracker.history().isEmpty() || tracker.history().equals(current)) {
       return;
     }
-    var voters = askFollowed(host.config().voters(), IncarnationTracker.FOLLOWED);
+    var voters = askFollowed(host.voters().all(), IncarnationTracker.FOLLOWED);
     if (voters.containsValue(new IncarnationTracker.Followed(current.get()))) {
       voter.abstainFor(Timing.ATTEMPT_TIMEOUT);
       if (leads() && forks.isEmpty()) {

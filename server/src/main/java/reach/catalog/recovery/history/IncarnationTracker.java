@@ -18,7 +18,6 @@ import reach.catalog.recovery.CommitMarks;
 import reach.catalog.recovery.Witness;
 import reach.catalog.recovery.history.DivergenceDetector.Reply;
 import reach.cluster.NodeConfig;
-import reach.cluster.Role;
 import reach.manifest.CommitMarker;
 import reach.manifest.History;
 import reach.manifest.ManifestClient;
@@ -66,6 +65,7 @@ public final class IncarnationTracker implements AutoCloseable {
   private final FlagFiles split;
   private final FlagFiles ended;
   private final AddedNodes added;
+  private final VoterNews news;
   private final CommitMarkService service;
   private final CommitMarkStore marks;
   private final RelayedVoterCall voters;
@@ -98,6 +98,7 @@ public final class IncarnationTracker implements AutoCloseable {
     split = FlagFiles.of(host, "split");
     ended = FlagFiles.of(host, "ended");
     added = new AddedNodes(host);
+    news = new VoterNews(host, this::witness);
     service = new CommitMarkService(host, this::witness, added);
     marks = service.marks();
     voters = new RelayedVoterCall(host, DivergenceDetector.METHOD);
@@ -109,14 +110,15 @@ public final class IncarnationTracker implements AutoCloseable {
   /// @param host with `network` as its transport
   public static IncarnationTracker start(
       Host host, IncarnationTransport network, StoredSnapshot stored) throws IOException {
-    if (host.config().self().has(Role.CATALOG)) {
-      new MembersFolder(host.config()).requireUsable();
-    }
     var node = new IncarnationTracker(host, network);
+    if (host.voters().includesSelf()) {
+      node.prepareToVote();
+    }
     node.adoptNextHistory(stored);
     node.readSuccession();
     node.follows.list().stream().findFirst().ifPresent(node.followed::complete);
     node.startedInAHistory = node.followed.isDone();
+    node.news.serve();
     host.transport().serve(FOLLOWED, (_, _) -> node.describe());
     host.transport()
         .serve(
@@ -132,6 +134,15 @@ public final class IncarnationTracker implements AutoCloseable {
   /// Checks a stopped node's files and changes nothing. Refuses as `DAMAGED`, naming the file.
   public static void verify(NodeConfig config) throws IOException {
     new RecoveryFiles(FlagFiles.folder(config)).verify();
+  }
+
+  /// Call this before the node's voter starts. It fails if the node cannot keep a [MembersFolder].
+  public void prepareToVote() throws IOException {
+    service.keepCopiesOutside();
+  }
+
+  VoterNews voterNews() {
+    return news;
   }
 
   /// Starts saving the node's commit mark, and serving it to others. Call this once.
@@ -161,10 +172,11 @@ public final class IncarnationTracker implements AutoCloseable {
     Succession known = succession;
     return new Witness(
         host.name(),
-        host.config().self().has(Role.CATALOG),
+        host.voters().includesSelf(),
         known.next().orElse(followed.getNow("")),
         known.ended(),
-        known.next().isPresent() ? LogPosition.NONE : marks.mark().seen());
+        known.next().isPresent() ? LogPosition.NONE : marks.mark().seen(),
+        followed.isDone() ? news.stored() : null);
   }
 
   private void readSuccession() throws IOException {
@@ -254,6 +266,7 @@ public final class IncarnationTracker implements AutoCloseable {
       excluded = !accept(reply, mark.seen());
       if (reply.history() == null) {
         introduceIfAdded();
+        askForVoters();
       }
       if (excluded) {
         return request.claim() == null ? Duration.ZERO : Timing.CHECK_PERIOD;
@@ -266,10 +279,19 @@ public final class IncarnationTracker implements AutoCloseable {
       // The voters may be restarting on other disks, so what they last said no longer stands.
       report(Optional.empty());
       introduceIfAdded();
+      askForVoters();
     }
     return followed.isDone()
         ? spread(Timing.CHECK_PERIOD, TROUBLED_MILLIS_PER_NODE)
         : spread(Timing.URGENT_PERIOD, 1);
+  }
+
+  private void askForVoters() {
+    news.askAround(
+        () ->
+            membership()
+                .union(new Membership(host.config().added(), List.of()))
+                .all(host.config().founders()));
   }
 
   /// See [AddedNodes#wasRetired].
@@ -308,8 +330,14 @@ public final class IncarnationTracker implements AutoCloseable {
     }
     if (!followed.isDone()) {
       marks.forget();
-      follows.set(current.id());
-      followed.complete(current.id());
+      news.adopt(
+          reply.voters(),
+          () -> {
+            follows.set(current.id());
+            followed.complete(current.id());
+          });
+    } else if (reply.voters() != null && current.includes(followed.resultNow())) {
+      news.learn(reply.voters());
     }
     boolean same = current.id().equals(followed.resultNow());
     boolean included = same ? marks.follow(lineage) : lineage.includes(marks.mark().seen());

@@ -51,7 +51,7 @@ public final class PendingForks {
   /// Refuses unless every voter has promised to begin a new history, since any of them may lead
   /// next.
   public void endHistory() {
-    List<Member> voters = host.config().voters();
+    List<Member> voters = host.voters().all();
     if (allOweTheSame(voters)) {
       return;
     }

@@ -13,6 +13,7 @@ import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.catalog.LogPosition;
+import reach.cluster.VoterSet;
 import reach.io.SafeFiles;
 import reach.wire.Checksum;
 import reach.wire.WireReader;
@@ -24,6 +25,7 @@ import reach.wire.WireWriter;
 ///     seen    the term and index seen, and the term promised: 8 bytes each, little-endian
 ///     spare   the same, written a moment later; it stands in if `seen` is missing or damaged
 ///     roster  a [Membership] as length-prefixed JSON
+///     voters  the same for a [VoterSet], once the voters have changed
 ///
 /// `seen` fits in a sector and is overwritten in place, which costs one write and needs no space.
 record RecoveryFiles(Path folder) {
@@ -33,6 +35,7 @@ record RecoveryFiles(Path folder) {
   private static final String SPARE = "spare";
   private static final int SEEN_BYTES = 1 + 3 * Long.BYTES + Integer.BYTES;
   private static final String MEMBERSHIP = "roster";
+  private static final String VOTERS = "voters";
 
   CommitMark readMark() {
     return readMark(SEEN);
@@ -52,6 +55,11 @@ record RecoveryFiles(Path folder) {
   Membership readMembership() {
     return readOr(
         MEMBERSHIP, Membership.FOUNDERS, in -> Json.read(in.readBytes(), Membership.class));
+  }
+
+  Optional<VoterSet> readVoters() {
+    return readOr(
+        VOTERS, Optional.empty(), in -> Optional.of(Json.read(in.readBytes(), VoterSet.class)));
   }
 
   void write(CommitMark mark) throws IOException {
@@ -79,9 +87,17 @@ record RecoveryFiles(Path folder) {
   }
 
   void write(Membership membership) throws IOException {
+    writeJson(MEMBERSHIP, membership);
+  }
+
+  void write(VoterSet voters) throws IOException {
+    writeJson(VOTERS, voters);
+  }
+
+  private void writeJson(String name, Object content) throws IOException {
     WireWriter out = begin();
-    out.writeBytes(Json.write(membership));
-    replace(folder.resolve(MEMBERSHIP), Checksum.seal(out.toBytes()));
+    out.writeBytes(Json.write(content));
+    replace(folder.resolve(name), Checksum.seal(out.toBytes()));
   }
 
   /// Changes nothing. Refuses as `DAMAGED`, naming the file.
@@ -89,6 +105,7 @@ record RecoveryFiles(Path folder) {
     var _ = body(SEEN);
     var _ = body(SPARE);
     var _ = body(MEMBERSHIP);
+    var _ = body(VOTERS);
   }
 
   private void replace(Path file, byte[] content) throws IOException {
@@ -120,8 +137,8 @@ record RecoveryFiles(Path folder) {
     }
     var in = new WireReader(Checksum.unseal(bytes, file.toString()));
     in.expectVersion(file.toString(), VERSION);
-    // The checksum does not say which file this is. But a roster is always longer than a mark.
-    if (name.equals(MEMBERSHIP) == (bytes.length == SEEN_BYTES)) {
+    // The checksum does not say which file this is. But JSON is always longer than a mark.
+    if ((name.equals(MEMBERSHIP) || name.equals(VOTERS)) == (bytes.length == SEEN_BYTES)) {
       throw new Refusal(Reason.DAMAGED, file + " holds another file's contents");
     }
     return Optional.of(in);

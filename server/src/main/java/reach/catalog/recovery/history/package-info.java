@@ -12,6 +12,8 @@
 ///   answers remembers one.
 /// - A voter accepts a loss only after every voter has durably given up the present history.
 /// - A leader that lacks a commit whose mark it has read serves nobody until it has recorded that.
+/// - Raft changes its voters only after most of them, and three log nodes, have stored that it
+///   will.
 /// - A disk moves on to a later history only when its node starts, and only if its replicas hold
 ///   nothing that the catalog lost. Nothing here deletes data.
 ///

@@ -1,0 +1,99 @@
+package reach.catalog.ratis;
+
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.ProtoUtils;
+import reach.cluster.NodeConfig;
+
+/// Keeps a voter from standing for election under any voters but the last that its own log names.
+/// Ratis can have others in two ways.
+///
+/// - It neither votes nor changes its term if it starts outside its configuration, as a new voter
+///   does, whose vote may be needed before any leader calls. So it is given a *stand-in* with
+///   itself in it, just past the log's end, which the first entry that it receives replaces.
+/// - With a fetched checkpoint it takes the leader's newest voters, and may later drop those for
+///   some from before the checkpoint. Only a new start puts that right.
+final class ConfigurationGuard {
+  private static final long NO_STAND_IN = Long.MIN_VALUE;
+
+  private final NodeConfig config;
+  private final RatisStateMachine state;
+  private final Set<RaftPeer> initial;
+  private final boolean namedByLog;
+  private final long standIn;
+  private final Set<String> standInVoters;
+
+  /// Call this before Ratis starts, and after `state` has loaded the checkpoint.
+  ConfigurationGuard(NodeConfig config, RaftLogCheck log, RatisStateMachine state)
+      throws IOException {
+    this.config = config;
+    this.state = state;
+    List<RaftPeer> checkpointed = RaftPeers.stored(state.configured().voters(), config);
+    RaftPeer self = RaftPeers.of(List.of(config.self())).getFirst();
+    initial = new LinkedHashSet<>(checkpointed);
+    initial.add(self);
+    Optional<RaftConfigurationProto> logged = log.lastConfiguration();
+    var voters =
+        new LinkedHashSet<>(
+            logged.map(last -> ProtoUtils.toRaftPeers(last.getPeersList())).orElse(checkpointed));
+    List<RaftPeer> before =
+        logged.map(last -> ProtoUtils.toRaftPeers(last.getOldPeersList())).orElse(List.of());
+    namedByLog = !voters.add(self);
+    standInVoters = RaftPeers.names(voters);
+    standIn =
+        namedByLog && (before.isEmpty() || before.contains(self))
+            ? NO_STAND_IN
+            : log.logged().head().index() + 1;
+    if (standIn != NO_STAND_IN) {
+      log.seedConfiguration(
+          LogEntryProto.newBuilder()
+              .setIndex(standIn)
+              .setConfigurationEntry(
+                  RaftConfigurationProto.newBuilder()
+                      .addAllPeers(ProtoUtils.toRaftPeerProtos(voters)))
+              .build());
+    }
+  }
+
+  /// What Ratis goes by where the log names no voters: the checkpoint's, and this one, on which it
+  /// insists.
+  Set<RaftPeer> initial() {
+    return initial;
+  }
+
+  boolean mayStand(RaftServer.Division division) {
+    RatisStateMachine.Configured applied = state.configured();
+    RaftConfiguration inForce = division.getRaftConf();
+    return isStandIn(inForce, applied) ? namedByLog : isOwn(inForce, applied, division);
+  }
+
+  boolean needsNewStart(RaftServer.Division division) {
+    RatisStateMachine.Configured applied = state.configured();
+    RaftConfiguration inForce = division.getRaftConf();
+    return !isStandIn(inForce, applied) && !isOwn(inForce, applied, division);
+  }
+
+  private boolean isStandIn(RaftConfiguration inForce, RatisStateMachine.Configured applied) {
+    return inForce.getLogEntryIndex() == standIn
+        && applied.at().index() < standIn
+        && RaftPeers.names(inForce.getCurrentPeers()).equals(standInVoters);
+  }
+
+  private boolean isOwn(
+      RaftConfiguration inForce,
+      RatisStateMachine.Configured applied,
+      RaftServer.Division division) {
+    long index = inForce.getLogEntryIndex();
+    return (index > applied.at().index() && index <= RaftMessageFilter.lastEntry(division).index())
+        || RaftPeers.names(inForce.getCurrentPeers())
+            .equals(RaftPeers.names(RaftPeers.stored(applied.voters(), config)));
+  }
+}
