@@ -15,12 +15,15 @@ import reach.wire.FormatLevel;
 /// A record in the catalog's log. The names of these types and their fields are a stored format.
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 public sealed interface Command {
-  /// Changes nothing, so its outcome is a linearizable read. Its number is the fences' mark.
-  record Read() implements Command {}
+  /// Changes nothing, so the leader can answer it without an entry in the log. Logs hold these too.
+  sealed interface Query extends Command {}
 
-  /// Changes nothing. The outcome's number is 1 if the log has or had the slot, and 0 if it never
+  /// Its outcome is a linearizable read, whose number is the fences' mark.
+  record Read() implements Query {}
+
+  /// The outcome's number is 1 if the log has or had the slot, and 0 if it never
   /// had it.
-  record FindSlot(Slot slot) implements Command {}
+  record FindSlot(Slot slot) implements Query {}
 
   /// Numbers a block as the next snapshot, unless one of its requests is a replay or is refused, or
   /// one of its holders is draining. Then the whole block is rejected for good, and the outcome has
@@ -43,10 +46,10 @@ public sealed interface Command {
     }
   }
 
-  /// Changes nothing. The outcome has the verdict that the request would get now, if no other
+  /// The outcome has the verdict that the request would get now, if no other
   /// change were in its way, and the contents of the open load that it would end. Its number is the
   /// fences' mark.
-  record Judge(ChangeRequest request) implements Command {}
+  record Judge(ChangeRequest request) implements Query {}
 
   /// Asks what is next for requests that a commit refused as `OVERTAKEN`. The outcome has a verdict
   /// for each, as of [FenceTable#queue], and its number is the fences' mark from before.
@@ -71,11 +74,11 @@ public sealed interface Command {
   /// placement has changed since `epoch`.
   record MarkPurged(long epoch, long through) implements Command {}
 
-  /// Changes nothing. The outcome's number is the snapshot through which erasures are purged.
-  record ReadPurged() implements Command {}
+  /// The outcome's number is the snapshot through which erasures are purged.
+  record ReadPurged() implements Query {}
 
-  /// Changes nothing. The outcome has the [Expiry], unless it has this fingerprint.
-  record ReadExpiry(long known) implements Command {}
+  /// The outcome has the [Expiry], unless it has this fingerprint.
+  record ReadExpiry(long known) implements Query {}
 
   /// Sets the cluster's date, if it still is `from`. Most voters' clocks showed `to` after the
   /// sender had seen `from`.
@@ -84,11 +87,11 @@ public sealed interface Command {
   /// Gives the restore under way its backup's rules of expiry, and has them all swept.
   record RestoreExpiry(long origin, List<ExpiryRule> rules) implements Command {}
 
-  /// Changes nothing. The outcome's number is the pin period in seconds, or 0 if none has been set.
-  record ReadPinPeriod() implements Command {}
+  /// The outcome's number is the pin period in seconds, or 0 if none has been set.
+  record ReadPinPeriod() implements Query {}
 
-  /// Changes nothing. The outcome has the settings of digests.
-  record ReadDigests() implements Command {}
+  /// The outcome has the settings of digests.
+  record ReadDigests() implements Query {}
 
   /// Allows a length of digest, and sets its case. It is refused if stored households could get
   /// other fingerprints, unless the present case is `replacing`. So a late repeat undoes nothing.
@@ -231,16 +234,16 @@ public sealed interface Command {
   /// backups has been rolled back.
   record NoteBackup(long snapshot) implements Command {}
 
-  /// Changes nothing. The outcome's number is 1 if that snapshot's backup is remembered, or else 0.
-  record FindBackup(long snapshot) implements Command {}
+  /// The outcome's number is 1 if that snapshot's backup is remembered, or else 0.
+  record FindBackup(long snapshot) implements Query {}
 
   /// Remembers the folders and mounts that backups go to, so that any gateway can tell when one has
   /// gone.
   record NoteBackupFolders(List<String> noted, List<String> forgotten) implements Command {}
 
-  /// Changes nothing. The outcome's number is one more than the index of the first candidate that
+  /// The outcome's number is one more than the index of the first candidate that
   /// is remembered, or 0 if none is.
-  record FindBackupFolder(List<String> candidates) implements Command {}
+  record FindBackupFolder(List<String> candidates) implements Query {}
 
   /// Notes that all the pairs of one of the backup's groups are committed.
   record AdvanceRestore(long origin, int group) implements Command {}

@@ -126,11 +126,7 @@ public final class ManifestMachine implements StateMachine {
   @Override
   public boolean isRead(byte[] command) {
     Envelope envelope = decode(command);
-    return (envelope.command() instanceof Command.Read
-            || envelope.command() instanceof Command.ReadDigests
-            || envelope.command() instanceof Command.ReadExpiry
-            || envelope.command() instanceof Command.ReadPinPeriod
-            || envelope.command() instanceof Command.FindSlot)
+    return envelope.command() instanceof Command.Query
         && envelope.request() == null;
   }
 
