@@ -21,13 +21,27 @@ Medians of six, over HTTP, on 3 nodes that shared 9 busy cores, with 40M wide pa
 | 300 | any of three small ones | 64 | 11 | 11 |
 | 1,000 | none | 89 | 13 | 21 |
 
-The worst figure of 43 sampled breakdowns was off by 1.34% of the reach, and that was the reach itself. Over 300 seeds for one plan of 1,000 picks the worst was 0.87%.
+## A count of a plan's own picks was too high
 
-## What went wrong
+Checking sampled breakdowns against exact ones, one reach was 1.34% high, which is 4.3 standard deviations. I first took it for chance, since 300 other seeds gave a mean error of 0.
+But it stayed when the sample grew, and only under the plan's own seed. A count sampled the start of the circle, which is where the plan had chosen its picks. Every earlier release did so.
 
-- **Targets of several segments took two rounds** in 17 of 24 breakdowns. A count guesses that the segments fill the target's smallest part, so its sample was too small. A breakdown now guesses as if
+The worst error of a count of the picks, on equal random segments, with and without a target:
+
+| segments × size, k | the circle's start, 2 seeds | its other side, 2 seeds | 8 strata, 4 seeds |
+|---|---|---|---|
+| 6,000 × 1,200, 300 | +1.24% | −1.27% | +0.65% |
+| 1,200 × 8,000, 300 | +1.58% | −0.97% | −0.35% |
+| 20,000 × 400, 1,000 | **+2.07%** | **−2.09%** | +0.38% |
+
+The other side, a change of one line that was not committed, is as wrong the other way: a segment's size is fixed, so its luck in one half is a lack in the other. Evenly spaced strata have about their share of any long arc.
+They travel in one round, and cost a look-up of each list for each stratum.
+
+## What else went wrong
+
+- **Targets of several segments took two rounds** in 17 of 24 breakdowns, and now take one in all. A count guesses that the segments fill the target's smallest part, so its sample was too small. A breakdown now guesses as if
   they were independent, but at least a quarter of that, since segments that lie inside a small target would otherwise be counted almost whole. A sample that still falls short takes another round.
-- **A gain could be off by over 2% of the reach.** A gain that is estimated above its segment's size is cut, and the others shared the excess by size. With 999 small disjoint segments and a large one, most of it landed on the large one.
+- **A large gain was off by 1.5% of the reach,** against a deviation of 0.2%. A gain that is estimated above its segment's size is cut, and the others shared the excess by size. With 999 small disjoint segments and a large one, most of it landed on the large one.
   They now share it by standard deviation.
 
 ## The question in a plan

@@ -41,10 +41,12 @@ final class Breakdown {
     if (!targetIsKnown) {
       members = counter.source().count(counter.audience(), new Segments.All(), arc);
     }
-    return () ->
-        IntStream.range(0, segments.length)
-            .mapToLong(i -> tally.get()[Overlaps.first(i)])
-            .toArray();
+    return () -> {
+      long[] counts = tally.get();
+      return IntStream.range(0, segments.length)
+          .mapToLong(i -> counts[Overlaps.first(i)])
+          .toArray();
+    };
   }
 
   /// @param counts what was made of the last [#gainsOn]

@@ -14,6 +14,13 @@ import reach.sketch.Arc;
 
 /// The reach of given segments.
 public final class ReachQuery implements Query<ReachAnswer> {
+  /// The segments may be a plan's picks, which have too many households on the start of the circle
+  /// that chose them, and too few on the rest. A sample in this many strata has its share of both.
+  private static final int STRATA = 8;
+
+  /// Each stratum looks every list up. This leaves the longest plan two strata.
+  private static final int MAX_STRATIFIED_LISTS = 24_000;
+
   private final ReachRequest request;
   private final Names names;
   private final Named segments;
@@ -77,7 +84,8 @@ public final class ReachQuery implements Query<ReachAnswer> {
     boolean targetIsKnown = target.hasKnownSize() && sizes.population() < Integer.MAX_VALUE;
     return setting -> {
       int pageWeight = Budgets.of(setting.spec()).pageWeight();
-      Source source = new Source(setting.shards(), new Memory(setting.limit()), pageWeight);
+      int strata = Math.clamp(MAX_STRATIFIED_LISTS / Math.max(1, numbers.length), 1, STRATA);
+      Source source = new Source(setting.shards(), new Memory(setting.limit()), pageWeight, strata);
       var counter = new ReachCounter(source, audience, Arc.whole(setting.spec().seed()));
       if (request.breakdown()) {
         var breakdown = new Breakdown(counter, numbers, targetBound, targetIsKnown);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,28 @@ class ReportedReachTest {
       assertThat(estimates).hasSizeGreaterThan(20);
       assertThat(estimates.stream().mapToDouble(Lab.Score::error).average().orElseThrow())
           .isBetween(-0.002, 0.002);
+    }
+  }
+
+  /// These picks have 2% too many households on the half of the circle that chose them, and 2% too
+  /// few on the other.
+  @Test
+  void countingAPlansPicksAgainIsNotSwayedByTheSampleThatChoseThem(@TempDir Path dir)
+      throws IOException {
+    SetSystem data = new SetSystem();
+    int households = data.fresh(3_000_000).length;
+    var random = new SplittableRandom(1);
+    for (int i = 0; i < 20_000; i++) {
+      data.add("s/" + i, random.ints(0, households).distinct().limit(400).toArray());
+    }
+    data.add("t", IntStream.range(0, households).filter(h -> h % 4 > 0).toArray());
+    PlanRequest request = Ask.plan(1_000).from("s/").allOf("t").exact().request();
+    try (Lab lab = new Lab(data.source(), dir)) {
+      PlanAnswer plan = lab.plan(request, Ask.seeded(0)).withQuestion(request);
+      for (ReachRequest again : List.of(plan.recount(), plan.recount().withBreakdown())) {
+        ReachAnswer count = lab.reach(again, Ask.seeded(0));
+        assertThat(plan.reach()).isBetween(count.reachLow(), count.reachHigh());
+      }
     }
   }
 
