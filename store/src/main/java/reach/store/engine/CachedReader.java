@@ -1,134 +1,94 @@
 package reach.store.engine;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.wire.Radix;
 import reach.store.PairBuffer;
 import reach.store.engine.PairCache.Found;
 import reach.store.record.Longs;
 import reach.store.record.Records;
+import reach.wire.Radix;
 
-/// Reads a snapshot's lists, or its rows, through a [PairCache]. The [Pieces] that the cache lacks
-/// are read whole at the view's newest snapshot and kept, and the later changes are then undone. For
-/// one thread.
+/// Reads a snapshot's lists, or its rows, through a [PairCache]. What the cache lacks is read whole
+/// at the view's newest snapshot and kept, and the later changes are then undone. For one thread.
 final class CachedReader {
-  /// Some of a batch's pieces, in ascending order, and their places in it.
+  /// A list this short costs about as much to read whole as in part.
+  private static final int SHORT = 256;
+
+  /// A longer one is kept only if at least one part in this many is wanted.
+  private static final int MOST_WASTE = 4;
+
+  /// Some of a batch's lists or rows, in ascending order, and their places in it.
   private static final class Selection {
-    final LongArrayList keys = new LongArrayList();
+    final IntArrayList majors = new IntArrayList();
     final IntArrayList places = new IntArrayList();
 
-    /// The distinct lists or rows that they belong to.
-    final IntArrayList majors = new IntArrayList();
-
-    void add(long key, int place) {
-      keys.add(key);
-      places.add(place);
-      if (majors.isEmpty() || majors.topInt() != Pieces.majorOf(key)) {
-        majors.add(Pieces.majorOf(key));
-      }
+    void add(long majorAndPlace) {
+      majors.add((int) (majorAndPlace >>> 32));
+      places.add((int) majorAndPlace);
     }
   }
 
   private final LayeredView layers;
   private final PairCache cache;
-  private final IntUnaryOperator levelOf;
 
   /// How many more pairs this reader may keep.
   private long allowance;
 
-  /// @param levelOf how finely to cut a list or row; no result depends on it
-  CachedReader(LayeredView layers, PairCache cache, IntUnaryOperator levelOf) {
+  CachedReader(LayeredView layers, PairCache cache) {
     this.layers = layers;
     this.cache = cache;
-    this.levelOf = levelOf;
     allowance = cache.maxPairsOfAReader();
-  }
-
-  /// How many of some lists or rows have their first piece in the cache.
-  int countKept(int[] majors) {
-    return cache.countKept(
-        Arrays.stream(majors)
-            .mapToLong(major -> Pieces.keyOf(major, 0, levelOf.applyAsInt(major)))
-            .toArray());
   }
 
   /// @param majors distinct, in any order
   void read(int[] majors, MinorRange range, PairBuffer out) {
-    long[] keys = piecesOf(majors, range);
-    out.clear(keys.length);
-    Found[] found = cache.read(keys, range, layers.snapshot(), layers.memory(), out);
-    long[] rest = new long[keys.length];
+    out.clear(majors.length);
+    Found[] found = cache.read(majors, range, layers.snapshot(), layers.memory(), out);
+    long[] rest = new long[majors.length];
     int count = 0;
-    for (int place = 0; place < keys.length; place++) {
-      rest[count] = (long) Pieces.majorOf(keys[place]) << 32 | place;
+    for (int place = 0; place < majors.length; place++) {
+      rest[count] = (long) majors[place] << 32 | place;
       count += found[place] == Found.EXACT ? 0 : 1;
     }
     if (count > 0) {
-      long[] ascending = sorted(rest, count);
-      var inexact = new Selection();
-      for (int i = 0; i < count; i++) {
-        inexact.add(keys[(int) ascending[i]], (int) ascending[i]);
-      }
-      readRest(inexact, found, range, out);
-    }
-    if (keys.length > majors.length) {
-      join(keys, out);
+      readRest(sorted(rest, count), count, found, range, out);
     }
   }
 
-  private long[] piecesOf(int[] majors, MinorRange range) {
-    var keys = new LongArrayList(majors.length);
-    for (int major : majors) {
-      int level = levelOf.applyAsInt(major);
-      long last = Pieces.keyOf(major, range.last(), level);
-      for (long key = Pieces.keyOf(major, range.first(), level); key <= last; key++) {
-        keys.add(key);
-      }
-    }
-    return keys.toLongArray();
-  }
-
-  private void readRest(Selection rest, Found[] found, MinorRange range, PairBuffer out) {
-    int[] lengths = newestLengths(rest.majors.toIntArray());
-    Selection[] admitted = new Selection[Pieces.LEVELS];
-    Arrays.setAll(admitted, _ -> new Selection());
+  private void readRest(long[] rest, int count, Found[] found, MinorRange range, PairBuffer out) {
+    int[] majors = new int[count];
+    Arrays.setAll(majors, i -> (int) (rest[i] >>> 32));
+    int[] lengths = newestLengths(majors);
+    var whole = new Selection();
     var uncached = new Selection();
     var newest = new Selection();
     IntArrayList wholeLengths = new IntArrayList();
-    for (int i = 0, major = 0; i < rest.keys.size(); i++) {
-      long key = rest.keys.getLong(i);
-      int place = rest.places.getInt(i);
-      int level = Pieces.levelOf(key);
-      major += rest.majors.getInt(major) == Pieces.majorOf(key) ? 0 : 1;
+    for (int i = 0; i < count; i++) {
+      int place = (int) rest[i];
       if (found[place] == Found.NEWEST) {
-        newest.add(key, place);
-      } else if (lengths[major] == 0) {
+        newest.add(rest[i]);
+      } else if (lengths[i] == 0) {
         out.finish(place, out.size);
-        newest.add(key, place);
-      } else if (admit(Pieces.lengthAt(level, lengths[major]))) {
-        admitted[level].add(key, place);
-        if (level == 0) {
-          wholeLengths.add(lengths[major]);
-        }
-        newest.add(key, place);
+        newest.add(rest[i]);
+      } else if (lengths[i] <= SHORT + MOST_WASTE * range.share() * lengths[i]
+          && admit(lengths[i])) {
+        whole.add(rest[i]);
+        wholeLengths.add(lengths[i]);
+        newest.add(rest[i]);
       } else {
-        uncached.add(key, place);
+        uncached.add(rest[i]);
       }
     }
-    for (int level = 0; level < admitted.length; level++) {
-      if (!admitted[level].keys.isEmpty()) {
-        readAndKeep(admitted[level], level == 0 ? wholeLengths : IntArrayList.of(), range, out);
-      }
+    if (!whole.majors.isEmpty()) {
+      readAndKeep(whole, wholeLengths, range, out);
     }
-    if (!newest.keys.isEmpty() && layers.isBehind()) {
+    if (!newest.majors.isEmpty() && layers.isBehind()) {
       layers.readUndoing(
           cache.order(), newest.majors.toIntArray(), range, undo -> patch(undo, newest, out));
     }
-    if (!uncached.keys.isEmpty()) {
+    if (!uncached.majors.isEmpty()) {
       layers.read(
           cache.order(), uncached.majors.toIntArray(), range, pairs -> cut(pairs, uncached, out));
     }
@@ -141,38 +101,34 @@ final class CachedReader {
         : layers.newestCounts(cache.order()).of(majors);
   }
 
-  /// Takes a piece out of the allowance, if it fits.
+  /// Takes a list or row out of the allowance, if it fits.
   private boolean admit(int length) {
     long cost = (long) length + PairCache.ENTRY_OVERHEAD;
-    boolean fits = cost <= allowance && !layers.memory().isUnfinished();
+    boolean fits = cost <= allowance;
     allowance -= fits ? cost : 0;
     return fits;
   }
 
-  /// @param pieces all of one level
-  /// @param lengths what each must have, if the tables say
   private void readAndKeep(
-      Selection pieces, IntArrayList lengths, MinorRange range, PairBuffer out) {
-    long[] keys = pieces.keys.toLongArray();
-    int[] places = pieces.places.toIntArray();
-    layers.readNewest(cache.order(), keys, pairs -> cut(pairs, pieces, out));
-    for (int i = 0; i < lengths.size(); i++) {
+      Selection whole, IntArrayList lengths, MinorRange range, PairBuffer out) {
+    int[] majors = whole.majors.toIntArray();
+    int[] places = whole.places.toIntArray();
+    layers.readNewest(cache.order(), majors, pairs -> cut(pairs, whole, out));
+    for (int i = 0; i < places.length; i++) {
       if (out.length(places[i]) != lengths.getInt(i)) {
         throw new Refusal(Reason.DAMAGED, "a list or row is not as long as the tables say");
       }
     }
-    cache.keep(keys, places, out, layers.memory().snapshot());
-    for (int i = 0; i < places.length; i++) {
-      int place = places[i];
+    cache.keep(majors, places, out, layers.memory().snapshot());
+    for (int place : places) {
       int from = out.starts[place];
-      MinorRange extent = Pieces.extentOf(keys[i]);
-      out.starts[place] = range.startIn(extent, out.values, from, out.ends[place]);
-      out.ends[place] = range.endIn(extent, out.values, from, out.ends[place]);
+      out.starts[place] = range.startIn(out.values, from, out.ends[place]);
+      out.ends[place] = range.endIn(out.values, from, out.ends[place]);
     }
   }
 
-  /// Cuts ascending records into pieces.
-  private static void cut(Longs pairs, Selection pieces, PairBuffer out) {
+  /// Cuts ascending records into their lists or rows.
+  private static void cut(Longs pairs, Selection selection, PairBuffer out) {
     out.reserve(pairs.size);
     long[] records = pairs.values;
     int[] values = out.values;
@@ -180,52 +136,34 @@ final class CachedReader {
     for (int i = 0; i < pairs.size; i++) {
       values[offset + i] = Records.minor(records[i]);
     }
-    for (int i = 0, end = 0; i < pieces.keys.size(); i++) {
-      long key = pieces.keys.getLong(i);
-      int first = Records.gallop(records, end, pairs.size, Pieces.startOf(key));
-      end = Records.gallop(records, first, pairs.size, Pieces.limitOf(key));
-      out.size = offset + first;
-      out.finish(pieces.places.getInt(i), offset + end);
+    for (int i = 0, end = 0; i < selection.majors.size(); i++) {
+      end = endOf(selection.majors.getInt(i), pairs, end);
+      out.finish(selection.places.getInt(i), offset + end);
     }
   }
 
-  private static void patch(Longs changes, Selection pieces, PairBuffer out) {
+  private static void patch(Longs changes, Selection selection, PairBuffer out) {
     var patch = new Patch();
-    for (int i = 0, end = 0; i < pieces.keys.size() && end < changes.size; i++) {
-      long key = pieces.keys.getLong(i);
-      int first = Records.gallop(changes.values, end, changes.size, Pieces.startOf(key));
-      end = Records.gallop(changes.values, first, changes.size, Pieces.limitOf(key));
+    for (int i = 0, first = 0; first < changes.size; i++) {
+      int end = endOf(selection.majors.getInt(i), changes, first);
       if (first < end) {
-        int place = pieces.places.getInt(i);
+        int place = selection.places.getInt(i);
         patch.start(end - first);
         for (int change = first; change < end; change++) {
           patch.add((int) changes.values[change], MinorRange.WHOLE);
         }
         patch.apply(out.values, out.starts[place], out.ends[place], out, place);
       }
+      first = end;
     }
   }
 
-  /// Turns the buffer's places from those of the pieces into those of their lists.
-  private static void join(long[] keys, PairBuffer out) {
-    for (int from = 0, to, list = 0; from < keys.length; from = to, list++) {
-      boolean adjoining = true;
-      int major = Pieces.majorOf(keys[from]);
-      for (to = from + 1; to < keys.length && Pieces.majorOf(keys[to]) == major; to++) {
-        adjoining &= out.starts[to] == out.ends[to - 1];
-      }
-      int start = adjoining ? out.starts[from] : out.size;
-      for (int piece = from; !adjoining && piece < to; piece++) {
-        out.reserve(out.length(piece));
-        System.arraycopy(out.values, out.starts[piece], out.values, out.size, out.length(piece));
-        out.size += out.length(piece);
-      }
-      out.ends[list] = adjoining ? out.ends[to - 1] : out.size;
-      out.starts[list] = start;
-    }
+  /// Where a major's records end, if they start at `from`.
+  private static int endOf(int major, Longs records, int from) {
+    long limit = major == Integer.MAX_VALUE ? Records.END : Records.of(major + 1, 0);
+    return Records.gallop(records.values, from, records.size, limit);
   }
 
-  /// Equal high halves keep their order.
   private static long[] sorted(long[] values, int count) {
     for (int i = 1; i < count; i++) {
       if (values[i - 1] > values[i]) {

@@ -5,32 +5,26 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import reach.store.HouseholdNumbers;
 
-/// Entries of ints, found by the keys of [Pieces]. They are written round and round one
+/// Entries of ints, found by a key that is not negative. They are written round and round one
 /// array, so they give the garbage collector no work, and the oldest make way for new ones. An
 /// entry is known by where it starts. Not thread-safe, but several threads may look up at once.
 final class EntryRing {
   static final int NONE = -1;
 
-  /// The ring's own ints at the start of an entry: the halves of its key, and then its size.
-  static final int HEADER = 3;
+  /// The ring's own ints at the start of an entry: its key, and then its size.
+  static final int HEADER = 2;
 
-  private static final int SIZE = 2;
-  private static final int START_BITS = Long.SIZE - Pieces.KEY_BITS;
-
-  /// Entries start at multiples of this, so that a cell has room for a start.
-  static final int ALIGNMENT = 8;
-
-  private static final int MOST_INTS = ALIGNMENT << START_BITS;
+  private static final int SIZE = 1;
   private static final int FEWEST_CELLS = 16;
-  private static final int CELLS_A_WORD = 4;
+  private static final int CELLS_A_WORD = 8;
 
   /// The entries. Adding one may replace the array.
   int[] ints = IntArrays.EMPTY_ARRAY;
 
-  /// Linear probing, at most half full. A cell is a key and then a start, or else 0.
+  /// Linear probing, at most half full. A cell is a key plus one and then a start, or else 0.
   private long[] cells = new long[FEWEST_CELLS];
 
-  /// Has the [#bitOf] each key, and of some that are gone. It is a quarter the size of the cells,
+  /// Has the [#bitOf] each key, and of some that are gone. It is an eighth the size of the cells,
   /// and ascending keys go through it in order, so most keys that have no entry miss no cache line.
   private long[] filter = new long[FEWEST_CELLS / CELLS_A_WORD];
 
@@ -68,30 +62,26 @@ final class EntryRing {
     }
   }
 
-  int find(long key) {
+  int find(int key) {
     long cell = cells[cellOf(key)];
-    return cell == 0 ? NONE : startIn(cell);
+    return cell == 0 ? NONE : (int) cell;
   }
 
-  /// A bit for each level at which a list or row may have an entry.
-  int levelsOf(int major) {
-    int bit = bitOf(major);
-    return (int) (filter[(bit >>> 6) & (filter.length - 1)] >>> bit) & ((1 << Pieces.LEVELS) - 1);
+  /// 0 if a key surely has no entry, and otherwise 1.
+  int mayHave(int key) {
+    int bit = bitOf(key);
+    return (int) (filter[(bit >>> 6) & (filter.length - 1)] >>> bit) & 1;
   }
 
   /// Finds the first `count` keys with their cache misses overlapped.
-  void findAll(long[] keys, int count, int[] starts) {
+  void findAll(int[] keys, int count, int[] starts) {
     long[] table = cells;
     for (int i = 0; i < count; i++) {
-      starts[i] = Long.signum(table[homeOf(keys[i])]);
+      starts[i] = (int) (table[homeOf(keys[i])] >>> 32);
     }
     for (int i = 0; i < count; i++) {
       starts[i] = starts[i] == 0 ? NONE : find(keys[i]);
     }
-  }
-
-  long keyOf(int entry) {
-    return (long) ints[entry] << Integer.SIZE | Integer.toUnsignedLong(ints[entry + 1]);
   }
 
   int sizeOf(int entry) {
@@ -100,11 +90,9 @@ final class EntryRing {
 
   /// Makes an entry in place of any that the key has, and returns its start.
   ///
-  /// @param least its size with the header; at most half the limit
-  /// @param limit how many ints the ring may grow to
-  int add(long key, int least, int limit) {
-    int size = Math.ceilDiv(least, ALIGNMENT) * ALIGNMENT;
-    int capacity = Math.min(limit, MOST_INTS);
+  /// @param size with the header; at most the capacity
+  /// @param capacity how many ints the ring may grow to
+  int add(int key, int size, int capacity) {
     if (head + size > ints.length) {
       evictBelow(lapEnd);
       if (head + size <= capacity) {
@@ -119,15 +107,14 @@ final class EntryRing {
     evictBelow(head + size);
     int entry = head;
     head += size;
-    ints[entry] = (int) (key >>> Integer.SIZE);
-    ints[entry + 1] = (int) key;
+    ints[entry] = key;
     ints[entry + SIZE] = size;
     if (2 * (entries + 1) > cells.length) {
       rehash();
     }
     int cell = cellOf(key);
     entries += cells[cell] == 0 ? 1 : 0;
-    cells[cell] = key << START_BITS | entry / ALIGNMENT;
+    cells[cell] = (key + 1L) << 32 | entry;
     addToFilter(key);
     if (filtered > cells.length) {
       rebuildFilter();
@@ -143,8 +130,8 @@ final class EntryRing {
 
   /// Does nothing if the entry was removed or replaced already.
   void remove(int entry) {
-    int hole = cellOf(keyOf(entry));
-    if (cells[hole] == 0 || startIn(cells[hole]) != entry) {
+    int hole = cellOf(ints[entry]);
+    if (cells[hole] == 0 || (int) cells[hole] != entry) {
       return;
     }
     int mask = cells.length - 1;
@@ -179,19 +166,19 @@ final class EntryRing {
     }
   }
 
-  private void addToFilter(long key) {
-    int bit = bitOf(Pieces.majorOf(key)) + Pieces.levelOf(key);
+  private void addToFilter(int key) {
+    int bit = bitOf(key);
     filter[(bit >>> 6) & (filter.length - 1)] |= 1L << bit;
     filtered++;
   }
 
-  /// That of the first level. Each bucket's households start at a place of their own.
-  private static int bitOf(int major) {
-    return Pieces.LEVELS * (major + ((HouseholdNumbers.bucket(major) * 0x9E3779B9) >>> 7));
+  /// Each bucket's households start at a place of their own.
+  private static int bitOf(int key) {
+    return key + ((HouseholdNumbers.bucket(key) * 0x9E3779B9) >>> 7);
   }
 
   /// The key's cell, or the empty one that it would take.
-  private int cellOf(long key) {
+  private int cellOf(int key) {
     int at = homeOf(key);
     while (cells[at] != 0 && keyIn(cells[at]) != key) {
       at = (at + 1) & (cells.length - 1);
@@ -199,15 +186,11 @@ final class EntryRing {
     return at;
   }
 
-  private int homeOf(long key) {
-    return (int) HashCommon.mix(key) & (cells.length - 1);
+  private int homeOf(int key) {
+    return HashCommon.mix(key) & (cells.length - 1);
   }
 
-  private static long keyIn(long cell) {
-    return cell >>> START_BITS;
-  }
-
-  private static int startIn(long cell) {
-    return ((int) cell & ((1 << START_BITS) - 1)) * ALIGNMENT;
+  private static int keyIn(long cell) {
+    return (int) (cell >>> 32) - 1;
   }
 }

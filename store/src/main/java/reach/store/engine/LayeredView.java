@@ -115,30 +115,26 @@ final class LayeredView {
   /// Reads the pairs of ascending majors at the snapshot.
   void read(TreeName order, int[] majors, MinorRange range, Consumer<Longs> receiver) {
     withReader(
+        majors,
+        range,
         reader -> {
-          reader.start(majors, range.first(), range.last());
           undone().forEach(layer -> layer.addTo(reader, order));
           reader.negate();
           receiver.accept(present(reader, order, deltas.subList(0, begun)));
         });
   }
 
-  /// Reads ascending [Pieces] of one level at the view's newest snapshot.
-  void readNewest(TreeName order, long[] keys, Consumer<Longs> receiver) {
-    MinorRange extent = Pieces.extentOf(keys[0]);
-    long width = extent.last() + 1L - extent.first();
-    withReader(
-        reader -> {
-          reader.start(keys.length, i -> Pieces.startOf(keys[i]), width);
-          receiver.accept(present(reader, order, deltas));
-        });
+  /// Reads whole lists or rows at the view's newest snapshot.
+  void readNewest(TreeName order, int[] majors, Consumer<Longs> receiver) {
+    withReader(majors, MinorRange.WHOLE, reader -> receiver.accept(present(reader, order, deltas)));
   }
 
   /// Reads the changes that lead from the view's newest snapshot back to this one.
   void readUndoing(TreeName order, int[] majors, MinorRange range, Consumer<Longs> receiver) {
     withReader(
+        majors,
+        range,
         reader -> {
-          reader.start(majors, range.first(), range.last());
           later().forEach(layer -> layer.addTo(reader, order));
           reader.negate();
           receiver.accept(reader.sum());
@@ -151,10 +147,11 @@ final class LayeredView {
     return reader.present();
   }
 
-  private static void withReader(Consumer<RangeReader> work) {
+  private static void withReader(int[] majors, MinorRange range, Consumer<RangeReader> work) {
     RangeReader reader = RANGES.get();
     // While it is in use, a receiver that reads another snapshot must not be given it too.
     RANGES.remove();
+    reader.start(majors, range.first(), range.last());
     work.accept(reader);
     if (reader.isSmall()) {
       RANGES.set(reader);

@@ -29,24 +29,23 @@ record MinorRange(int first, int last) {
     return ((minor - first) | (last - minor)) >= 0;
   }
 
-  /// Where it starts among the ascending minor numbers in `[from, to)`, which are of an extent.
-  int startIn(MinorRange extent, int[] minors, int from, int to) {
-    return first <= extent.first ? from : extent.search(minors, from, to, first);
+  /// Where it starts among the ascending minor numbers in `[from, to)`.
+  int startIn(int[] minors, int from, int to) {
+    return first == 0 ? from : search(minors, from, to, first);
   }
 
-  int endIn(MinorRange extent, int[] minors, int from, int to) {
-    return last >= extent.last ? to : extent.search(minors, from, to, last + 1);
+  int endIn(int[] minors, int from, int to) {
+    return last == Integer.MAX_VALUE ? to : search(minors, from, to, last + 1);
   }
 
-  /// Where a value would be if the minor numbers in `[from, to)` were evenly spread over this
-  /// extent, as a list's nearly are.
-  int guess(int from, int to, int wanted) {
-    long past = Math.min(Math.max(wanted, first), last) - (long) first;
-    return from + (int) (((to - from) * past) >>> Integer.bitCount(last - first));
+  /// Where a value would be if the minor numbers in `[from, to)` were evenly spread, as a list's
+  /// nearly are.
+  static int guess(int from, int to, int wanted) {
+    return from + (int) (((long) (to - from) * wanted) >>> 31);
   }
 
   /// A walk from the guess stays within a few cache lines, which a bisection would not.
-  private int search(int[] minors, int from, int to, int wanted) {
+  private static int search(int[] minors, int from, int to, int wanted) {
     int at = guess(from, to, wanted);
     while (at > from && minors[at - 1] >= wanted) {
       at -= STRIDE;

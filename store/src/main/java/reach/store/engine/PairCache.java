@@ -4,7 +4,6 @@ import static reach.store.engine.EntryRing.NONE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.StampedLock;
@@ -13,8 +12,8 @@ import reach.store.PairBuffer;
 import reach.store.record.Records;
 import reach.store.tree.TreeName;
 
-/// The [Pieces] of one store's lists, or of its rows, that were read last: decoded, and good for many
-/// snapshots. Thread-safe.
+/// One store's lists, or its rows, that were read last: whole, decoded, and good for many snapshots.
+/// Thread-safe.
 ///
 /// An entry has the minor numbers at one snapshot, its *base*, and a log of the changes around it. A
 /// reader patches them with the changes between the base and its own snapshot, in either direction.
@@ -28,7 +27,7 @@ import reach.store.tree.TreeName;
 ///
 /// Snapshots are stored as their distance from the [#origin].
 final class PairCache {
-  /// What [#read] found of a piece.
+  /// What [#read] found of a list or row.
   enum Found {
     /// It is in the buffer at the reader's snapshot.
     EXACT,
@@ -52,7 +51,6 @@ final class PairCache {
   /// The ints that even an empty entry takes.
   static final int ENTRY_OVERHEAD = LOG + LEAST_SLACK;
 
-  private static final int ALLOW = 32;
   private static final int STAGE = 64;
 
   /// The ints in a line of the processor's cache.
@@ -89,7 +87,7 @@ final class PairCache {
 
   /// The most pairs that one reader should add, so that several plans' pairs fit together.
   int maxPairsOfAReader() {
-    return capacity.getAsInt() / (order.equals(TreeName.LISTS) ? ALLOW : 8);
+    return capacity.getAsInt() / 8;
   }
 
   /// For when pairs have come without a new snapshot.
@@ -99,11 +97,11 @@ final class PairCache {
     lock.unlockWrite(stamp);
   }
 
-  int countKept(long[] keys) {
+  int countKept(int[] majors) {
     long stamp = lock.readLock();
     try {
-      int[] entries = new int[keys.length];
-      ring.findAll(keys, keys.length, entries);
+      int[] entries = new int[majors.length];
+      ring.findAll(majors, majors.length, entries);
       int kept = 0;
       for (int entry : entries) {
         kept += entry == NONE ? 0 : 1;
@@ -114,22 +112,22 @@ final class PairCache {
     }
   }
 
-  /// Puts a range of each piece that is kept in the buffer, at its place in `keys`.
+  /// Puts a range of each list or row that is kept in the buffer, at its place in `majors`.
   ///
   /// @param memory that of the reader's view
-  Found[] read(long[] keys, MinorRange range, long snapshot, Memory memory, PairBuffer out) {
+  Found[] read(int[] majors, MinorRange range, long snapshot, Memory memory, PairBuffer out) {
     catchUp(memory);
-    Found[] found = new Found[keys.length];
-    var stale = new LongArrayList();
-    int[] entries = new int[keys.length];
+    Found[] found = new Found[majors.length];
+    IntArrayList stale = new IntArrayList();
+    int[] entries = new int[majors.length];
     var patch = new Patch();
     long stamp = lock.readLock();
     try {
-      ring.findAll(keys, keys.length, entries);
+      ring.findAll(majors, majors.length, entries);
       int[] ints = ring.ints;
-      for (int i = 0; i < keys.length; i++) {
+      for (int i = 0; i < majors.length; i++) {
         if (i % STAGE == 0) {
-          warm(keys, entries, i, Math.min(keys.length, i + STAGE), range);
+          warm(entries, i, Math.min(majors.length, i + STAGE), range);
         }
         int entry = entries[i];
         if (entry == NONE || memory.snapshot() - origin < ints[entry + OLDEST]) {
@@ -139,7 +137,7 @@ final class PairCache {
         found[i] = snapshot - origin >= ints[entry + OLDEST] ? Found.EXACT : Found.NEWEST;
         int at = (int) ((found[i] == Found.EXACT ? snapshot : memory.snapshot()) - origin);
         if (copy(entry, at, range, patch, out, i)) {
-          stale.add(keys[i]);
+          stale.add(majors[i]);
         }
       }
     } finally {
@@ -153,7 +151,7 @@ final class PairCache {
 
   /// Overlaps the cache misses of several entries: first for the headers, and then for the logs and
   /// the minors.
-  private void warm(long[] keys, int[] entries, int from, int to, MinorRange range) {
+  private void warm(int[] entries, int from, int to, MinorRange range) {
     int[] ints = ring.ints;
     int sum = 0;
     for (int i = from; i < to; i++) {
@@ -164,14 +162,13 @@ final class PairCache {
       if (entry != NONE) {
         int end = entry + ring.sizeOf(entry);
         int start = end - ints[entry + LENGTH];
-        MinorRange extent = Pieces.extentOf(keys[i]);
         // A guess is out by about half the root of the length.
         int margin = LINE / 2 + (int) Math.sqrt(end - start) / 2;
         sum += touch(Math.max(entry, endOfBase(entry) - LINE), endOfLog(entry));
         sum +=
             touch(
-                Math.max(start, extent.guess(start, end, range.first()) - margin),
-                Math.min(end, extent.guess(start, end, range.last()) + margin));
+                Math.max(start, MinorRange.guess(start, end, range.first()) - margin),
+                Math.min(end, MinorRange.guess(start, end, range.last()) + margin));
       }
     }
     touched += sum;
@@ -201,9 +198,8 @@ final class PairCache {
     }
     int length = ints[entry + LENGTH];
     int end = entry + ring.sizeOf(entry);
-    MinorRange extent = Pieces.extentOf(ring.keyOf(entry));
-    int first = range.startIn(extent, ints, end - length, end);
-    patch.apply(ints, first, range.endIn(extent, ints, end - length, end), out, place);
+    int first = range.startIn(ints, end - length, end);
+    patch.apply(ints, first, range.endIn(ints, end - length, end), out, place);
     return roomIn(entry) < slackFor(length) / 2 || redone - base > 16 + length / 16;
   }
 
@@ -237,22 +233,22 @@ final class PairCache {
   }
 
   /// Moves entries' bases to the newest snapshot, and drops the changes that are no longer recent.
-  private void rebase(LongArrayList keys) {
+  private void rebase(IntArrayList majors) {
     var minors = new PairBuffer();
     var patch = new Patch();
     int limit = capacity.getAsInt();
     long stamp = lock.writeLock();
     try {
       int newest = (int) (through - origin);
-      for (int i = 0; i < keys.size(); i++) {
-        int entry = ring.find(keys.getLong(i));
+      for (int i = 0; i < majors.size(); i++) {
+        int entry = ring.find(majors.getInt(i));
         if (entry != NONE) {
           minors.clear(1);
           boolean _ = copy(entry, newest, MinorRange.WHOLE, patch, minors, 0);
           int oldest = (int) Math.max(ring.ints[entry + OLDEST], recent.after() - origin);
           int[] log =
               Arrays.copyOfRange(ring.ints, endOfLog(entry, oldest), endOfLog(entry, newest));
-          write(keys.getLong(i), minors, 0, newest, oldest, log, limit);
+          write(majors.getInt(i), minors, 0, newest, oldest, log, limit);
         }
       }
     } finally {
@@ -260,10 +256,10 @@ final class PairCache {
     }
   }
 
-  /// Keeps whole pieces that were read at a view's newest snapshot.
+  /// Keeps whole lists or rows that were read at a view's newest snapshot.
   ///
   /// @param places where the buffer has each
-  void keep(long[] keys, int[] places, PairBuffer pairs, long snapshot) {
+  void keep(int[] majors, int[] places, PairBuffer pairs, long snapshot) {
     int limit = capacity.getAsInt();
     long stamp = lock.writeLock();
     try {
@@ -273,16 +269,16 @@ final class PairCache {
       int base = (int) (snapshot - origin);
       List<Delta> since = recent.between(snapshot, through);
       IntArrayList log = new IntArrayList();
-      int[] kept = new int[keys.length];
-      ring.findAll(keys, keys.length, kept);
-      for (int i = 0; i < keys.length; i++) {
+      int[] kept = new int[majors.length];
+      ring.findAll(majors, majors.length, kept);
+      for (int i = 0; i < majors.length; i++) {
         if (kept[i] == NONE) {
           log.clear();
           for (Delta delta : since) {
-            addChanges(delta, keys[i], log);
+            addChanges(delta, majors[i], log);
           }
           int[] changes = log.isEmpty() ? IntArrays.EMPTY_ARRAY : log.toIntArray();
-          write(keys[i], pairs, places[i], base, base, changes, limit);
+          write(majors[i], pairs, places[i], base, base, changes, limit);
         }
       }
     } finally {
@@ -290,22 +286,22 @@ final class PairCache {
     }
   }
 
-  private void addChanges(Delta delta, long key, IntArrayList log) {
+  private void addChanges(Delta delta, int major, IntArrayList log) {
     long[] records = delta.in(order);
-    for (int at = Records.search(records, 0, records.length, Pieces.startOf(key));
-        at < records.length && records[at] < Pieces.limitOf(key);
+    for (int at = Records.search(records, 0, records.length, Records.of(major, 0));
+        at < records.length && Records.major(records[at]) == major;
         at++) {
       log.add((int) (delta.last() - origin));
       log.add((int) records[at]);
     }
   }
 
-  /// Writes an entry over the piece's old one, if that leaves enough room.
+  /// Writes an entry over the major's old one, if that leaves enough room.
   private void write(
-      long key, PairBuffer pairs, int place, int base, int oldest, int[] log, int limit) {
+      int major, PairBuffer pairs, int place, int base, int oldest, int[] log, int limit) {
     int length = pairs.length(place);
     int needed = LOG + log.length + length;
-    int entry = ring.find(key);
+    int entry = ring.find(major);
     if (entry == NONE || ring.sizeOf(entry) < needed + slackFor(length) * 3L / 4) {
       if (needed + slackFor(length) > limit / 2) {
         if (entry != NONE) {
@@ -313,7 +309,7 @@ final class PairCache {
         }
         return;
       }
-      entry = ring.add(key, needed + slackFor(length), limit);
+      entry = ring.add(major, needed + slackFor(length), limit);
     }
     int[] ints = ring.ints;
     ints[entry + LENGTH] = length;
@@ -361,21 +357,19 @@ final class PairCache {
     long[] records = delta.in(order);
     int snapshot = (int) (delta.last() - origin);
     int[] ints = ring.ints;
-    long[] keys = new long[4 * STAGE];
-    int[] entries = new int[keys.length];
-    int[] changes = new int[keys.length];
-    int[] hits = new int[keys.length];
+    int[] majors = new int[4 * STAGE];
+    int[] entries = new int[majors.length];
+    int[] changes = new int[majors.length];
+    int[] hits = new int[majors.length];
     for (int next = 0; next < records.length; ) {
       int count = 0;
-      for (; next < records.length && count + Pieces.LEVELS <= keys.length; next++) {
+      for (; next < records.length && count < majors.length; next++) {
         int major = Records.major(records[next]);
-        for (int levels = ring.levelsOf(major); levels != 0; levels &= levels - 1) {
-          int level = Integer.numberOfTrailingZeros(levels);
-          keys[count] = Pieces.keyOf(major, Records.minor(records[next]), level);
-          changes[count++] = (int) records[next];
-        }
+        majors[count] = major;
+        changes[count] = (int) records[next];
+        count += ring.mayHave(major);
       }
-      ring.findAll(keys, count, entries);
+      ring.findAll(majors, count, entries);
       int kept = 0;
       for (int i = 0; i < count; i++) {
         hits[kept] = i;

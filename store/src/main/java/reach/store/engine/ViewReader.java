@@ -44,8 +44,8 @@ final class ViewReader implements SnapshotReader {
     this.caches = caches;
     layers = new LayeredView(view, history, tables, snapshot);
     nearNewest = layers.isNearNewest();
-    lists = new CachedReader(layers, caches.lists(), segment -> Pieces.levelFor(tables.sizes().of(segment)));
-    rows = new CachedReader(layers, caches.rows(), _ -> 0);
+    lists = new CachedReader(layers, caches.lists());
+    rows = new CachedReader(layers, caches.rows());
   }
 
   /// A reader that caches nothing.
@@ -303,12 +303,12 @@ final class ViewReader implements SnapshotReader {
 
   @Override
   public int cachedLists(int[] segments) {
-    return lists.countKept(segments);
+    return caches.lists().countKept(segments);
   }
 
   @Override
   public int cachedRows(int[] households) {
-    return rows.countKept(households);
+    return caches.rows().countKept(households);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package reach.store.tree;
 
 import java.util.List;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import reach.store.record.Longs;
 import reach.store.record.Merge;
@@ -28,18 +27,13 @@ public final class RangeReader {
 
   /// Begins with some ascending major numbers, and the minor ones from `first` to `last`.
   public void start(int[] majors, int first, int last) {
-    start(majors.length, i -> Records.of(majors[i], first), last + 1L - first);
-  }
-
-  /// Begins with so many ascending ranges, each of `width` minor numbers from its lowest record.
-  public void start(int count, IntToLongFunction lowest, long width) {
     sum.size = 0;
     starts.keys.size = 0;
-    for (int i = 0; i < count; i++) {
-      starts.keys.add(lowest.applyAsLong(i));
+    for (int major : majors) {
+      starts.keys.add(Records.of(major, first));
     }
     starts.start();
-    span = 2 * width;
+    span = 2 * (last + 1L - first);
   }
 
   public void add(RecordIndex index) {

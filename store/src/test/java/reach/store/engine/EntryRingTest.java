@@ -13,11 +13,11 @@ class EntryRingTest {
     int[] keys = new Random(1).ints(20_000, 0, Integer.MAX_VALUE).toArray();
     int kept = 100;
     for (int added = 1; added <= keys.length; added++) {
-      ring.add(Pieces.keyOf(keys[added - 1], 0, 0), EntryRing.HEADER, kept * EntryRing.ALIGNMENT);
+      ring.add(keys[added - 1], EntryRing.HEADER, kept * EntryRing.HEADER);
       int first = Math.max(0, added - kept);
-      assertThat(Arrays.stream(keys, first, added).map(key -> ring.levelsOf(key) & 1).sum())
+      assertThat(Arrays.stream(keys, first, added).map(ring::mayHave).sum())
           .isEqualTo(added - first);
     }
-    assertThat(Arrays.stream(keys).map(key -> ring.levelsOf(key) & 1).sum()).isLessThan(keys.length / 6);
+    assertThat(Arrays.stream(keys).map(ring::mayHave).sum()).isLessThan(keys.length / 6);
   }
 }
