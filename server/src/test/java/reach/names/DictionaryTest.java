@@ -70,6 +70,14 @@ class DictionaryTest {
   }
 
   @Test
+  void aGatewayThatHasJustStartedAppendsNoKnownNameAgain() {
+    catalog.appendUnseen(NameEntry.encode(list("a", "b")));
+
+    assertThat(dictionary.intern(list("b", "c"), patient())).containsExactly(1, 2);
+    assertThat(catalog.namesLogged()).isEqualTo(3);
+  }
+
+  @Test
   void followsTheLogUnasked() {
     log("a");
     await().until(() -> dictionary.names().find("a") == 0);
