@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
 import reach.question.Tally;
+import reach.wire.WireReader;
+import reach.wire.WireWriter;
 
 class SizeTableTest {
   private static final int SEGMENTS = 2_500_000;
@@ -52,13 +55,38 @@ class SizeTableTest {
     assertThat(largest).containsExactly(9, SEGMENTS - 1, SEGMENTS - 2);
   }
 
-  private void resizeAll(int most) {
+  @Test
+  void aTableThatIsSummedAtOnceOrReadBackEqualsOneMadeStepByStep() {
+    List<Tally> tallies = List.of(resizeAll(1_000), resizeAll(3), resizeAll(200));
+    var summed = new SizeTable();
+    summed.add(tallies.getFirst());
+    summed.addAll(tallies.subList(1, 3)::forEach);
+    var out = new WireWriter();
+    table.write(out);
+    SizeTable read = SizeTable.read(new WireReader(out.toBytes()));
+    Tally later = resizeAll(190);
+    RoaringBitmap all = RoaringBitmap.bitmapOfRange(0, SEGMENTS);
+
+    for (SizeTable other : List.of(summed, read)) {
+      other.add(later);
+      assertThat(other.pairs()).isEqualTo(table.pairs());
+      assertThat(RoaringBitmap.xorCardinality(other.present(all), table.present(all))).isZero();
+      for (int count : new int[] {LEADERS, 10 * LEADERS}) {
+        int[] expected = table.leaders(all, count).segments();
+        assertThat(Arrays.mismatch(other.leaders(all, count).segments(), expected)).isEqualTo(-1);
+      }
+    }
+  }
+
+  private Tally resizeAll(int most) {
     Tally.Builder growth = new Tally.Builder();
     for (int segment = 0; segment < SEGMENTS; segment++) {
       int size = random.nextInt(most);
       growth.add(segment, size - sizes[segment]);
       sizes[segment] = size;
     }
-    table.add(growth.build());
+    Tally tally = growth.build();
+    table.add(tally);
+    return tally;
   }
 }
