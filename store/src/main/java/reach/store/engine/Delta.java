@@ -1,11 +1,13 @@
 package reach.store.engine;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import reach.store.log.LogEntry;
 import reach.store.record.Merge;
 import reach.store.record.RecordIndex;
 import reach.store.record.RecordSource;
+import reach.store.record.Records;
 import reach.store.tree.RangeReader;
 import reach.store.tree.TreeName;
 
@@ -65,6 +67,15 @@ record Delta(long first, long last, RecordIndex listIndex, RecordIndex rowIndex,
         Merge.SUM.of(lists(), next.lists()),
         Merge.SUM.of(rows(), next.rows()),
         gained + next.gained);
+  }
+
+  /// The changes that take these back.
+  Delta inverse() {
+    return new Delta(first, last, negated(lists()), negated(rows()), -gained);
+  }
+
+  private static long[] negated(long[] records) {
+    return Arrays.stream(records).map(record -> record ^ Records.REMOVAL).toArray();
   }
 
   long[] lists() {

@@ -7,8 +7,10 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import reach.base.Reason;
 import reach.base.Refusal;
@@ -23,8 +25,8 @@ import reach.store.tree.TreeName;
 ///
 /// Whole generations and whole deltas of a memtable are used as they are. Only one that holds an
 /// end of the interval needs its snapshots one by one. Those are merged in aligned spans, which
-/// readers of different snapshots share. So a pin scans at most one generation of the log, and many
-/// readers that have fallen behind take little more heap or time than one.
+/// readers of different snapshots share. So a pin scans at most half a generation of the log, and
+/// many readers that have fallen behind take little more heap or time than one.
 final class History {
   /// A span of recent snapshots is merged from this many narrower ones.
   private static final int FAN_IN = 4;
@@ -42,14 +44,17 @@ final class History {
 
   private static final Object HUGE_FRAME_TURN = new Object();
 
+  /// If `through` is the earlier, it stands for the changes that lead back to that snapshot.
   private record Span(LogFile log, long after, long through) {}
 
-  /// Shared by a node's stores, within a sixteenth of its heap.
+  private static final long MOST_CACHED_RECORDS = NodeHeap.sharedBytes() / 16 / (2 * Long.BYTES);
+
+  /// Shared by a node's stores, within a sixteenth of its heap. See [#shared].
   private static final Cache<Span, Delta> MERGED =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .expireAfterAccess(Duration.ofSeconds(30))
-          .maximumWeight(NodeHeap.sharedBytes() / 16 / (2 * Long.BYTES))
+          .maximumWeight(Long.MAX_VALUE)
           .<Span, Delta>weigher((_, delta) -> 64 + (int) delta.records())
           .build();
 
@@ -90,7 +95,8 @@ final class History {
     }
   }
 
-  /// Layers that add up to the snapshots in `(after, through]`, oldest first.
+  /// Layers that add up to the snapshots in `(after, through]`. Each starts where the last ended.
+  /// The first few lead backwards if `after` is nearer to its generation's start than to its end.
   List<Layer> between(long after, long through) {
     requireKept(after);
     List<Layer> layers = new ArrayList<>();
@@ -121,12 +127,51 @@ final class History {
     }
     long snapshots = whole.last() - whole.first() + 1;
     long width = Long.highestOneBit(Math.max(NARROWEST_SPAN, snapshots / FEWEST_SPANS));
+    if (to == whole.last() && from - whole.first() < to - from) {
+      Optional<List<Delta>> back = backTo(whole.first() - 1, in.log(), from, width);
+      if (back.isPresent()) {
+        layers.addAll(back.get());
+        layers.add(whole);
+        return;
+      }
+    }
     for (long start = from, end; start < to; start = end) {
       // Spans double up to the width, so only the first few snapshots are this reader's own.
       long span = Math.clamp(Long.lowestOneBit(start), NARROWEST_SPAN, width);
       end = Math.min(to, (start / span + 1) * span);
-      layers.add(MERGED.get(new Span(in.log(), start, end), this::merged));
+      layers.add(shared(new Span(in.log(), start, end), this::merged));
     }
+  }
+
+  /// The changes that lead from a snapshot back to an earlier one, unless that has expired.
+  private Optional<List<Delta>> backTo(long earlier, LogFile log, long from, long width) {
+    List<Delta> spans = new ArrayList<>();
+    try {
+      requireKept(earlier);
+      for (long end = from, start; end > earlier; end = start) {
+        long span = Math.clamp(Long.lowestOneBit(end), NARROWEST_SPAN, width);
+        start = Math.max(earlier, (end - 1) / span * span);
+        var forwards = new Span(log, start, end);
+        spans.add(shared(new Span(log, end, start), _ -> merged(forwards).inverse()));
+      }
+      return Optional.of(spans);
+    } catch (Refusal refusal) {
+      if (refusal.reason() != Reason.SNAPSHOT_EXPIRED) {
+        throw refusal;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /// Gets a span from the cache, and drops the least recently used. The cache's own rule favours
+  /// those that were used most, so the spans of plans that have ended would keep new ones out.
+  private static Delta shared(Span span, Function<Span, Delta> merge) {
+    Delta delta = MERGED.get(span, merge);
+    var policy = MERGED.policy();
+    while (policy.eviction().orElseThrow().weightedSize().orElseThrow() > MOST_CACHED_RECORDS) {
+      MERGED.invalidateAll(policy.expireAfterAccess().orElseThrow().oldest(1).keySet());
+    }
+    return delta;
   }
 
   /// Covers recent snapshots with whole aligned spans, so a reader merges nothing for itself alone.
@@ -152,7 +197,7 @@ final class History {
     }
     // The cache must not be used while it computes an entry.
     List<Delta> parts = recentSpans(span.log, span.after, span.through, width / FAN_IN);
-    return MERGED.get(span, _ -> Delta.sum(parts));
+    return shared(span, _ -> Delta.sum(parts));
   }
 
   private Delta merged(Span span) {

@@ -3,7 +3,9 @@ package reach.store.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.store.engine.Stores.randomPairs;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -100,6 +102,29 @@ class HistoryTest {
         assertThat(reader.approximateSizes(new int[] {0})[0]).isGreaterThan(90_000);
       }
     }
+  }
+
+  /// The bytes that a reader allocates tell how much of the change log it decodes.
+  @Test
+  void aPinEarlyInAGenerationDecodesLessThanOneInTheMiddle(@TempDir Path dir) throws IOException {
+    try (LsmStore store = Stores.open(dir, new Limits(400_000, 1 << 20, 1 << 20, 1, 4), 1)) {
+      for (int snapshot = 1; snapshot <= 900; snapshot++) {
+        store.apply(List.of(randomPairs(snapshot, 1_000, 10_000, 10_000, false)));
+        if (snapshot % 300 == 0) {
+          store.endGeneration();
+          store.flush();
+        }
+      }
+      long middle = bytesToRead(store, 150);
+      assertThat(bytesToRead(store, 320)).isLessThan(middle / 3);
+    }
+  }
+
+  private static long bytesToRead(Store store, long snapshot) {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    store.read(snapshot).close();
+    return threads.getCurrentThreadAllocatedBytes() - before;
   }
 
   private static long pairsIn(Seen seen) {
