@@ -47,6 +47,9 @@ public record Request(long snapshot, List<Question> questions) {
   }
 
   private long affinity() {
+    if (questions.size() == 1 && questions.getFirst() instanceof Question.Growth growth) {
+      return growth.since();
+    }
     List<int[]> clauses =
         questions.stream().flatMap(question -> question.audience().clauses().stream()).toList();
     return clauses.isEmpty()
@@ -55,7 +58,8 @@ public record Request(long snapshot, List<Question> questions) {
   }
 
   /// The same for requests about one target, which are best sent to the replica that has cached its
-  /// households and their rows. It is 0 without a target.
+  /// households and their rows. For growth it is the snapshot that the changes are read from.
+  /// Otherwise it is 0.
   public static long affinityOf(byte[] bytes) {
     WireReader in = new WireReader(bytes);
     readSnapshot(in);

@@ -14,7 +14,6 @@ import reach.cluster.Member;
 import reach.cluster.Section;
 import reach.manifest.ManifestReader;
 import reach.question.GroupCall;
-import reach.question.Request;
 import reach.rpc.Transport;
 import reach.runtime.Cohort;
 import reach.runtime.Hedger;
@@ -50,6 +49,7 @@ public final class Routes {
   private final Hedger hedger;
   private final Section all;
   private final List<Section> sections;
+  private final Affinity affinity = new Affinity();
 
   private final LoadingCache<String, HubTable> hubs;
 
@@ -171,7 +171,7 @@ public final class Routes {
                 GroupCall.METHOD,
                 new GroupCall(group, kind.isBackground(), request).toBytes(),
                 cohort.get(),
-                Request.affinityOf(request),
+                affinity.of(request),
                 deadline));
   }
 
