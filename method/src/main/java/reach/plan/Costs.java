@@ -14,20 +14,17 @@ public record Costs(List<BigDecimal> running, @Nullable BigDecimal low, @Nullabl
 
   /// @param reach the answer's. Where exact sizes have lowered a sampled reach, the cost follows.
   public static Costs of(Bill bill, Tariff tariff, long reach) {
-    int steps = bill.segments().length;
+    double share = bill.counts().exact() ? 1 : (double) reach / bill.reach();
     return new Costs(
-        IntStream.rangeClosed(0, steps)
-            .mapToObj(step -> tariff.money(lowered(bill, step, reach)))
+        IntStream.rangeClosed(0, bill.segments().length)
+            .mapToObj(step -> tariff.money(lowered(bill.costAfter(step), share)))
             .toList(),
-        tariff.money(Math.min(bill.low(), lowered(bill, steps, reach))),
+        tariff.money(Math.min(bill.low(), lowered(bill.cost(), share))),
         tariff.money(bill.high()));
   }
 
-  private static long lowered(Bill bill, int steps, long reach) {
-    long cost = bill.costAfter(steps);
-    return reach < bill.reach() && !bill.counts().exact()
-        ? Math.round((double) cost / bill.reach() * reach)
-        : cost;
+  private static long lowered(long cost, double share) {
+    return share < 1 ? Math.round(share * (double) cost) : cost;
   }
 
   public @Nullable BigDecimal after(int steps) {

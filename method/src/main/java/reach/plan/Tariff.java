@@ -20,8 +20,8 @@ import reach.base.Refusal;
 public record Tariff(Pricing pricing, Prices prices) {
   public static final int MAX_PRICE = 1_000 * Pricing.MAX_CPM;
 
-  /// A cost of this much is one unit of money for each impression.
-  private static final BigDecimal MILLION = BigDecimal.valueOf(1_000_000);
+  /// A cost is in millionths of a unit of money, for each impression.
+  private static final int DECIMALS = 6;
 
   /// More than all households can cost.
   private static final BigDecimal ANY_COST = BigDecimal.valueOf(1L << 60);
@@ -42,15 +42,17 @@ public record Tariff(Pricing pricing, Prices prices) {
   /// The highest cost that is within the budget.
   public long budget() {
     return requireNonNullElse(pricing.budget(), ANY_COST)
-        .multiply(MILLION)
+        .movePointRight(DECIMALS)
         .divide(impressions(), 0, RoundingMode.FLOOR)
         .min(ANY_COST)
         .longValueExact();
   }
 
-  /// An exact quotient has no more decimals than it needs.
+  /// With no more decimals than it needs, and no exponent.
   public BigDecimal money(long cost) {
-    return BigDecimal.valueOf(cost).multiply(impressions()).divide(MILLION);
+    BigDecimal sum =
+        BigDecimal.valueOf(cost, DECIMALS).multiply(impressions()).stripTrailingZeros();
+    return sum.setScale(Math.max(0, sum.scale()));
   }
 
   private BigDecimal impressions() {

@@ -172,7 +172,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (!phases.contains(Phase.PLAN)) {
       return List.of();
     }
-    if (traffic.mix() == Mix.PRICED) {
+    if (traffic.mix() == Mix.PRICED && !history().asked(Mix.PRICED)) {
       try (ReachClient client = connection.open()) {
         report.rateCard(RateCardLoad.run(generator, client));
       }

@@ -163,6 +163,27 @@ class BudgetTest {
         });
   }
 
+  /// The needles are a fifth larger in the target than the rest, which one screen cannot tell.
+  @Test
+  void aScreenThatCouldSeeLittleIsNotTheLast() throws IOException {
+    var random = new SplittableRandom(3);
+    int[] bought = data.fresh(5_000);
+    int[] open = data.fresh(60_000);
+    data.add("bought", bought);
+    for (int i = 0; i < 21_000; i++) {
+      int inside = i % 210 == 17 ? 60 : 50;
+      data.add(
+          i + "@" + (inside > 50 ? 1_000 : 999),
+          SetSystem.some(open, inside, random),
+          SetSystem.some(bought, inside > 50 ? 0 : 12, random));
+    }
+    data.add("dear@9000", data.fresh(600));
+    inLab(
+        lab ->
+            lab.score(within(6_000, Billing.HIGHEST, plan(100).noneOf("bought")))
+                .expectThePromise("the plan"));
+  }
+
   @Test
   void planFindsTheFamilyThatTheYardstickWinsByATie() throws IOException {
     Ask ask = HardCatalog.CROWDED_HALVES.build(data).getLast();

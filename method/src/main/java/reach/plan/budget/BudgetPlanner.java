@@ -1,6 +1,7 @@
 package reach.plan.budget;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +39,8 @@ final class BudgetPlanner {
   /// Ties matter once they may have cost this share of the reach.
   private static final double AT_STAKE = 0.04;
 
-  /// The rivals are then read whole for up to so many times [Budgets#heldPairs], look-ups included.
-  private static final double WHOLE_COLUMNS = 1;
+  /// Picks that are spread this much more widely than a draft's, or than chance, hold a family.
+  private static final double FAMILY = 1.015;
 
   /// A screen that may have missed less than this share of the reach is the last.
   private static final double MISSED = 0.012;
@@ -153,7 +154,7 @@ final class BudgetPlanner {
     Optional<PricedPlan> plain = Optional.empty();
     if (draft.search().isLoose()) {
       PricedPlan made =
-          PricedPlan.billed(context, counter, ordinary.apply(problem.pool()), /* exact= */ false);
+          PricedPlan.billed(context, counter, ordinary(problem.pool(), draft), /* exact= */ false);
       plain = Optional.of(made).filter(plan -> plan.bill().high() <= tariff.budget());
       if (plain.isPresent() && (double) made.bill().reach() >= (1 - BEHIND) * draft.reach()) {
         return new PricedPlan(made.outcome(), made.bill(), tariff, isSmallPool());
@@ -166,6 +167,7 @@ final class BudgetPlanner {
         && (double) included.cost() > NO_ROOM * fitter.money()) {
       Shortlist list = draft.list();
       undercutters = scout.undercutters(draft, nextRate(draft));
+      context.memory.hold(Memory.Use.SCREEN, 0);
       draft = draw(list.segments, list.sample.rate(), list);
     }
     while (true) {
@@ -184,23 +186,45 @@ final class BudgetPlanner {
     }
   }
 
+  /// The ordinary plan reserves its own samples, so a draft's columns move in with its rows.
+  private Outcome ordinary(Candidates pool, PricedDraft draft) {
+    long columns = Integer.BYTES * draft.list().pairs();
+    context.memory.dropSamples();
+    context.memory.grow(Memory.Use.PRICED, columns);
+    Outcome plan = ordinary.apply(pool);
+    context.memory.dropSamples();
+    context.memory.grow(Memory.Use.PRICED, -columns);
+    context.memory.hold(Memory.Use.SAMPLE, draft.list().bytes());
+    return plan;
+  }
+
   /// Where tied picks overlap, a lead of one household may start the yardstick on a family of
-  /// segments that do not. If the rivals' whole columns fit, the yardstick itself runs on them.
-  /// Otherwise the ordinary planner, whose challenge looks for such families, plans among them.
+  /// segments that do not. Only running it on the rivals' whole columns settles that. If those are
+  /// dear, the ordinary planner first plans among the rivals, since its challenge looks for
+  /// families. The columns are then read if it found one, and they fit.
   private PricedDraft guarded(PricedDraft draft) {
     if (guarded || !isContested(draft)) {
       return draft;
     }
     guarded = true;
-    Shortlist list = draft.list();
-    Optional<int[]> all =
-        scout.allRivals(
-            draft.lowerBars(), list.sample.open(), 1, WHOLE_COLUMNS * budgets.heldPairs());
+    List<Bar> bars = draft.lowerBars();
+    double households = draft.list().sample.open();
+    Optional<int[]> all = scout.allRivals(bars, households, 1, AFFORDABLE * budgets.cheapPairs());
+    PricedDraft best = draft;
     if (all.isEmpty()) {
-      return with(ordinary.apply(scout.pool(draft.bars())), draft);
+      Outcome plan = ordinary(scout.pool(draft.bars()), draft);
+      best = with(plan, draft);
+      if (best.spreadOf(plan.picks()) > FAMILY * Math.min(1, draft.spreadOf(draft.picks()))) {
+        all = scout.allRivals(bars, households, 1, budgets.heldPairs());
+      }
+    }
+    if (all.isEmpty()) {
+      return best;
     }
     thorough = true;
-    return draw(SegmentLists.join(draft.search().contenders(), all.get()), 1, list);
+    PricedDraft whole =
+        draw(SegmentLists.join(best.search().contenders(), all.get()), 1, best.list());
+    return withOnly(best.picks(), whole);
   }
 
   /// A household that two picks hold is paid for once, so an overlap loses only its score.
@@ -219,8 +243,13 @@ final class BudgetPlanner {
         list.unlisted(plan.picks()).length == 0
             ? draft
             : draw(SegmentLists.join(list.segments, plan.picks()), list.sample.rate(), list);
-    PricedDraft alone = fitter.search(joined.list().only(plan.picks()), worth, thorough);
-    return alone.reach() > joined.reach() ? alone : joined;
+    return withOnly(plan.picks(), joined);
+  }
+
+  /// A draft, or one on only some of its list if that reaches more.
+  private PricedDraft withOnly(int[] some, PricedDraft draft) {
+    PricedDraft alone = fitter.search(draft.list().only(some), worth, /* thorough= */ false);
+    return alone.reach() > draft.reach() ? alone : draft;
   }
 
   private boolean isSmallPool() {

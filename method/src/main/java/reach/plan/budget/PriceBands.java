@@ -1,7 +1,6 @@
 package reach.plan.budget;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
 import java.util.List;
@@ -109,18 +108,19 @@ public final class PriceBands {
             notePrice(price);
             int cell = cell(price, theirSizes[i]);
             if (theirSizes[i] >= floors[cell] && (double) price * theirSizes[i] <= dearest) {
-              floors[cell] = cells[cell].offer(some[i], theirSizes[i], problem.byName());
+              floors[cell] = cells[cell].offer(some[i], theirSizes[i]);
             }
           }
         });
     IntArrayList kept = new IntArrayList();
     for (int cell = 0; cell < cells.length; cell++) {
-      cells[cell].moveTo(kept, problem.byName());
+      cells[cell].moveTo(kept);
       int band = cell / CELLS_IN_A_BAND;
       cutoffs[band] = Math.max(cutoffs[band], cells[cell].cutoff());
     }
-    IntArrays.radixSort(kept.elements(), 0, kept.size());
-    return kept.toIntArray();
+    // Where very many tie, these are all that a first list has.
+    kept.addAll(IntArrayList.wrap(problem.pool().largest()));
+    return RoaringBitmap.bitmapOfUnordered(kept.toIntArray()).toArray();
   }
 
   /// In a target, a segment costs an unknown part of what it would cost whole.

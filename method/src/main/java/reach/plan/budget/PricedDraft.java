@@ -46,4 +46,16 @@ record PricedDraft(
   List<Bar> lowerBars() {
     return bars().stream().map(Bar::lowered).toList();
   }
+
+  /// What some listed segments cover, over what as many unrelated ones of their sizes would.
+  double spreadOf(int[] segments) {
+    Shortlist some = list.only(segments);
+    double households = list.sample.households() + 1;
+    double missed = 1;
+    for (int place = 0; place < some.size(); place++) {
+      missed *= Math.max(0, 1 - some.column(place).length / households);
+    }
+    return (double) some.followSegments(segments).covered()
+        / Math.max(1, households * (1 - missed));
+  }
 }

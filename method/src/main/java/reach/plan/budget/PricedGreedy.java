@@ -19,8 +19,8 @@ import reach.sketch.Lists;
 /// rows. Columns go by rising price and then by name, so a row ends at the first that is too dear.
 final class PricedGreedy {
   private static final int UNREACHED = -1;
-  private static final int BYTES_PER_COLUMN = 48;
-  private static final int BYTES_PER_HOUSEHOLD = 16;
+  private static final int BYTES_PER_COLUMN = 96;
+  private static final int BYTES_PER_HOUSEHOLD = 20;
 
   /// The front has the columns whose scores may be this share of the best.
   private static final double FRONT = 0.8;
@@ -56,13 +56,12 @@ final class PricedGreedy {
     list = sketch.only(segments);
     prices = tariff.pricesOf(segments);
     int households = list.sample.numbered();
-    // The last sketch's rows are still held while these are made.
+    // These rows take the room of the sketch's replies, but are still held when the next is read.
     context.memory.holdAtLeast(
         Memory.Use.PRICED,
-        2 * Integer.BYTES * list.pairs()
-            + 2
-                * ((long) BYTES_PER_COLUMN * segments.length
-                    + (long) BYTES_PER_HOUSEHOLD * households));
+        Integer.BYTES * list.pairs()
+            + (long) BYTES_PER_COLUMN * segments.length
+            + (long) BYTES_PER_HOUSEHOLD * households);
     rows = rowsOf(list);
     afterIncluded =
         new State(new int[households], new int[segments.length], new long[segments.length]);
@@ -91,6 +90,12 @@ final class PricedGreedy {
       }
     }
     return rows;
+  }
+
+  /// The target's households that the included segments leave, or an estimate.
+  double open() {
+    long reached = Arrays.stream(afterIncluded.paid).filter(price -> price != UNREACHED).count();
+    return list.sample.open() - (double) reached / list.sample.rate();
   }
 
   /// How many pairs and columns all its runs have visited.

@@ -8,6 +8,7 @@ import org.roaringbitmap.RoaringBitmap;
 import reach.plan.Bill;
 import reach.plan.Candidates;
 import reach.plan.Context;
+import reach.plan.Memory;
 import reach.plan.Prices;
 import reach.plan.Problem;
 import reach.plan.SegmentLists;
@@ -158,7 +159,7 @@ final class Scout {
         lists.add(picksOn(seen, kept, draft));
       }
       if (first && draft.search().isClose() && draft.reach() <= households / 2) {
-        return new Suspects(SegmentLists.join(lists.toArray(int[][]::new)), seen, searched);
+        return named(lists, seen, searched);
       }
     }
     rivals.andNot(RoaringBitmap.bitmapOfUnordered(kept));
@@ -167,7 +168,16 @@ final class Scout {
     Sighting seen =
         screener.screen(draft, new Sampler(context, draft.firstPicks(), open), rivals, rate);
     lists.add(choose(seen.offers(), bars, Math.sqrt(effort)));
-    return new Suspects(SegmentLists.join(lists.toArray(int[][]::new)), seen, searched);
+    return named(lists, seen, searched);
+  }
+
+  /// Lets go of the screen's rows, to make room for the next sketch.
+  private Suspects named(List<int[]> lists, Sighting seen, boolean searched) {
+    context.memory.hold(Memory.Use.SCREEN, 4L * Integer.BYTES * seen.offers().segments().length);
+    return new Suspects(
+        SegmentLists.join(lists.toArray(int[][]::new)),
+        new Sighting(seen.offers(), seen.rate(), seen.fewest(), seen.cutShort(), Optional.empty()),
+        searched);
   }
 
   /// The segments that hold most of the included ones' households at a lower price. They may pass

@@ -52,7 +52,7 @@ record Screener(Context context, Tariff tariff, PriceBands bands) {
             rate,
             budgets.heldPairs() / 8 * 3L);
     context.noteChoiceOn(drawn.sample().arc());
-    Sighting rows = ofRows(drawn, rivals);
+    Sighting rows = ofRows(draft, drawn, rivals);
     return rows.cutShort() && !rivals.cardinalityExceeds(MOST_COUNTED)
         ? counted(rows, sampler, rivals.toArray(), context.circle.atRate(rate))
         : rows;
@@ -67,11 +67,13 @@ record Screener(Context context, Tariff tariff, PriceBands bands) {
     return cap;
   }
 
-  private Sighting ofRows(Sampler.Drawn drawn, RoaringBitmap rivals) {
+  private Sighting ofRows(PricedDraft draft, Sampler.Drawn drawn, RoaringBitmap rivals) {
     int[] marks = Marked.marksOf(drawn.parts());
     RowPile pile = new RowPile(context.memory, drawn.parts());
     drawn.parts().clear();
-    context.memory.hold(Memory.Use.SAMPLE, 2L * Integer.BYTES * marks.length);
+    // The rows are in the pile now, and the sample that the next one follows is the draft's.
+    context.memory.hold(Memory.Use.LAST_SAMPLE, 2L * Integer.BYTES * marks.length);
+    context.memory.hold(Memory.Use.SAMPLE, draft.list().bytes());
     double rate = drawn.sample().rate();
     int fewest = rate > AMPLE || pile.pairs() < AMPLE * context.budgets.cheapPairs() ? 1 : 2;
     RowPile.Turned turned = pile.turned(fewest, rivals::contains);

@@ -57,7 +57,7 @@ final class WorthSearch {
     best = greedy.run(guess, money, /* barredByAny= */ false);
     above = best;
     below = best;
-    ceiling = best.ceiling();
+    ceiling = ceilingOf(best);
     enclose();
     while (!isClose() && below.barred() != above.barred() && enclosed().ratio() > SAME) {
       attempt(enclosed().middle());
@@ -90,9 +90,14 @@ final class WorthSearch {
   /// A segment that can never fit says nothing of the worth, so it bars no run here.
   private void attempt(double worth) {
     Run run = run(worth, money, /* barredByAny= */ false);
-    ceiling = Math.min(ceiling, run.ceiling());
+    ceiling = Math.min(ceiling, ceilingOf(run));
     above = run.barred() || !above.barred() ? run : above;
     below = !run.barred() || below.barred() ? run : below;
+  }
+
+  /// Until a run is barred, the search goes on to learn whether the budget matters at all.
+  private double ceilingOf(Run run) {
+    return run.barred() ? Math.min(run.ceiling(), greedy.open()) : run.ceiling();
   }
 
   private Run run(double worth, double most, boolean barredByAny) {

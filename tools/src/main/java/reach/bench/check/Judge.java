@@ -59,9 +59,7 @@ public final class Judge {
     PairIndex loaded = new PairIndex(data);
     LiveFeed feed = first.recipe().feed(data, first.batchRows());
     exact = new ExactGreedy(loaded, new LivePairs(loaded, feed, history.nextBatch()));
-    boolean priced =
-        history.exchanges().stream().anyMatch(exchange -> exchange.mix() == Mix.PRICED);
-    prices = priced ? new RateCard(data).prices() : new int[0];
+    prices = history.asked(Mix.PRICED) ? new RateCard(data).prices() : new int[0];
   }
 
   /// @param exchange one whose answer has its picks

@@ -26,6 +26,9 @@ public final class Yardstick {
   private static final int BISECTIONS = 10;
   private static final int HIGHEST_WORTH = 16;
 
+  /// Every core checks a question of its own, so none may keep a copy of all pairs.
+  private static final int MOST_KEPT_PAIRS = 50_000_000;
+
   /// Prices are in thousandths, for a thousand impressions.
   private static final int MONEY_DECIMALS = 6;
 
@@ -45,7 +48,11 @@ public final class Yardstick {
   /// The candidates that have a household in the target, by rising price and ID.
   private int[] candidates = {};
 
+  /// Their households in the target: how many, and which, where those are kept.
+  private int[] sizes = {};
+
   private int[][] columns = {};
+  private long keptPairs;
 
   /// @param prices in thousandths of a CPM, and negative for none
   Yardstick(PairIndex loaded, Audience audience, PlanRequest request, int[] prices) {
@@ -81,7 +88,7 @@ public final class Yardstick {
   }
 
   public long reach() {
-    readColumns();
+    findCandidates();
     BigDecimal budget = pricing.budget();
     if (budget == null) {
       return new Run(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY).reach();
@@ -102,15 +109,29 @@ public final class Yardstick {
     return most;
   }
 
-  private void readColumns() {
+  private void findCandidates() {
+    int[] inTarget = new int[prices.length];
+    Arrays.stream(pool).forEach(segment -> inTarget[segment] = audience.gain(segment));
     candidates =
         Arrays.stream(pool)
-            .filter(segment -> audience.gain(segment) > 0)
+            .filter(segment -> inTarget[segment] > 0)
             .mapToLong(segment -> (long) prices[segment] << Integer.SIZE | segment)
             .sorted()
             .mapToInt(key -> (int) key)
             .toArray();
-    columns = Arrays.stream(candidates).mapToObj(audience::openMembers).toArray(int[][]::new);
+    sizes = Arrays.stream(candidates).map(segment -> inTarget[segment]).toArray();
+    columns = new int[candidates.length][];
+    Arrays.fill(columns, new int[0]);
+  }
+
+  private int[] column(int place) {
+    int[] column = columns[place];
+    if (column.length == 0) {
+      column = audience.openMembers(candidates[place]);
+      keptPairs += column.length;
+      columns[place] = keptPairs <= MOST_KEPT_PAIRS ? column : columns[place];
+    }
+    return column;
   }
 
   /// One run of greedy. Scores are divided by the worth. They can rise, so the queue goes by bounds
@@ -137,7 +158,7 @@ public final class Yardstick {
 
     private IntHeapPriorityQueue newQueue() {
       double most = pricing.billing() == Billing.LOWEST ? Math.max(1, dearestPick / worth) : 1;
-      Arrays.setAll(bounds, place -> columns[place].length * (most - price(place) / worth));
+      Arrays.setAll(bounds, place -> sizes[place] * (most - price(place) / worth));
       return new IntHeapPriorityQueue(
           IntStream.range(0, bounds.length).filter(place -> bounds[place] > 0).toArray(),
           (a, b) -> bounds[a] != bounds[b] ? Double.compare(bounds[b], bounds[a]) : a - b);
@@ -145,7 +166,7 @@ public final class Yardstick {
 
     long reach() {
       for (int picks = include.length, place; picks < k && (place = best()) >= 0; picks++) {
-        purchase.buy(columns[place], price(place));
+        purchase.buy(column(place), price(place));
         if (price(place) > worth) {
           // Undercutting this pick saves more than a new household is worth, so no bound holds.
           dearestPick = Math.max(dearestPick, price(place));
@@ -165,7 +186,7 @@ public final class Yardstick {
       while (!queue.isEmpty()
           && beats(bounds[queue.firstInt()], queue.firstInt(), bestScore, best)) {
         int place = queue.dequeueInt();
-        Purchase.Change change = purchase.quote(columns[place], price(place));
+        Purchase.Change change = purchase.quote(column(place), price(place));
         long rebilled = change.cost() - (long) price(place) * change.gain();
         double added = change.gain() * (1 - price(place) / worth);
         double score = added - (double) rebilled / worth;

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import reach.bench.workload.Mix;
 import reach.generate.Part;
 import reach.generate.Recipe;
 
@@ -80,6 +81,10 @@ public record History(List<Run> runs) {
   /// Whether planners have asked anything since the load.
   public boolean hasPlans() {
     return runs.stream().anyMatch(run -> !run.exchanges().isEmpty());
+  }
+
+  public boolean asked(Mix mix) {
+    return exchanges().stream().anyMatch(exchange -> exchange.mix() == mix);
   }
 
   public int nextBatch() {
