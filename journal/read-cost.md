@@ -77,3 +77,34 @@ Two longer runs under profilers gave 44 and 37. Deep data was not run.
 
 The rest must come from asking for less. The census is still 10% to 13%, for a histogram. Each of a group's replicas also logs every change in its own cache, and misses by itself:
 those were 7% and 29% of the small cluster's query time. The Vector API and a packed copy on one replica were not tried with these requests.
+
+# A second try, on larger data
+
+On [100 machines](hundred-machines.md) with 2B pairs, two thirds of the queries' time went on lists and rows that were not cached. A plan wants a tenth as much of a list that is ten times as long, and so it is rarely kept.
+
+Two real shard nodes ran different builds side by side. A throwaway gateway sent every request to both and compared the replies, which never differed. So they had the same requests, changes and neighbours.
+Each row is one run of 25 to 40 s on wide data, by a profiler's samples. Two nodes on one build differed by up to 3%.
+
+| variant | data | queries' CPU | verdict |
+|---|---|---|---|
+| Pool the scans' buffers, halve a reply's first buffer, and copy long stretches in merges (`635660ef`) | 200M | 1.5% less | Removed. At density the merges were a quarter slower. |
+| Number and test a list's households in one loop, four at a time | 200M | 9% more | That loop took 1.8 times as long as two. |
+| The optimising compiler's default flags | 200M | 4.5% less | The compiler took it all back, in the second minute. |
+| Cache long lists in pieces of up to 1,024 pairs (`cbd0a4a1`) | 1B, a large node's cache | 8% and 10% less | |
+| the same | 1B, a one-core node's cache | 6% more | |
+| the same | 200M | 7% more | Removed. |
+
+Pieces were chosen by replaying one store's reads of lists, at 1B pairs in nine groups, through a model: 3 µs a missed list and 5 ns a missed pair.
+
+| modelled ms | a one-core node's cache | a large node's |
+|---|---|---|
+| no cache | 3,018 | 3,018 |
+| whole lists, as now | 2,422 | 1,765 |
+| whole lists, with a second chance before eviction | 2,553 | 1,769 |
+| one growing range of each list | 2,210 | 1,352 |
+| pieces | 2,221 | 1,205 |
+| pieces, moved to the front when they are old | 2,165 | 1,294 |
+
+The model promised a third off the lists' reads with the large cache, and the nodes gave a fifth. It left out the cost of logging changes for many more entries, and of joining pieces.
+Most missed pairs belong to narrow targets, which read a quarter or more of thousands of lists once, and no cache of this size helps those.
+Pieces may still win at production's density, where no long list is ever cached. That was not run.
