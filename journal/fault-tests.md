@@ -498,3 +498,16 @@ Every test that changed after `9a428e6` was read by a checker who had written no
 | `HistoryIT` | Nothing showed that a plan prints the segment which the empty pins must lack. It now does. |
 | `HandoverPolicyTest` | **Looser, on purpose.** Voters that cannot call each other hand over every 10 s, and not every five minutes, since the longer hold left a cluster without answers. The new rate is bounded on both sides, and a slow leader's five minutes are still tested. |
 | `NearTieTest` | As strict. Its data and bounds are the same, and only new cases that are expected to fail use 95%. |
+
+## The standard runs with the new planner
+
+Each is `scripts/faults run --minutes 30 --planners 80` on 8 cores of its own, while other work kept the machine's load at 60 to 160.
+
+| seed | commit | calls | p99 between faults, s | longest beside one dead or paused node, s | outcome |
+|---|---|---|---|---|---|
+| 1 | `d29ef929` | 403,357 | 1.08 | 1.75 | Passed. |
+| 124 | `36755ed5` | 409,579 | 1.21 | 4.79 | **`SHORT_WAIT` once,** against a limit of 4.21. Every other promise was kept. |
+
+In the failure, the leader was paused 2 s after the cluster had recovered from a kill of every node. Eleven cold JVMs answered about 50 questions a second, where warm ones answer over 200.
+Most planners had collected at the slower gateway, whose waits were 2.9 s. The call that failed was also pinned 3,569 snapshots back, which added 1.9 s.
+That last part was [made cheaper](old-pins.md#many-pins-at-once). The uneven queues remain: a gateway could pass plans to an idler one, which was not built.

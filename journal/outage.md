@@ -46,3 +46,33 @@ Both were at `045f929b`, with `--planners 40` on 4 cores.
 |---|---|
 | `--seed 1 --minutes 5` | Every promise was kept. It drew no single kill or pause. |
 | `--seed 124 --minutes 3 --groups 72 --faults damaged_files,rollout,pause_one` | **`SHORT_WAIT` once,** 11.7 s against 4.7. The call was one of the run's first plans, on cold JVMs, and waits stayed near 7 s for half a minute. |
+
+## A gateway with 40M segments
+
+One node had 40M segments and 60M pairs in two groups, on three shared cores. It was killed and started, with the two builds in turn.
+
+| | before | after the first three changes |
+|---|---|---|
+| first plan, s | 21.2, 20.8, 23.0 | 18.4, 16.4, 18.3 |
+| replaying and sorting names until then, core-s | 15.4, 14.5, 16.2 | 12.2, 11.2, 13.0 |
+| adding up the sizes, core-s | 3.2, 2.8, 3.1 | 1.9, 1.7, 1.8 |
+
+| cause | change |
+|---|---|
+| The count began only after the last name, so that a gateway with a stuck dictionary held up no other. | It begins at once, and its result is lent before the names are in. |
+| A name was hashed twice and searched for twice, and the sort checked it about six times. | Once each. |
+| The size table copied its marks for each of its 600 pages. | It grows once for a tally. |
+| Each entry of each group's sums updated five bitmaps. | They are made once, at the end. Not timed. |
+| A batch that came before the dictionary had caught up logged known names again. | It waits for the dictionary. Not timed. |
+| Plans at a restarted gateway waited for all this, beside gateways that were ready. | It passes them on until it has rehearsed. Not timed. |
+
+About 4 s of the replay was the kernel's, and most of that is this virtual machine's first touch of memory: writing 1.4 GB took 3.3 s, and 0.3 s the second time. So we did not add a thread to write ahead.
+Keeping the dictionary across restarts would save the rest, but it would be a stored format that must be checked against the catalog's history.
+
+On 100 one-core machines with 2B pairs, a power cut of all gave waits of 64 to 82 s, before these changes. The catalog had a leader after 14 s, and the gateways had their 4M names 12 s later, on a sixth of a core each.
+The one that counted had a fifth of its core, beside the compilers and the producers' batches. We first blamed the replicas, which the leader's log called answering only after 30 to 47 s. That line waits for their scrub, and queries do not.
+
+## Elections on starved cores
+
+Six nodes were killed and started on three cores of a machine with four times as many threads to run as cores. The first plan took 129 s, and the lead changed about ten times, since voters were kept from running for longer than the election timeout.
+With a core for each node, 147 starts of voters in two fault runs took 5 to 27 s to catch up, with a median of 10. The timeout was left as it is, since a longer one would add to the cost of every leader's failure.
