@@ -333,7 +333,7 @@ public final class RatisInstance implements Closeable {
                 SetConfigurationRequest.Arguments.newBuilder()
                     .setServersInNewConf(RaftPeers.of(voters))
                     .build());
-        awaitWhileLeading(server.setConfigurationAsync(request));
+        awaitWhileLeading(server.setConfigurationAsync(request), wanted);
       }
       reconfiguring = false;
     } catch (IOException | RuntimeException e) {
@@ -341,9 +341,12 @@ public final class RatisInstance implements Closeable {
     }
   }
 
-  private void awaitWhileLeading(CompletableFuture<?> request) throws IOException {
+  /// Ratis gives up on a silent new voter only while it is idle. So a request that is no longer
+/// `wanted` is ended by an election.
+private void awaitWhileLeading(CompletableFuture<?> request, BooleanSupplier wanted) throws IOException {
     while (!Refusals.endsWithin(request, Timing.URGENT_PERIOD)) {
-      if (!isLeader() && !Refusals.endsWithin(request, Timing.BRIEF_TIMEOUT)) {
+      if (isLeader() && !wanted.getAsBoolean()) { stepDown(); }
+if (!isLeader() && !Refusals.endsWithin(request, Timing.BRIEF_TIMEOUT)) {
         throw new IOException("a change of voters has outlasted its leader");
       }
     }

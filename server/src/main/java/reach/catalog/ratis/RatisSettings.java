@@ -107,7 +107,7 @@ final class RatisSettings {
     Rpc.setTimeoutMax(p, millis(ELECTION_MAX_MILLIS));
     // A deposed leader may have the only log that can win, and by default waits 10 s to stand.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(p, millis(1000));
-    // A voter that joins is given up, until the next attempt, if it is silent for this long.
+    // By default a voter that joins may be given up after under a second of silence.
     RaftServerConfigKeys.setStagingTimeout(p, millis(Timing.ATTEMPT_TIMEOUT.toMillis()));
     // A pause loses nothing, while closing would send the voter back through recovery.
     RaftServerConfigKeys.setCloseThreshold(p, TimeDuration.valueOf(365, TimeUnit.DAYS));

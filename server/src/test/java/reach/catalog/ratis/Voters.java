@@ -188,10 +188,10 @@ final class Voters implements AutoCloseable {
   }
 
   /// Tells every node that one is to take another's vote.
-  void beginReplacing(int old, int successor) {
+  VoterSet beginReplacing(int old, int successor) {
     announce(
         new VoterSet(
-            set.version() + 1, set.seated(), members.get(successor), members.get(old).name()));
+            set.version() + 1, set.seated(), members.get(successor), members.get(old).name())); return set;
   }
 
   /// Has Raft take the next step, and tells every node.
