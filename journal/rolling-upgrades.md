@@ -29,3 +29,5 @@ replicas are copied as files, and the first new leader retired the old solver un
 ## Evidence
 
 `NextBuild` edits the sources and compiles a second build, so the product has no switch for tests.
+In one run of `RollingUpgradeIT` on a busy machine (6 nodes, 4 planners), eight restarts and the rise of the level left no call to a running gateway unanswered.
+The longest wait was 0.94 s, against 0.78 s in the calm before. 24 nodes at full load were not measured.
