@@ -342,11 +342,14 @@ public final class RatisInstance implements Closeable {
   }
 
   /// Ratis gives up on a silent new voter only while it is idle. So a request that is no longer
-/// `wanted` is ended by an election.
-private void awaitWhileLeading(CompletableFuture<?> request, BooleanSupplier wanted) throws IOException {
+  /// `wanted` is ended by an election.
+  private void awaitWhileLeading(CompletableFuture<?> request, BooleanSupplier wanted)
+      throws IOException {
     while (!Refusals.endsWithin(request, Timing.URGENT_PERIOD)) {
-      if (isLeader() && !wanted.getAsBoolean()) { stepDown(); }
-if (!isLeader() && !Refusals.endsWithin(request, Timing.BRIEF_TIMEOUT)) {
+      if (isLeader() && !wanted.getAsBoolean()) {
+        stepDown();
+      }
+      if (!isLeader() && !Refusals.endsWithin(request, Timing.BRIEF_TIMEOUT)) {
         throw new IOException("a change of voters has outlasted its leader");
       }
     }

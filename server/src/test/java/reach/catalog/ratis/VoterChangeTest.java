@@ -1,15 +1,16 @@
 package reach.catalog.ratis;
 
-import reach.catalog.voter.Voter;
-import java.util.concurrent.atomic.AtomicBoolean;
-import reach.cluster.VoterSet;
-import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reach.catalog.voter.Voter;
+import reach.cluster.VoterSet;
 
 /// Changes of voters, on real Ratis servers.
 class VoterChangeTest {
@@ -78,24 +79,30 @@ class VoterChangeTest {
   }
 
   @Test
-void aStepThatWaitsForADeadNodeEndsOnceItIsTakenBack() throws IOException {
-try (var voters = new Voters(root, 4, 3, Voters.BRISK, "127.0.0.1")) {
-voters.write(5);
-voters.stop(3);
-VoterSet set = voters.beginReplacing(0, 3);
-Voter leader = voters.server(voters.leader());
-var wanted = new AtomicBoolean(true);
+  void aStepThatWaitsForADeadNodeEndsOnceItIsTakenBack() throws IOException {
+    try (var voters = new Voters(root, 4, 3, Voters.BRISK, "127.0.0.1")) {
+      voters.write(5);
+      voters.stop(3);
+      VoterSet set = voters.beginReplacing(0, 3);
+      Voter leader = voters.server(voters.leader());
+      var wanted = new AtomicBoolean(true);
 
-var step = new FutureTask<>(() -> leader.takeStep(set, () -> wanted.getAndSet(false), /* stored= */ true));
-Thread.startVirtualThread(step);
+      var step =
+          new FutureTask<>(
+              () -> leader.takeStep(set, () -> wanted.getAndSet(false), /* stored= */ true));
+      Thread.startVirtualThread(step);
 
-Voters.until(() -> { voters.write(1); return step.isDone(); });
-assertThat(step.resultNow()).isFalse();
-voters.assertNothingLost();
-}
-}
+      Voters.until(
+          () -> {
+            voters.write(1);
+            return step.isDone();
+          });
+      assertThat(step.resultNow()).isFalse();
+      voters.assertNothingLost();
+    }
+  }
 
-/// Fills several of the log's files, so that every entry that names voters is dropped.
+  /// Fills several of the log's files, so that every entry that names voters is dropped.
   private static void purge(Voters voters) throws IOException {
     int leader = voters.leader();
     List<Path> earlier = voters.files(leader, "log_");

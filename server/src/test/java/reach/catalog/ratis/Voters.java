@@ -191,7 +191,8 @@ final class Voters implements AutoCloseable {
   VoterSet beginReplacing(int old, int successor) {
     announce(
         new VoterSet(
-            set.version() + 1, set.seated(), members.get(successor), members.get(old).name())); return set;
+            set.version() + 1, set.seated(), members.get(successor), members.get(old).name()));
+    return set;
   }
 
   /// Has Raft take the next step, and tells every node.
