@@ -19,6 +19,7 @@ Unless it says otherwise, each figure here is from one run on four cores of a bu
 | all, ms | 60 | 279 | 263 |
 
 The last column also has the hedges and the collector's settings below, and idle replicas that no longer poll for a flush, which were 270 of the switches.
+A later build, whose planner took 2.3 rounds, needed 229 ms and 832 switches. **The goal was to halve the growth from 4 groups, and that was missed.** Half of it is each group's reading, with cold caches.
 
 **A query went from the I/O thread to a virtual thread, which handed it to a lane and waited with a timer.** A service may now give the transport a *dispatcher*, which picks the thread.
 A query that waits for its snapshot holds none. I first meant to make handlers return futures. But a voter's check of its history runs around every handler, and was not written for an I/O thread.
@@ -48,7 +49,10 @@ Three replicas of one group each had one core and a collector of their own, so e
 The first G1 run, Shenandoah and the first ZGC had also taken the load. The two concurrent collectors all but end the pauses, and cost about 1 GiB of the page cache, which [dense replicas](dense-replicas.md) cannot spare. Shenandoah also took a fifth more CPU.
 On a one-core gateway, early tenure took the pauses from 3.2% to 1.8%, and their median from 54 ms to 17. Regions of 4 MiB made them longer again, up to 122 ms.
 
-The short goal has a price. With 150 replicas on each node, collecting rose from 13 ms a plan to 24.
+A run with 110M pairs agreed: 1.9% and 111 ms before, and 1.1% and 59 ms after, with as much memory under plans.
+The settings have a price. During that load the heap's peak was 300 MiB higher. And with 150 replicas on each node, collecting rose from 13 ms a plan to 24.
+
+In one process, 400 plans took the same CPU within 5% with no safepoints in counted loops, with AVX2, with full unrolling, and with the serial collector.
 
 ## Hedging by the round
 
@@ -71,6 +75,23 @@ The budget took three tries.
 - **Each replica takes one hedge for ten answers.** That is the table.
 
 Twice the median in place of three times gained 1 or 2 ms for more calls. A straggler that loses within 50 ms is pinged and not avoided, which gained 3 ms. [An earlier trial](hedging.md#two-cures-for-the-slowest-of-a-round-neither-kept) of early hedges showed no gain with 36 groups on real machines, so these figures need the same check.
+
+### Choosing the first replica
+
+On 100 machines with 18 groups, the slowest shard nodes were 3% to 10% idle and the quickest 50%. So I tried other costs in a scratch copy of the study: 24 gateways that call 18 groups directly, replicas that differ threefold,
+and a target in half of the rounds, which cost 1.7 times as much away from their preferred replica.
+
+| | mean round, ms |
+|---|---|
+| no cohorts | 97 |
+| **as built** | 86 |
+| recent latency in steps of 1 ms, not 50 | 86 |
+| that, less the round's median | 82 |
+| that, and half the preference for a target's replica | 80 |
+| each replica's own mean wait, known to all callers at once | 89 to 94 |
+| one hedge for five answers; for three | 84; 79 |
+
+None gains a tenth, so none was kept. The last adds 15% more calls, which nodes on one machine would pay for in full.
 
 ## Gateways
 

@@ -48,5 +48,23 @@ Five of 32 cores were idle while plans queued, so I tried more at once. Three cl
 | 9 | 74, 72, 65 | 2.1, 2.4, 2.5 | 4.1, 4.0, 3.9 |
 | 14 | 66, 71, 79 | 2.5, 2.5, 2.1 | 4.3, 4.5, 4.6 |
 
-So it stays at 5. Every stage slowed while four cores stayed idle, and I do not know why. I suspected the lock on the sizes, but 75 thread dumps of a gateway found only about two plans waiting there, against 190 waiting for shards.
+So it stays at 5. Every stage slowed while [four cores stayed idle](#why-five-cores-are-idle). I suspected the lock on the sizes, but 75 thread dumps of a gateway found only about two plans waiting there, against 190 waiting for shards.
 Running plans were most often in the scheduler's checkpoint, which read the thread's processor time by a system call. It now asks the clock first. Dumps favour such calls, and the gain was not measured.
+
+## Why five cores are idle
+
+**The work is there, and Linux does not move it.** While 4.7 of 32 cores were idle, the nodes' threads spent about 30 s of every second waiting in run queues, by `/proc/PID/task/*/schedstat`. In 95% of samples, 44 or more were runnable.
+The cores are then 85% busy, which is where the kernel stops searching for an idle core when a thread wakes. That fits, but no kernel setting was changed to prove it.
+
+These are single runs of 22 s, on the same set-up. The idle cores are of 8 s among those.
+
+| | plans/s | p99, s | idle cores |
+|---|---|---|---|
+| **5 at once** | 92 | 1.6 | 4.7 |
+| 8 at once, and no goal for pauses | 98 | 1.8 | 4.0 |
+| 14 at once | 102 | 2.05 | 4.0 |
+| no hedges of [stragglers](many-groups.md#hedging-by-the-round), which were 3% of the calls | 94 | 1.5 | 5.0 |
+| ZGC on every node | 83 | 1.9 | 4.6 |
+| every node sized for three cores | 88 | 1.6 | 4.8 |
+
+The other suspects were cleared. The twelve replicas got 83 to 96 calls a second each, and the three gateways 26 to 33 plans. By wall-clock samples, locks took about 1% of a plan's time and 2% to 6% of a query's.
