@@ -52,3 +52,27 @@ It kept 98.6% or more on the benchmark's wide and deep data at once. The hand-bu
 | A copy that undercuts an included segment | 50% | It passes no bar, yet frees money. | Screen the included households. | over 95% |
 
 I first tried listing undercutters by size, for four sums that they might win back. That mended none of the cases.
+
+At the end, the 102 plans on hard catalogs had 97.6% at worst, and 198 on traps 96.2%. Random catalogs that had no part in any change gave 97.1% at worst, in 1,080 plans.
+The priced mix had 99.5% at worst on 40M wide pairs (100 plans), and 98.9% on 60M deep (60). No cost was over 0.7% out there.
+
+## On a cluster
+
+Three nodes and the client shared three cores of a machine with a load of over 100, with 100M wide pairs of a new seed and four planners. Sending the rate card took 15 to 17 s.
+
+| core-ms a plan | priced mix | standard mix |
+|---|---|---|
+| `e07e251b`, each just after a rate card | 556, 417, 558 | 107 |
+| `7789f38f` | 331, 449 | 127, 116 |
+
+A profile of the first showed what one process had hidden. Comparing the names of tied segments was 22% of the CPU, as a gateway's names are dearer to compare. Cells now keep all their ties or none.
+The guard against ties was 32%. It now reads over 3.6M pairs only if an ordinary plan among the rivals shows a family. It later also stopped making the yardstick's runs at far worths, which I did not time.
+
+Trying each interface found two more faults. A priced count of 50,000 segments took 12 s, since it summed the reach once for each, and now takes 0.3 s. A plan of 10,000 picks reserved its rows twice and got 413.
+
+## Open
+
+- The goal was the time of three plans. The mean CPU is 2.6 to 3.9 times on that cluster, and 4.5 times on deep data in one process. Medians in one process are about 3 times. Nothing was timed at 2B pairs.
+- The guard makes the slowest plans, and 10,000 picks took 3 to 25 s on that machine, against 2 s without a budget.
+- The survey passes over the whole pool while the size table stands still. It was not timed with 40M segments, and the 120 MiB of their prices is calculated.
+- `quality_floor` is weak under a budget, as its only new ceiling is the budget over the least price.

@@ -56,7 +56,8 @@ final class Fitter {
     var greedy = new PricedGreedy(context, counter.tariff(), list);
     var search = new WorthSearch(greedy, worths, money(), guess);
     if (thorough) {
-      search.followYardstick(yardstick(), Long.MAX_VALUE);
+      // A small pool and its included segments may each have that many pairs.
+      search.addYardstick(yardstick(), list.pairs() > 2L * context.budgets.cheapPairs());
     }
     return new PricedDraft(list, greedy, search, included, context.problem.slots());
   }

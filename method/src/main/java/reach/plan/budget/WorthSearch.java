@@ -26,6 +26,9 @@ final class WorthSearch {
   /// Worths within this factor count as one.
   private static final double SAME = 1.006;
 
+  /// A worth is far from another by this factor.
+  private static final double FAR = 1.5;
+
   /// So many more worths are tried, each this many times the last, for up to this much work.
   private static final int MORE_WORTHS = 12;
 
@@ -114,12 +117,27 @@ final class WorthSearch {
   /// Makes the yardstick's own runs, until greedy has done so much work in all.
   ///
   /// @param most the yardstick's money
-  void followYardstick(double most, long until) {
+  private void followYardstick(double most, long until) {
     Worths left = worths;
     for (int i = 0; i <= BISECTIONS && greedy.work() < until; i++) {
       Run run =
           run(i == 0 ? Double.POSITIVE_INFINITY : left.middle(), most, /* barredByAny= */ true);
       left = i == 0 ? left : left.next(run.barred());
+    }
+  }
+
+  /// Makes all the yardstick's runs that may count. On a long list whose best run is near the
+  /// ceiling, those at far worths are not made, as it is plain which way they send the bisection.
+  void addYardstick(double most, boolean isLong) {
+    if (!isLong || !isClose() || Double.isInfinite(worth())) {
+      followYardstick(most, Long.MAX_VALUE);
+      return;
+    }
+    Worths left = worths;
+    for (int i = 0; i < BISECTIONS; i++) {
+      double worth = left.middle();
+      boolean far = worth > FAR * worth() || FAR * worth < worth();
+      left = left.next(far ? worth > worth() : run(worth, most, /* barredByAny= */ true).barred());
     }
   }
 
