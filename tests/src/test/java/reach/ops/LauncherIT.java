@@ -25,7 +25,7 @@ class LauncherIT {
 
     assertThat(printed).containsPattern("(?m)^10 .* \\d\\.\\d\\d +\\S+/\\d+ +\\w+ > .+$");
     Matcher reaches =
-        Pattern.compile("(?s)Reach: (\\d+) .* would reach (\\d+)")
+        Pattern.compile("(?s)Reach: (\\d+) .*? would reach (\\d+)")
             .matcher(printed.replace(",", ""));
     assertThat(reaches.find()).isTrue();
     assertThat(Double.parseDouble(reaches.group(1)))
