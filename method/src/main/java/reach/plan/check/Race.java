@@ -108,7 +108,14 @@ public final class Race {
     contenders = Contenders.bySize(problem.pool(), problem.byName());
   }
 
-  /// The plan if it reaches `share` of what greedy does, and otherwise greedy's picks.
+  /// Whether each round against a plan would cost more than ten ordinary plans do.
+boolean isDear(Outcome plan) {
+ return isDear(cost(contenders.upTo(Entry.above(lowGain(plan) - 1), MAX_RACERS)));
+}
+
+private boolean isDear(double cost) { return cost >= DEAR_HEAT * context.budgets.cheapPairs(); }
+
+/// The plan if it reaches `share` of what greedy does, and otherwise greedy's picks.
   public Outcome against(Outcome plan, double share) {
     int first = problem.include().length;
     int[] picks = Arrays.copyOfRange(plan.picks(), first, plan.picks().length);
@@ -222,7 +229,7 @@ public final class Race {
     double whole = cost(SegmentLists.join(question.draft(), question.others()));
     if (!qualifying
         || question.draft().length == 0
-        || whole < DEAR_HEAT * context.budgets.cheapPairs()) {
+        || !isDear(whole)) {
       return Optional.empty();
     }
     var sampled =
