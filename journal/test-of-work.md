@@ -39,3 +39,16 @@ Two runs with different heaps and memtables then agreed in every digit. Asking o
 
 - The solver's own processor time, which was [most of one part of the regression](bugs/test-of-overlaps-slows-bursts.md).
 - The p99 of 100 questions is the second dearest, and of the 20 with new targets the dearest. A change in what is sampled can move those by more than the slack, in either direction.
+
+## Budgets that rose
+
+These are the rises of over 5%. [The one loop](one-loop.md#old-against-new) has its own.
+
+| commit | figures | reason |
+|---|---|---|
+| `522a33bc` | Sparse data's dearest new target: 3 to 4 rounds, 3.2M to 5.7M pairs, and 4.0 to 5.6 MB. Gentle data's mean pairs, by 6%. The p99 of bytes on small data with bands, from 5.1 to 6.1 MB. | Plans began to read pairs to spare look-ups, which the test does not count. The five rises were not traced one by one, and 83 figures fell. |
+| `413bebd7` | Twelve, on deep, flat, classic deep and banded sparse data, by 6% to 15%. Flat data's p99 of rounds went from 9 to 12. | A bound counts for more of the doubt, since a plan had lost 2.5%. Plans that stopped on one now screen again. Classic deep data also grew, so that some of its plans are sampled. |
+| `7f366f7f` | Classic deep data's p99 of pairs, from 24.7M to 26.2M. | The commit gives none. It follows a change that gave sketches of columns less room, so a page was probably asked for twice. |
+| `f7f13784` | None by 5%, though ten rose by less and 68 fell. | The commit gives none. [Likes are read before it is known that they are needed](challenge.md#making-it-cheaper). |
+| `10d46b23` | Wide data's p99 of bytes, by 9%. Gentle data's mean pairs, by 5%. Classic wide data's p99 of pairs, by 7%. | [Deep screens](asking-for-less.md#screens) send more rows, and screens replace some long lists. The three were not traced one by one. |
+| "Read fewer columns on flat and gentle data" | All six of classic wide data: 2.35 to 2.78 rounds, and 22% more pairs. Wide data's p99 of pairs, by 8%. | A draft with spare slots has its first steps screened again, as [one had fallen to 97.4%](asking-for-less.md#screens). Undoing that and the second list of likes gave the old figures, and the two were not tried apart. |

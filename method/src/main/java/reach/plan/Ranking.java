@@ -48,10 +48,6 @@ public final class Ranking {
     return segments.toIntArray();
   }
 
-  public int[] inOrder() {
-    return best(size());
-  }
-
   public int[] best(int count) {
     double least = scoreAfter(count);
     int[] above =

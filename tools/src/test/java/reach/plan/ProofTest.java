@@ -8,11 +8,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
 import reach.base.Reason;
@@ -161,28 +161,30 @@ class ProofTest {
   }
 
   /// Greedy takes a segment that straddles two halves, and then only one half.
-@ParameterizedTest
-@CsvSource({"10000, 1.025, false", "30000, 1.09, true"})
-void aBeatenPlanOfFewPicksGetsADearRaceOnlyForALargeLead(int straddle, double quality, boolean raced) throws IOException {
- SetSystem data = new SetSystem();
- int[] both = data.fresh(200_000);
- int[] giant = data.fresh(150_000);
- data.add("others", data.fresh(200_000));
- data.add("s/left", Arrays.copyOf(both, 100_000));
- data.add("s/right", Arrays.copyOfRange(both, 100_000, 200_000));
- data.add("s/middle", Arrays.copyOfRange(both, straddle, straddle + 101_000));
- Stream.of("s/a", "s/b", "s/c").forEach(name -> data.add(name, giant));
- var scaled = new Budgets(20_000, 133, 1_024, 5_000, 16_000_000, 1_800_000, 3_000_000, 30, 200);
- try (Lab lab = new Lab(data.source(), dir)) {
-  PlanRequest request = Ask.plan(3).from("s/").request();
-  PlanAnswer answer = lab.plan(request, Ask.seeded(0), scaled);
+  @ParameterizedTest
+  @CsvSource({"10000, 1.025, false", "30000, 1.09, true"})
+  void aBeatenPlanOfFewPicksGetsADearRaceOnlyForALargeLead(
+      int straddle, double quality, boolean raced) throws IOException {
+    SetSystem data = new SetSystem();
+    int[] both = data.fresh(200_000);
+    int[] giant = data.fresh(150_000);
+    data.add("others", data.fresh(200_000));
+    data.add("s/left", Arrays.copyOf(both, 100_000));
+    data.add("s/right", Arrays.copyOfRange(both, 100_000, 200_000));
+    data.add("s/middle", Arrays.copyOfRange(both, straddle, straddle + 101_000));
+    Stream.of("s/a", "s/b", "s/c").forEach(name -> data.add(name, giant));
+    var scaled = new Budgets(20_000, 133, 1_024, 5_000, 16_000_000, 1_800_000, 3_000_000, 30, 200);
+    try (Lab lab = new Lab(data.source(), dir)) {
+      PlanRequest request = Ask.plan(3).from("s/").request();
+      PlanAnswer answer = lab.plan(request, Ask.seeded(0), scaled);
 
-  assertThat(lab.score(request, answer).quality()).isGreaterThan(quality);
-  assertThat(answer.proved()).isEqualTo(raced);
- }
-}
+      assertThat(lab.score(request, answer).quality()).isGreaterThan(quality);
+      assertThat(answer.proved()).isEqualTo(raced);
+    }
+  }
 
-@Test void aPlanThatOutgrowsItsSamplesIsStillProved() throws IOException {
+  @Test
+  void aPlanThatOutgrowsItsSamplesIsStillProved() throws IOException {
     SetSystem data = new SetSystem();
     Random random = new Random(1);
     int[] all = data.fresh(60_000);

@@ -103,11 +103,6 @@ public final class Likes {
         .orElse(new int[0]);
   }
 
-  /// Those of the large picks at some steps. It may leave out any that are on the draft's list.
-  int[] of(Draft draft, IntPredicate steps) {
-    return leastSize(draft, steps).map(least -> named(least, draft)).orElse(new int[0]);
-  }
-
   /// All the candidates that may have so many households, in no order, unless it takes a read to
   /// name them.
   Optional<int[]> largerThan(double least) {
@@ -122,8 +117,9 @@ public final class Likes {
         .map(list -> list.only(segments));
   }
 
-  /// Empty if the large picks do not matter.
-  private Optional<Double> leastSize(Draft draft, IntPredicate steps) {
+  /// The size from which a segment is like a large pick at some steps. Empty if those do not
+  /// matter.
+  Optional<Double> leastSize(Draft draft, IntPredicate steps) {
     double cheap = Math.max(CHEAP_ROWS, CHEAP_PAIRS / Math.max(1, problem.meanDegree()));
     double large = HITS * draft.sample().households() / (cheap * LIKE);
     double least = Double.POSITIVE_INFINITY;
@@ -140,7 +136,9 @@ public final class Likes {
         : Optional.empty();
   }
 
-  private int[] named(double least, Draft draft) {
+  /// The largest segments of about this size or more. It may leave out any that are on the draft's
+  /// list.
+  int[] named(double least, Draft draft) {
     Optional<int[]> unseen = unseen(least).map(draft.list()::unlisted);
     if (unseen.isPresent() && problem.audience().isEveryone()) {
       return largestOf(context, draft.list().unlisted(largerThan(least).orElseThrow()), room());

@@ -99,7 +99,6 @@ public final class Race {
   private int rounds;
   private boolean isLong;
   private boolean hadCensus;
-  private boolean qualifying = true;
 
   public Race(Context context, ReachCounter counter) {
     this.context = context;
@@ -109,13 +108,15 @@ public final class Race {
   }
 
   /// Whether each round against a plan would cost more than ten ordinary plans do.
-boolean isDear(Outcome plan) {
- return isDear(cost(contenders.upTo(Entry.above(lowGain(plan) - 1), MAX_RACERS)));
-}
+  boolean isDear(Outcome plan) {
+    return isDear(cost(contenders.upTo(Entry.above(lowGain(plan) - 1), MAX_RACERS)));
+  }
 
-private boolean isDear(double cost) { return cost >= DEAR_HEAT * context.budgets.cheapPairs(); }
+  private boolean isDear(double cost) {
+    return cost >= DEAR_HEAT * context.budgets.cheapPairs();
+  }
 
-/// The plan if it reaches `share` of what greedy does, and otherwise greedy's picks.
+  /// The plan if it reaches `share` of what greedy does, and otherwise greedy's picks.
   public Outcome against(Outcome plan, double share) {
     int first = problem.include().length;
     int[] picks = Arrays.copyOfRange(plan.picks(), first, plan.picks().length);
@@ -224,12 +225,12 @@ private boolean isDear(double cost) { return cost >= DEAR_HEAT * context.budgets
     return new Question.Shares(open(), Arrays.copyOf(draft, steps), others, context.circle);
   }
 
-  /// Asks a dear question of a sample first, for as long as that halves what such questions cost.
+  /// Asks a dear question of a sample first, unless looking its lists up again would cost much.
   private Optional<Qualifier> qualify(Question.Shares question) {
     double whole = cost(SegmentLists.join(question.draft(), question.others()));
-    if (!qualifying
-        || question.draft().length == 0
-        || !isDear(whole)) {
+    if (question.draft().length == 0
+        || !isDear(whole)
+        || LIST_COST * question.racers() > whole / 4) {
       return Optional.empty();
     }
     var sampled =
@@ -238,9 +239,7 @@ private boolean isDear(double cost) { return cost >= DEAR_HEAT * context.budgets
             question.draft(),
             question.others(),
             context.circle.atRate(QUALIFYING_RATE));
-    var qualifier = new Qualifier(sampled, askOfSample(sampled, whole));
-    qualifying = cost(SegmentLists.join(question.draft(), qualifier.qualified())) < whole / 2;
-    return Optional.of(qualifier);
+    return Optional.of(new Qualifier(sampled, askOfSample(sampled, whole)));
   }
 
   private Heat run(Question.Shares question, Optional<Qualifier> qualifier) {

@@ -55,6 +55,9 @@ final class Drafter {
   /// Even for one spare slot, fewer open households than this would show too little.
   private static final int OPEN_BESIDES = 50;
 
+  /// The households that a full draft leaves have short rows, of about this part of the mean.
+  private static final double OPEN_ROW = 0.3;
+
   /// A sample of which the picks cover this many households shows all that spare slots could add.
   private static final double REST_COVERED = 50_000;
 
@@ -221,7 +224,7 @@ final class Drafter {
       double enough = Math.min(wanted / sampler.households(), rate * REST_COVERED / draft.value());
       rate = Math.max(REST_OF_ROWS * rate, enough);
     }
-    return sketcher.rows(sampler, degree, rate, sketcher.rowCap());
+    return sketcher.rows(sampler, OPEN_ROW * degree, rate, sketcher.rowCap());
   }
 
   /// A draft on a list no longer than a screen's. Rows give columns of most of the pool, and swaps

@@ -24,6 +24,9 @@ final class SampleSize {
   /// larger.
   private static final double AFTER_A_SCREEN = 1.5;
 
+  /// A screen reads little of a sample that is near the aim, so that needs only one more threshold.
+  private static final double AMPLE_AFTER_A_SCREEN = 1.15;
+
   /// The noise that a new sample is made for, which leaves half the tolerance to the rest.
   private static final double NOISE = 0.007;
 
@@ -105,7 +108,8 @@ final class SampleSize {
   double next(Draft draft, Doubt doubt, boolean screened) {
     double wanted =
         doubt.isSettled() ? Math.min(NOISE, MARGIN * (doubt.tolerance() - doubt.outside())) : NOISE;
-    double least = Math.max(screened ? AFTER_A_SCREEN : 1, LEAST * aimOf(draft) / covered(draft));
+    double afterScreen = covered(draft) < LEAST * aim ? AFTER_A_SCREEN : AMPLE_AFTER_A_SCREEN;
+    double least = Math.max(screened ? afterScreen : 1, LEAST * aimOf(draft) / covered(draft));
     least = doubt.isSettled() ? Math.max(least, WORTH_GROWING) : least;
     double most = Math.max(MAX_GROWTH, MAX_AIMS * aim / covered(draft));
     // Noise falls as the sample grows, and not as its root, since fewer segments stay in each race.

@@ -102,7 +102,9 @@ public final class Screen {
     keeps = new double[blocks.last() + 1];
     double rate = draft.sample().rate();
     double unlisted = Doubt.largestUnlisted(context, draft) * rate;
-    double unscreened = UNSCREENED * draft.value() / blocks.bars()[blocks.last()];
+    // A list that ran out of picks does not show what a slot is worth.
+    double spare = draft.spareSlots() > 0 ? draft.uncovered() / draft.slots() : 0;
+    double unscreened = UNSCREENED * draft.value() / Math.max(spare, blocks.bars()[blocks.last()]);
     for (int block = 0; block < keeps.length; block++) {
       double bar = blocks.bars()[block];
       double share = bar / draft.value();
