@@ -84,3 +84,16 @@ Plans still wait while one is applied, for [under a second](../docs/loading.md#w
 
 - **Let plans use the snapshot before it, and acknowledge it late.** Every later batch would have to be acknowledged late too, so the live feed would stop instead.
 - **Find its changes ahead of the commit.** They would have to be corrected for every batch in between, and the change log and tables would still be written at the commit.
+
+They are made quicker, and kept from adding up. One store of 50M wide pairs deleted eight sets of segments, of about 4M pairs each, and got each back by a load. Two builds took turns:
+
+| ms of CPU, for the largest change of several segments | before | after |
+|---|---|---|
+| a commit: mean; most | 396; 467 | 202; 302 |
+| a deletion | 220; 592 | 205; 395 |
+
+A third of a commit had been asking, one cache miss at a time, whether each household was erased. The longest deletions were the first, on cold code.
+
+A lone sender was always paced, since measuring a change waits until the last is applied. But twenty that were measured together were all committed at once, and a plan waited for their sum. Now large ones take turns at each gateway,
+and each reads the sizes again first. So a plan waits for about one from each gateway. `LargeChangesTest` shows the order, and the waits were not timed. A place in the bulk window would have added a second to each change, since the leader's word is that old.
+Erasures are not held, because they must go on while shards are away.

@@ -1,7 +1,7 @@
 # Looking each change up once
 
 **This design is not in the product.** It was built in `34675bc9` and taken out in `7ed9ce7c`, because one wrong bit could reach all three replicas.
-The text describes that build. [The last section](#why-it-is-out-and-what-would-bring-it-back) says what it would need.
+The text describes that build. [The last section](#why-it-is-out-and-what-would-bring-it-back) says what it would need. [Direct reads](direct-look-ups.md) have since made each look-up cheaper, with no trust between replicas.
 
 ## The problem
 
