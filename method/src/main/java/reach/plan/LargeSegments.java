@@ -32,6 +32,13 @@ final class LargeSegments {
     marks = Arrays.copyOf(marks, limit / Long.SIZE);
   }
 
+  /// Makes a flag negative for each size that its change takes across the cutoff.
+  void findCrossings(int[] sizes, int[] changes, int[] flags) {
+    for (int i = 0; i < flags.length; i++) {
+      flags[i] |= (cutoff - sizes[i]) ^ (cutoff - sizes[i] - changes[i]);
+    }
+  }
+
   void resize(int segment, int before, int size) {
     if ((before > cutoff) != (size > cutoff)) {
       marks[segment / Long.SIZE] ^= 1L << segment;

@@ -42,6 +42,31 @@ class SizeTableTest {
     }
   }
 
+  @Test
+  void aTallyEmptiesFillsAndSaturatesSegmentsAsSingleChangesDo() {
+    int[] edges = {0, 1, 5, Integer.MAX_VALUE - 5, Integer.MAX_VALUE};
+    var oneByOne = new SizeTable();
+    var growth = new Tally.Builder();
+    int segments = 0;
+    for (int before : edges) {
+      for (int change : new int[] {-before, -before / 2, 0, 1, 5, 6, Integer.MAX_VALUE}) {
+        table.add(segments, before);
+        oneByOne.add(segments, before);
+        oneByOne.add(segments, change);
+        growth.addEvenIfZero(segments++, change);
+      }
+    }
+
+    table.add(growth.build());
+
+    RoaringBitmap all = RoaringBitmap.bitmapOfRange(0, segments);
+    assertThat(all.stream().map(table::sizeOf).toArray())
+        .isEqualTo(all.stream().map(oneByOne::sizeOf).toArray());
+    assertThat(table.present(all)).isEqualTo(oneByOne.present(all));
+    assertThat(table.pairs()).isEqualTo(oneByOne.pairs());
+    assertThat(table.changes()).isEqualTo(oneByOne.changes());
+  }
+
   /// Bytes are counted, since a heap that is large enough would hide them.
   @Test
   void millionsOfTiedSegmentsAreRankedInLittleMemory() {
