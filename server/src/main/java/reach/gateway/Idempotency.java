@@ -177,11 +177,6 @@ final class Idempotency {
     }
   }
 
-  /// Finds out whether a change is overtaken, without writing its block. It refuses one that is.
-  ChangeRequest awaitTurn(ChangeRequest request, Deadline deadline) {
-    return new TurnTaking(backend.manifest(), exchange).awaitTurn(request, deadline);
-  }
-
   /// Saves the change, unless its sender goes before it can be committed.
   Saved append(BlockParts parts, ChangeRequest request, Deadline deadline) {
     return new TurnTaking(backend.manifest(), exchange)

@@ -9,7 +9,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
@@ -75,9 +74,6 @@ final class Ingest {
   /// A larger batch is bulk work, and so is every batch of a load.
   private static final int MOST_LIVE_ROWS = 50_000;
 
-  /// For how long after one batch was overtaken the next ones are expected to be.
-  private static final Duration CONTENTION_REMEMBERED = Duration.ofSeconds(10);
-
   private final Backend backend;
   private final SendWindow live;
   private final SendWindow bulk;
@@ -96,8 +92,6 @@ final class Ingest {
 
   /// As last read. The catalog refuses a batch that was folded by outdated ones.
   private volatile DigestSettings digestSettings = DigestSettings.NEW;
-
-  private volatile Deadline contendedUntil = Deadline.after(Duration.ZERO);
 
   record Receipt(long snapshot, int pairs, long expired) {}
 
@@ -215,9 +209,6 @@ final class Ingest {
         // These list no length, so the next batch of digests reads the cluster's.
         digestSettings = DigestSettings.NEW;
       }
-      if (refusal.reason() == Reason.OVERTAKEN) {
-        contendedUntil = Deadline.after(CONTENTION_REMEMBERED);
-      }
       return refusal.reason() == Reason.OVERTAKEN
           ? Problem.of(refusal).toReply().with(Headers.KEPT, kept.keep(batch, cluster.get()))
           : replay(idempotency.settle(refusal), batch.rows(), batch.day(), idempotency);
@@ -232,26 +223,13 @@ final class Ingest {
     if (batch.rows() == 0 && request.key() == null && !staged) {
       return Reply.ok(new Receipt(backend.manifest().markedSnapshot(deadline), 0, 0));
     }
-    ChangeRequest next = request.on(dated.terms());
-    if (isLikelyOvertaken(request)) {
-      next = idempotency.awaitTurn(next, deadline);
-    }
-    Saved saved = idempotency.append(dated.parts(), next, deadline);
+    Saved saved = idempotency.append(dated.parts(), request.on(dated.terms()), deadline);
     if (saved.replayed()) {
       return replay(saved, batch.rows(), batch.day(), idempotency);
     }
     permit.savedIn(saved.snapshot());
     acknowledged.increment(batch.rows());
     return Idempotency.reply(saved, new Receipt(saved.snapshot(), batch.rows(), dated.expired()));
-  }
-
-  /// Among busy senders that both add and remove, nearly every first attempt is. Its block would be
-  /// written and committed in vain.
-  private boolean isLikelyOvertaken(ChangeRequest request) {
-    return !contendedUntil.passed()
-        && request.effect() == null
-        && request.fence() != null
-        && request.fence().overtaken() == 0;
   }
 
   /// The first answer to a batch that was saved before. Its commit noted any rows that it dropped.

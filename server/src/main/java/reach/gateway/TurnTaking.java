@@ -9,7 +9,6 @@ import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
 import reach.manifest.ManifestClient;
-import reach.manifest.Verdict;
 
 /// Sees one change past the catalog's fences. It waits while overtaken changes have their turn, and
 /// gets this one a turn before its sender is told that it was overtaken.
@@ -35,8 +34,7 @@ final class TurnTaking {
     }
   }
 
-  /// Returns the request as it may now be committed, or refuses it as `OVERTAKEN` with a turn.
-  ChangeRequest awaitTurn(ChangeRequest request, Deadline deadline) {
+  private ChangeRequest awaitTurn(ChangeRequest request, Deadline deadline) {
     long tookMillis = millisSince(exchange.arrivalNanos());
     long startNanos = System.nanoTime();
     for (ChangeRequest next = request; ; ) {
@@ -47,7 +45,7 @@ final class TurnTaking {
       var waiter = new Command.Waiter(next, tookMillis, millisSince(startNanos));
       ManifestClient.Queued queued = manifest.queue(waiter, deadline);
       next = next.waitedAt() == null ? next.waitingSince(queued.mark()) : next;
-      if (!queued.verdict().equals(Verdict.OTHERS_TURN)) {
+      if (queued.verdict().refused() != Reason.STALE) {
         var _ = queued.verdict().orRefuse();
         return next;
       }

@@ -123,7 +123,7 @@ final class FenceTable {
     boolean barred = isBarred(request);
     if (turn != null && began(request) > turn.mark() && (barred || wouldBarTheTurn(request))) {
       if (waitedMillis < turn.millis()) {
-        return Verdict.OTHERS_TURN;
+        return Verdict.refuse(Reason.STALE, "other changes have their turn");
       }
       turn = null;
     }

@@ -13,9 +13,6 @@ public record Verdict(long firstSnapshot, @Nullable Reason refused, String detai
   /// Nothing stands in the request's way.
   public static final Verdict NEW = new Verdict(0, null, "");
 
-  /// For a change that must wait in the queue.
-  public static final Verdict OTHERS_TURN = refuse(Reason.STALE, "other changes have their turn");
-
   /// Returns [#firstSnapshot], or throws the refusal.
   public long orRefuse() {
     if (refused != null) {

@@ -390,23 +390,6 @@ class LateCopiesTest extends WithGateway {
   }
 
   @Test
-  void onceBatchesAreBeingOvertakenOnlyTheirRepeatsAreWrittenToTheLog() {
-    Case first = stage(Kind.ADD);
-    HttpRequest.Builder held = fenced(first.change);
-    HttpRequest.Builder alsoHeld = fenced(keyed("POST", "/v1/batches", PAIRS));
-    first.later.run();
-    problem(server.send(held), 412);
-    var appends = new AtomicInteger();
-    server.beforeAppend = appends::incrementAndGet;
-
-    HttpResponse<String> refusal = sendChangingNothing(alsoHeld);
-    json(server.send(fenced(repeat(alsoHeld, refusal))), 200);
-
-    assertThat(appends).hasValue(1);
-    assertThat(server.send(alsoHeld).headers().firstValue("Idempotent-Replayed")).hasValue("true");
-  }
-
-  @Test
   void aKeptBatchIsHeldToItsKeyAndItsFence() {
     Case staged = stage(Kind.ADD);
     HttpRequest.Builder whole = fenced(staged.change);
