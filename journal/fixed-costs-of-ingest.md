@@ -25,7 +25,16 @@ The floor is therefore the number of wake-ups. A keyed batch made 12 calls, an e
 | Voters and log nodes get huge pages. | a follower 72 against 92, and a log node 186 against 204, side by side in one cluster. The followers may have had unequal shares of the reads. |
 | A gateway holds batches for each other, by [the catalog's rule](shared-entries.md). | at 100 batches a second of 4,500 rows: 31 blocks a second against 45, and log nodes 447 against 620. Both runs were saturated, and had the other changes too. |
 
-TOGETHER
+All of this entry's changes but the last, with those made to calls at the same time, ran in turn with the build before them, at 40 batches a second of 8,000 rows:
+
+| | before | after |
+|---|---|---|
+| all nodes | 2,770, 2,750 | 2,688, 2,733, 2,565 |
+| voters | 768, 758 | 659, 690, 623 |
+| log nodes | 605, 588 | 575, 570, 550 |
+| acknowledgement p99, ms | 1,477, 389 | 418, 370, 285 |
+
+**That is only 4%.** The four cores were full, with the compilers and the generator, and a saturated cluster spends a saving on smaller batches of work. A third run of the old build was lost when the machine ran out of memory.
 
 ## Many groups on a node
 
@@ -80,8 +89,18 @@ Every gateway adds every change to its sizes. Finding the few changes that cross
 | Netty's pooled allocator, with no checks for leaks | 100 against 104 on a log node, which is noise. |
 | Followers probe their links less often | About 0.25 cores (calculated). But a leader would be compared with old figures, and might step down when a gateway dies. |
 | A client reuses a recent fence | Unsafe. A change must begin with a fresh mark, or it does not bar an abandoned one. |
-| A client keeps its batches to one gateway, or gateways pass them to one | With a third as many snapshots of three times the size, voters, log nodes and gateways took 1,498 against 1,542. The runs were saturated, so the gain may be larger: up to 0.5 cores (calculated). A one-core gateway would then spend most of its time on the feed. |
+| A client keeps its batches to one gateway, or gateways pass them to one | With 13 snapshots a second in place of 30, voters, log nodes and gateways took 1,498 against 1,542. The runs were saturated, so the gain may be larger: up to 0.5 cores (calculated). A one-core gateway would then spend most of its time on the feed. |
 | A second thread that finds a load's households ahead | One replica applies 4.7M loaded pairs a second, so four groups would limit a load at 19M. |
+
+## Several senders that add and remove
+
+On 100 one-core machines, acknowledgements had a median of 0.7 to 1 s, where release 0.5.0 had a p99 of 0.46 s. Three machines sent the feed, and each batch both added and removed pairs. By [the rule of fences](../docs/api.md#fences) such a batch is overtaken if any other
+sender commits while it is under way, which at 40 a second is nearly always. It is then written, rejected, queued for a turn, refused, fenced and written again. The log nodes wrote 2.3 times the feed's bytes, which fits.
+
+Three nodes on four saturated cores showed the same at 36 batches a second of 5,000 rows. The median was 133 ms from one sender, and 575 and 1,583 ms from three.
+
+`HASH` had a gateway that had lately seen an overtaken batch ask the catalog before it wrote the next one's block. With three senders, the medians were 877 and 719 ms with it, and 575 and 1,583 without. With two senders of 7 batches a second they were alike.
+So it was taken out. It may still gain where blocks are ten times larger and cross a slow network. The real cure is fences that tell segments apart, so that senders with segments of their own never bar each other. That was not built.
 
 ## Loading
 
