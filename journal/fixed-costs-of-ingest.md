@@ -99,7 +99,7 @@ sender commits while it is under way, which at 40 a second is nearly always. It 
 
 Three nodes on four saturated cores showed the same at 36 batches a second of 5,000 rows. The median was 133 ms from one sender, and 575 and 1,583 ms from three.
 
-`HASH` had a gateway that had lately seen an overtaken batch ask the catalog before it wrote the next one's block. With three senders, the medians were 877 and 719 ms with it, and 575 and 1,583 without. With two senders of 7 batches a second they were alike.
+`9cb8127a` had a gateway that had lately seen an overtaken batch ask the catalog before it wrote the next one's block. With three senders, the medians were 877 and 719 ms with it, and 575 and 1,583 without. With two senders of 7 batches a second they were alike.
 So it was taken out. It may still gain where blocks are ten times larger and cross a slow network. The real cure is fences that tell segments apart, so that senders with segments of their own never bar each other. That was not built.
 
 ## Loading
