@@ -98,7 +98,7 @@ function showWorkspace(isSignedIn) {
 
 function explain(problem, retry, keepsPlan = false) {
   if (problem.status === 401) {
-    askForToken("That token is wrong, or has been revoked.", retry);
+    askForToken("That token is wrong, has expired, or has been revoked.", retry);
   } else if (problem.forbiddenSegments?.length > 0) {
     explainForbidden(problem);
   } else if (problem.status === 403) {
@@ -288,7 +288,7 @@ async function compareWith(saved) {
   setBusy(true);
   try {
     const plans = [shown.answer, saved];
-    showOverlap(plans, await overlap(plans, shown.question.exact, signal));
+    showOverlap(plans, await overlap(plans, shown.answer.exact, signal));
     byId("problem").hidden = true;
     byId("overlap").scrollIntoView({ block: "nearest" });
     announce(byId("overlap-title").textContent);
@@ -337,7 +337,7 @@ async function checkCluster() {
     const { matches } = await api.search("", 1);
     if (latestRun) return;
     if (matches > 0) showBlank(...WELCOME);
-    else showBlank("This cluster has no data yet", "Load some with ./reach load, and then run a plan.");
+    else showBlank("There is no data yet", "The cluster has no segment that your token may see. Load some with ./reach load, and then run a plan.");
   } catch (problem) {
     if (!latestRun) explain(problem, checkCluster);
   }

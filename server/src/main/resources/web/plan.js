@@ -91,9 +91,11 @@ function showOpened(answer, saved, isInForm) {
   const isUnclear = !(answer.exact && saved.exact) && answer.reach_low <= saved.reach_high && saved.reach_low <= answer.reach_high;
   const next = isInForm ? "Run the plan to pick anew." : "Its target has more lists than the form has boxes, so the form is as it was.";
   const retired = answer.retired.length > 0 ? " Left out, since they have no household now, or your token may not use them:" : "";
+  const unpriced = saved.cost === undefined ? 0 : answer.segments.filter(({ cpm }) => cpm === undefined).length;
+  const noCost = unpriced > 0 ? ` The cost is left out, since ${count(unpriced, "pick")} ${unpriced === 1 ? "has" : "have"} no price now.` : "";
   fill({
     "plan-title": `${count(answer.segments.length, "segment")} from ${quoted(saved.name)}`,
-    "opened-note": `These are the saved picks, counted again. ${next}${retired}`,
+    "opened-note": `These are the saved picks, counted again.${noCost} ${next}${retired}`,
     "lift-title": "Since it was saved",
     lift: isUnclear ? "Too close to tell" : lift(answer.reach, saved.reach),
     "lift-note": `It reached ${saved.exact ? "" : "about "}${number(saved.reach)}`,
@@ -120,7 +122,8 @@ export function showPlan(answer, { k, lists, saved }, isPinned) {
   const about = answer.exact ? "" : "about ";
   const share = (100 * answer.reach) / Math.max(1, target);
   const hasBudget = answer.question.budget !== undefined;
-  const why = answer.pool_exhausted ? ": the pool has no more" : hasBudget ? " within the budget" : ": more would add under 0.5%";
+  const within = hasBudget ? " within the budget" : "";
+  const why = answer.pool_exhausted ? ": the pool has no more" : hasBudget ? within : ": more would add under 0.5%";
   fill({
     "plan-title": count(rows.length, "segment") + (rows.length < k ? why : ""),
     reach: number(answer.reach),
@@ -130,8 +133,8 @@ export function showPlan(answer, { k, lists, saved }, isPinned) {
     "lift-title": hasBudget ? "Against the largest" : `Against the ${number(k)} largest`,
     lift: isTooClose(answer) ? "Too close to tell" : lift(answer.reach, largestReach),
     "lift-note": hasBudget && largestReach === 0 ? "They reach no one within the budget" : `They reach ${about}${number(largestReach)}`,
-    floor: `These picks reach at least ${(100 * answer.quality_floor).toFixed(1)}% of what the best possible choice would.`,
-    proof: `${answer.proved ? "Proved" : "Tested, but not proved"}: they reach at least 95% as much as taking the best next segment at every step would.`,
+    floor: `These picks reach at least ${(100 * answer.quality_floor).toFixed(1)}% of what the best possible choice${within} would.`,
+    proof: `${answer.proved ? "Proved" : "Tested, but not proved"}: they reach at least 95% as much as taking the best next ${hasBudget ? "buy" : "segment"}${within} at every step would.`,
     snapshot: answer.snapshot,
     "snapshot-note": isPinned ? "Pinned by the link" : "The newest when it ran",
     "band-note": answer.exact ? "" : "The band is the total’s 99.9% margin, scaled along the curve.",

@@ -118,13 +118,16 @@ public final class AnswerText {
     if (plan.segments().isEmpty()) {
       return Optional.empty();
     }
+    boolean hasBudget = CostText.hasBudget(plan);
     return Optional.of(
         String.format(
             Locale.ROOT,
-            "Quality: at least %.1f%% of the best possible reach. 95%% of exact greedy's is %s%s.",
+            "Quality: at least %.1f%% of the best possible reach%s. 95%% of %s's is %s%s.",
             100 * plan.qualityFloor(),
+            hasBudget ? " within the budget" : "",
+            hasBudget ? "the yardstick" : "exact greedy",
             plan.proved() ? "proved" : "tested",
-            plan.proved() || CostText.hasBudget(plan) ? "" : ". Add --prove for a proof"));
+            plan.proved() || hasBudget ? "" : ". Add --prove for a proof"));
   }
 
   static String reach(ReachAnswer answer) {

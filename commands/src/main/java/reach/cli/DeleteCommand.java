@@ -26,7 +26,10 @@ import reach.load.SegmentParts;
 
 @Command(
     name = "delete",
-    description = "Deletes segments with all their pairs. Needs an operator's token.",
+    description = {
+      "Deletes segments with all their pairs.",
+      "Needs an operator's token, or a producer's with prefixes."
+    },
     sortOptions = false,
     abbreviateSynopsis = true)
 public final class DeleteCommand implements Callable<Integer> {

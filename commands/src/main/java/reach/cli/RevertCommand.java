@@ -24,8 +24,10 @@ import reach.load.SegmentParts;
 
 @Command(
     name = "revert",
-    description =
-        "Gives segments the pairs that they had at an earlier snapshot. Needs an operator's token.",
+    description = {
+      "Gives segments the pairs that they had at an earlier snapshot.",
+      "Needs an operator's token, or a producer's with prefixes."
+    },
     sortOptions = false,
     abbreviateSynopsis = true)
 public final class RevertCommand implements Callable<Integer> {

@@ -719,6 +719,7 @@ class PageIT {
                   "20.00",
                   "40.00");
           assertThat(browser.texts("#chart .u-value")).startsWith("40.00", "60");
+          assertThat(browser.texts("#floor, #proof")).allMatch(text -> text.contains("budget"));
           browser.script("arguments[0].scrollIntoView({block: 'center'})", browser.find(".picks"));
           assertThat(List.of("#picks .id", "#picks .cost")).allMatch(browser::shows);
           assertThat(browser.fits("html")).isTrue();
@@ -737,6 +738,9 @@ class PageIT {
     choose("#open", saved);
     browser.awaitText("#cost", "60.00");
     assertThat(browser.find("#budget").getDomProperty("value")).isEqualTo("50.5");
+    describe("ads/fair,,\n");
+    choose("#open", saved);
+    browser.awaitText("#opened-note", "The cost is left out, since 1 pick has no price now.");
 
     browser.open(page + "#k=2&include=ads/dear&impressions=100&budget=5&v=1");
     browser.awaitText("#problem", "“Must have” costs 300, but the budget is 5.");
@@ -876,6 +880,30 @@ class PageIT {
             "In both 0 10",
             "Only in this plan 1 90",
             "Only in <img src=x>.json 1 40");
+  }
+
+  @Test
+  void aPlanThatCameOutExactIsComparedExactly() throws IOException {
+    browser.open(page + "#k=1&pool=cars/new&v=1");
+    browser.awaitText("#picks .unique", "100");
+    Path saved = Files.move(save(), folder.resolve("exact.json"));
+    browser.intercept(
+        "v1/reach",
+        """
+        async (url, init) => Response.json(
+          {...await (await realFetch(url, init)).json(), exact: JSON.parse(init.body).exact})""");
+
+    choose("#compare", saved);
+
+    browser.awaitText("#overlap", "exact.json");
+    assertThat(browser.texts("#overlap tbody tr")).contains("In both 1 100");
+  }
+
+  @Test
+  void aTeamWithNoSegmentIsNotToldThatTheClusterIsEmpty() {
+    var team = new TokenRequest("newcomer", "planner", List.of("newcomer/"), null);
+    browser.open(page + "#token=" + client.createToken(team));
+    browser.awaitText("#blank", "no segment that your token may see");
   }
 
   @Test
