@@ -40,7 +40,7 @@ Exploring every run, as for fixed voters, was not tried, since one replacement t
 | Satisfy both sets of a step | 2,998 | 895 |
 | Store the set first | none in 40,000 | none in 10,000 |
 
-So `StepPolls` tries every poll of one step against every majority, and finds the third at once. With all rules, 2,000 random runs of each of four kinds found nothing.
+So `StepPolls` tries every poll of one step against every majority, and finds the third at once. With all rules, 2,000 random runs of each of four kinds found nothing, and nor did 15,000 of three of them.
 
 ## Real nodes
 
@@ -53,4 +53,4 @@ So `StepPolls` tries every poll of one step against every majority, and finds th
 | the leader is killed | 1.57, 1.15 | 0 |
 
 Every promise held but the one on waits: after all nodes were killed, two calls outlasted their timeouts while the cores were so crowded that a JVM took a minute to start.
-The logs also showed the old voter leaving before the new one had applied its log. A removal now waits for that. 24 nodes at full load were not measured.
+The logs also showed the old voter leaving before the new one had applied its log. A removal now waits for that, and a second run, of seven replacements with 2 planners and seed 2, kept every promise. 24 nodes at full load were not measured.
