@@ -16,8 +16,8 @@ import org.roaringbitmap.BitmapContainer;
 import org.roaringbitmap.Container;
 import org.roaringbitmap.RoaringBitmap;
 
-/// Finds names by prefix. Sorted chunks are searched, unless the prefixes are many, and the rest
-/// are scanned. Recent results are kept, and extended over the names that arrived since.
+/// Finds names by prefix. Full chunks are sorted and searched, unless the prefixes are many, and
+/// the rest is scanned. Recent results are kept, and extended over the names that arrived since.
 final class PrefixIndex {
   private static final long CACHE_BYTES = 32 << 20;
   private static final long EXAMPLE_CACHE_BYTES = 4 << 20;
@@ -52,8 +52,8 @@ final class PrefixIndex {
     this.text = text;
   }
 
-  /// Sorts the next full chunk, and says whether there was one. For the adding thread only.
-  boolean sortChunk() {
+  /// Sorts the next full chunk, and says whether there was one.
+  synchronized boolean sortChunk() {
     return sorted.size() < text.size() / CHUNK && sorted.add(new ChunkOrder(text, sorted.size()));
   }
 
@@ -187,7 +187,9 @@ final class PrefixIndex {
 
     /// Visits a chunk's matches, and perhaps some of them that are outside the pass.
     void visit(int chunk, ChunkOrder.Visitor visitor) {
-      if (chunk < sorted.size() && prefixes.size() <= MAX_SEARCHED_PREFIXES) {
+      if (chunk < to / CHUNK && prefixes.size() <= MAX_SEARCHED_PREFIXES) {
+        // After a start no chunk is sorted. Searches share that work, where each would scan alone.
+        while (chunk >= sorted.size() && sortChunk()) {}
         sorted.get(chunk).match(prefixes, visitor);
         return;
       }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -32,6 +34,25 @@ class NameTableTest {
         .map(letters -> String.join("", letters))
         .list()
         .ofMaxSize(30);
+  }
+
+  @Test
+  void searchByPrefixLeavesNoFullChunkForTheNextToScan() {
+    var names = new NameList();
+    int count = 2 * NameText.CHUNK + 10;
+    Arena arena = Arena.ofAuto();
+    MemorySegment text = arena.allocate(8L * count, Long.BYTES);
+    MemorySegment locators = arena.allocate((long) NameText.LOCATOR_BYTES * count, Long.BYTES);
+    var table = new NameTable(() -> text, () -> locators, count, arena);
+    for (int number = 0; number < count; number++) {
+      names.add(number % 7 + "/" + number);
+      table.addAll(names);
+      names.clear();
+    }
+
+    assertThat(table.withPrefixes(List.of("3/")).toArray())
+        .isEqualTo(IntStream.range(0, count).filter(number -> number % 7 == 3).toArray());
+    assertThat(table.sortChunk()).isFalse();
   }
 
   @Property(tries = 200, seed = "1")
