@@ -52,7 +52,7 @@ generation before they collect it. During a load on the small machines, the kept
 
 Both began cold, with their filters to rebuild, and fell 26 and 16 s behind in the first minute. Unlike a node, the tool goes on answering meanwhile.
 
-`--dense` is an option because gateways are what limits plans at 2B pairs. [The manual](../docs/scale.md#ten-times-the-data) has the run on 100 machines.
+`--dense` is an option because gateways are what limits plans at 2B pairs. [The manual](figures-on-many-machines-0.5.0.md#ten-times-the-data) has the run on 100 machines.
 
 ## On 100 machines
 
