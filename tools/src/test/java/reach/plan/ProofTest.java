@@ -162,12 +162,12 @@ class ProofTest {
 
   /// Greedy takes a segment that straddles two halves, and then only one half.
   @ParameterizedTest
-  @CsvSource({"10000, 1.025, false", "30000, 1.09, true"})
+  @CsvSource({"20000, 1.03, false", "40000, 1.06, true"})
   void aBeatenPlanOfFewPicksGetsADearRaceOnlyForALargeLead(
       int straddle, double quality, boolean raced) throws IOException {
     SetSystem data = new SetSystem();
     int[] both = data.fresh(200_000);
-    int[] giant = data.fresh(150_000);
+    int[] giant = data.fresh(420_000);
     data.add("others", data.fresh(200_000));
     data.add("s/left", Arrays.copyOf(both, 100_000));
     data.add("s/right", Arrays.copyOfRange(both, 100_000, 200_000));
