@@ -69,3 +69,28 @@ Noise is measured only on a draft that may be the last. Drafts and lists keep th
 Together these took a tenth to a fifth off the solver, in single runs: 31 to 26 ms on wide data, and 113 to 92 on flat. They were not measured apart.
 
 Breaking a sample's ties by length before names saved about 1%, and was not kept. It changed the outcome of the test of a family that no sample shows. Of four seeds, one finds that family, with either order.
+
+## On other data
+
+These have another seed and no live pairs. Each shape was asked 450 standard questions and 50 with new targets. Quality is over all 500, and the rest over the 450.
+They found the two poor plans above, and nothing else was tuned on them.
+
+| data | rounds: mean, p99 | M pairs: mean, p99 | solver, ms | worst quality, % |
+|---|---|---|---|---|
+| wide | 2.6, 6 | 2.5, 12 | 34 | 98.3 |
+| deep | 3.0, 8 | 2.4, 14 | 25 | 97.9 |
+| flat | 3.4, 9 | 5.1, 27 | 66 | 97.9 |
+| gentle | 3.5, 16 | 5.1, 46 | 78 | 98.1 |
+| sparse, 60M pairs | 2.4, 5 | 1.4, 9 | 19 | 98.6 |
+| small, 60M pairs | 2.2, 8 | 1.5, 19 | 19 | 99.0 |
+
+**The gain on wide data did not carry over.** On the data that I tuned on, a plan went from 2.9M pairs to 2.4M. Here the planners ran in turn, three times each:
+
+| wide | rounds | M pairs: mean, p99 | MB | lists | groups, ms | solver, ms |
+|---|---|---|---|---|---|---|
+| before | 2.7 | 2.55, 14.9 | 1.56 | 1,784 | 39, 46, 50 | 28, 34, 36 |
+| after | 2.6 | 2.48, 11.9 | 1.73 | 2,186 | 48, 51, 51 | 34, 34, 33 |
+
+Deep screens doubled the pairs that screens read, and spared only one second sketch in five. So only the dearest plans gained, and the goals of 1.5M pairs and 20 ms are missed. Nothing here was timed on a cluster, or at 2B pairs.
+
+With `k` = 10,000, a wide plan takes 1.2 s of CPU and scans 40M pairs at the mean, and the dearest of 24 took 3.7 s. Those were not improved.

@@ -51,4 +51,4 @@ These are the rises of over 5%. [The one loop](one-loop.md#old-against-new) has 
 | `7f366f7f` | Classic deep data's p99 of pairs, from 24.7M to 26.2M. | The commit gives none. It follows a change that gave sketches of columns less room, so a page was probably asked for twice. |
 | `f7f13784` | None by 5%, though ten rose by less and 68 fell. | The commit gives none. [Likes are read before it is known that they are needed](challenge.md#making-it-cheaper). |
 | `10d46b23` | Wide data's p99 of bytes, by 9%. Gentle data's mean pairs, by 5%. Classic wide data's p99 of pairs, by 7%. | [Deep screens](asking-for-less.md#screens) send more rows, and screens replace some long lists. The three were not traced one by one. |
-| "Read fewer columns on flat and gentle data" | All six of classic wide data: 2.35 to 2.78 rounds, and 22% more pairs. Wide data's p99 of pairs, by 8%. | A draft with spare slots has its first steps screened again, as [one had fallen to 97.4%](asking-for-less.md#screens). Undoing that and the second list of likes gave the old figures, and the two were not tried apart. |
+| `5967d024` | All six of classic wide data: 2.35 to 2.78 rounds, and 22% more pairs. Wide data's p99 of pairs, by 8%. | A draft with spare slots has its first steps screened again, as [one had fallen to 97.4%](asking-for-less.md#screens). Undoing that and the second list of likes gave the old figures, and the two were not tried apart. |
