@@ -507,7 +507,13 @@ Each is `scripts/faults run --minutes 30 --planners 80` on 8 cores of its own, w
 |---|---|---|---|---|---|
 | 1 | `d29ef929` | 403,357 | 1.08 | 1.75 | Passed. |
 | 124 | `36755ed5` | 409,579 | 1.21 | 4.79 | **`SHORT_WAIT` once,** against a limit of 4.21. Every other promise was kept. |
+| 124 | `d0467610`, before its last rebase | 364,486 | 1.21 | 4.73 | **`SHORT_WAIT` once,** against 4.21, at another fault. Every other promise was kept. |
 
-In the failure, the leader was paused 2 s after the cluster had recovered from a kill of every node. Eleven cold JVMs answered about 50 questions a second, where warm ones answer over 200.
+Seed 301 was not run. In the first failure, the leader was paused 2 s after the cluster had recovered from a kill of every node. Eleven cold JVMs answered about 50 questions a second, where warm ones answer over 200.
 Most planners had collected at the slower gateway, whose waits were 2.9 s. The call that failed was also pinned 3,569 snapshots back, which added 1.9 s.
 That last part was [made cheaper](old-pins.md#many-pins-at-once). The uneven queues remain: a gateway could pass plans to an idler one, which was not built.
+
+In the next run that pause cost 3.5 s. The call that failed was again a pinned plan on a large pool, sent just as a shard node was killed, 2 s after the end of `power_loss_everywhere`. Its cause was not traced.
+Other work also ran the machine out of memory for 95 s, but that was a quarter of an hour earlier.
+
+Five minutes of `network_outage`, `dropped_packets` and `lossy_network` ran with 6 planners on shared cores. They **broke `SHORT_WAIT` once,** by a call that lasted through those same 95 s, and kept every other promise.
