@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import reach.base.Deadline;
+import reach.rpc.Transport;
 import reach.runtime.Scheduler;
 import reach.runtime.Signal;
 import reach.runtime.Workers;
@@ -82,6 +83,14 @@ final class QueryLanes {
           awaitApplying(deadline);
           query.run();
         });
+  }
+
+  /// Refuses a query that has no time left when its turn comes.
+  static Transport.Handler skippingLate(Transport.Handler query) {
+    return (request, deadline) -> {
+      deadline.check("a shard's answer");
+      return query.handle(request, deadline);
+    };
   }
 
   /// Whether queries leave no core idle. Those of long jobs do not count.

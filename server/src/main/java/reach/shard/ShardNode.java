@@ -94,7 +94,7 @@ public final class ShardNode implements AutoCloseable {
     node.run(new Loop(host.scheduler(), "leases"), node::expireLeases);
     node.source.serve();
     node.manager.serve();
-    host.transport().serve(GroupCall.METHOD, node::dispatch, node::query);
+    host.transport().serve(GroupCall.METHOD, node::dispatch, QueryLanes.skippingLate(node::query));
     Gauge.builder("reach.shard.lag", node, ShardNode::lag)
         .description("Snapshots by which this node's slowest replica is behind")
         .register(host.meters());
@@ -172,7 +172,6 @@ public final class ShardNode implements AutoCloseable {
   }
 
   private byte[] query(byte[] message, Deadline deadline) throws IOException {
-    deadline.check("a shard's answer");
     GroupCall call = GroupCall.read(message);
     // The replica may have been replaced while the query was queued.
     Replica replica = replicas.require(call.group());

@@ -44,15 +44,15 @@ class QueryLanesTest {
         method,
         (_, deadline, query) ->
             CompletableFuture.runAsync(() -> lane.accept(query, deadline), Runnable::run),
-        (request, deadline) -> {
-          deadline.check("a query");
-          if (Arrays.equals(request, LIGHT)) {
-            return new byte[] {(byte) lightRuns.incrementAndGet()};
-          }
-          heavyRuns.incrementAndGet();
-          heavyStarted.complete(null);
-          return heavyAnswer.join();
-        });
+        QueryLanes.skippingLate(
+            (request, _) -> {
+              if (Arrays.equals(request, LIGHT)) {
+                return new byte[] {(byte) lightRuns.incrementAndGet()};
+              }
+              heavyRuns.incrementAndGet();
+              heavyStarted.complete(null);
+              return heavyAnswer.join();
+            }));
   }
 
   @AfterEach
@@ -102,6 +102,9 @@ class QueryLanesTest {
 
   @Test
   void aQueryPastItsDeadlineIsSkipped() {
+    Transport.Handler query = QueryLanes.skippingLate((_, _) -> LIGHT);
+    assertThatThrownBy(() -> query.handle(LIGHT, Deadline.after(Duration.ZERO)))
+        .isInstanceOf(Refusal.class);
     assertThatThrownBy(call("query", LIGHT, Duration.ZERO)::join).hasCauseInstanceOf(Refusal.class);
     assertThat(call("query", LIGHT, GENEROUS).join()).containsExactly(1);
   }
