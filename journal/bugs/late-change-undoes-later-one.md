@@ -52,7 +52,10 @@ them before any renewed its fence, so they cannot bar each other, and the wait d
 | Take each sender's word for when its change began | A consumer reads its mark before the messages that it sends. |
 
 A waiting change holds room in its gateway, which the turn's own change may need. So it gets 429 as soon as any other request waits for room. A client's own changes
-do not bar each other (`sender`), or a load with eight lanes would send everything twice. Settings take no turns: they are rare, and each refusal means that another has succeeded.
+do not bar each other (`sender`), or a load with eight lanes would send everything twice.
+
+Settings first took no turns, since they are rare. But details count as settings, and feeds send those. A change of voters waits about 2 s for a silent node's status, so beside such a feed
+a paused voter's replacement got 412 seventeen times in a row, until the test was stopped. A setting with no fence also got 412 during the turn of some details. So all changes now take turns.
 
 At first every repeat was a whole upload. An independent test of the fix loaded at 12 Mbit/s beside one removal every 2 s. The eight repeats shared the link and outlasted the turn, so the load failed, and
 the removals waited for 15 s. A gateway now keeps an overtaken batch (`KeptBatches`), and the repeat has no body. It is judged by its own fence like any other. Sending one batch at a time would still have doubled the bytes.

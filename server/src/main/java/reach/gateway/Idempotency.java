@@ -193,7 +193,8 @@ final class Idempotency {
         new Administration.Sender(
             request(null, ChangeRequest.Kind.SETS),
             String.valueOf(exchange.context().header("Authorization")),
-            exchange::senderHasGone));
+            exchange::senderHasGone,
+            new TurnTaking(backend.manifest(), exchange)::commit));
   }
 
   /// Makes the change. If that is refused, the catalog has the last word.

@@ -5,7 +5,6 @@ import java.util.function.Function;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
 import reach.manifest.ManifestClient;
@@ -21,10 +20,10 @@ final class TurnTaking {
     this.exchange = exchange;
   }
 
-  Saved commit(ChangeRequest request, Function<ChangeRequest, Saved> append, Deadline deadline) {
+  <T> T commit(ChangeRequest request, Function<ChangeRequest, T> attempt, Deadline deadline) {
     for (ChangeRequest next = request; ; ) {
       try {
-        return append.apply(next);
+        return attempt.apply(next);
       } catch (Refusal refusal) {
         if (refusal.reason() != Reason.OVERTAKEN) {
           throw refusal;

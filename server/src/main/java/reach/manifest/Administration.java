@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,15 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
   /// The client for whom a setting is changed.
   ///
   /// @param credential what it proved its right with
-  public record Sender(ChangeRequest request, String credential, BooleanSupplier hasGone) {}
+  public record Sender(
+      ChangeRequest request, String credential, BooleanSupplier hasGone, Turns turns) {}
+
+  /// Repeats a sender's attempt after others' [Turn], and gets it one if it is overtaken.
+  @FunctionalInterface
+  public interface Turns {
+    Outcome commit(
+        ChangeRequest request, Function<ChangeRequest, Outcome> attempt, Deadline deadline);
+  }
 
   /// For reads, and for changes that no client can repeat.
   public Administration(ManifestClient manifest) {
@@ -308,10 +317,18 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
   }
 
   private Outcome submit(Command command, Deadline deadline) {
+    return sender == null
+        ? manifest.submit(command, deadline)
+        : sender
+            .turns()
+            .commit(sender.request(), next -> attempt(command, next, deadline), deadline);
+  }
+
+  private Outcome attempt(Command command, ChangeRequest request, Deadline deadline) {
     if (sender != null && sender.hasGone().getAsBoolean()) {
       throw new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
     }
-    return manifest.submit(command, sender == null ? null : sender.request(), deadline);
+    return manifest.submit(command, request, deadline);
   }
 
   private void mark(String otherwise, Deadline deadline) {

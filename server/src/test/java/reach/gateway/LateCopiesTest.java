@@ -45,6 +45,7 @@ import reach.wire.FormatLevel;
 class LateCopiesTest extends WithGateway {
   private static final String PAIRS = "segment,household\na/1,h\na/2,h\n";
   private static final String REMOVAL = "segment,household,op\na/1,h,remove\n";
+  private static final String DETAILS = "segment,cpm\na/1,2\n";
   private static final String TOKEN = "{'name': 'feed', 'role': 'producer'}";
   private static final long HUGE = 3 * ChangeLimits.PAIRS_PER_GROUP + 1;
 
@@ -348,7 +349,27 @@ class LateCopiesTest extends WithGateway {
   @ParameterizedTest
   @EnumSource(from = "ADD", to = "COMMIT")
   void aBusySenderWaitsForAnOvertakenChange(Kind kind) {
-    Case staged = stage(kind);
+    long snapshot = json(repeatBesideABusySender(stage(kind)), 200).get("snapshot").asLong();
+
+    assertThat(server.machine.progress().snapshot()).isEqualTo(snapshot + 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(from = "ROLLOUT", to = "UNDRAIN")
+  void aFeedOfDetailsWaitsForAnOvertakenSetting(Kind kind) {
+    var staged = new Case(stage(kind).change, making("POST", "/v1/details", DETAILS));
+
+    assertThat(repeatBesideABusySender(staged).statusCode()).isLessThan(300);
+  }
+
+  @Test
+  void aSettingWithNoFenceWaitsForOvertakenDetailsAndIsNotRefused() {
+    Runnable rollOut = stage(Kind.ROLLOUT).later;
+
+    json(repeatBesideABusySender(new Case(keyed("POST", "/v1/details", DETAILS), rollOut)), 200);
+  }
+
+  private HttpResponse<String> repeatBesideABusySender(Case staged) {
     long mark = json(server.get("/v1/fence"), 200).get("mark").asLong();
     staged.later.run();
     // So many refusals give it the longest turn, which a busy machine does not outlast.
@@ -360,9 +381,9 @@ class LateCopiesTest extends WithGateway {
     server.beforeQueue = () -> waits.complete(null);
     var other = CompletableFuture.runAsync(staged.later, Thread::startVirtualThread);
     CompletableFuture.anyOf(waits, other).join();
-    long snapshot = json(server.send(again), 200).get("snapshot").asLong();
+    HttpResponse<String> answer = server.send(again);
     other.join();
-    assertThat(server.machine.progress().snapshot()).isEqualTo(snapshot + 1);
+    return answer;
   }
 
   @Test

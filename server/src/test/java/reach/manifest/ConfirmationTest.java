@@ -54,7 +54,12 @@ class ConfirmationTest {
     var spec = new SketchSpec(7, 500, 3, 2_000, 1);
     var sent =
         new Administration(
-            manifest, new Administration.Sender(ChangeRequest.PLAIN, "", () -> false));
+            manifest,
+            new Administration.Sender(
+                ChangeRequest.PLAIN,
+                "",
+                () -> false,
+                (request, attempt, _) -> attempt.apply(request)));
     logsAreDown.set(true);
     for (int attempt = 0; attempt < 2; attempt++) {
       assertThatThrownBy(() -> sent.changeSpec(_ -> spec, soon())).hasMessageContaining("in force");
