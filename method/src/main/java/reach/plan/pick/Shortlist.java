@@ -167,14 +167,6 @@ public final class Shortlist {
     return follow(placesOf(greedy(some, scaled)));
   }
 
-  /// The list with only as many slices in its columns as make up a rate, for comparing overlaps.
-  public Shortlist cutTo(double rate) {
-    int slices = (int) Math.ceil(Marked.SLICES * rate / sample.rate());
-    return slices > Marked.SLICES / 2
-        ? this
-        : new Shortlist(context, sample, segments, inFirst(slices).toArrays(), weights);
-  }
-
   private Lists inFirst(int slices) {
     byte[] kept = sample.slices().clone();
     for (int household = 0; household < kept.length; household++) {
