@@ -567,6 +567,43 @@ class SolverTest {
     }
   }
 
+  @Test
+  void gatewayWithALongQueueHasAnIdleOneAnswerItsPlans() {
+    commit();
+    PlanAnswer expected = solver.plan(plan(5).request());
+    gateways = List.of(new Member("idle", List.of(Role.GATEWAY), "d", "idle", 0));
+    var released = new CompletableFuture<>();
+    try (var idle = solverOn("idle", NAMES);
+        var planners = Executors.newVirtualThreadPerTaskExecutor()) {
+      idle.search("", 1);
+      assertThat(solver.plan(plan(5).request()).segments()).isEqualTo(expected.segments());
+      assertThat(idle.plansAsked()).isZero();
+      shardOne =
+          (group, request) -> {
+            Refusals.await(released);
+            return honestly(group, request);
+          };
+      List<CompletableFuture<PlanAnswer>> answers = new CopyOnWriteArrayList<>();
+      try {
+        await()
+            .pollInterval(Duration.ofMillis(10))
+            .until(
+                () -> {
+                  answers.add(
+                      CompletableFuture.supplyAsync(
+                          () -> solver.plan(plan(5).request()), planners));
+                  return idle.plansAsked() > 0;
+                });
+      } finally {
+        released.complete(true);
+      }
+      assertThat(answers)
+          .hasSizeGreaterThan(QueueLengths.MARGIN)
+          .allSatisfy(
+              answer -> assertThat(answer.join().segments()).isEqualTo(expected.segments()));
+    }
+  }
+
   private static Question reseeded(Question question, double rate) {
     return question instanceof Question.ColumnsOf s
         ? new Question.ColumnsOf(
