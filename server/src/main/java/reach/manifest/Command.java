@@ -21,8 +21,7 @@ public sealed interface Command {
   /// Its outcome is a linearizable read, whose number is the fences' mark.
   record Read() implements Query {}
 
-  /// The outcome's number is 1 if the log has or had the slot, and 0 if it never
-  /// had it.
+  /// The outcome's number is 1 if the log has or had the slot, and 0 if it never had it.
   record FindSlot(Slot slot) implements Query {}
 
   /// Numbers a block as the next snapshot, unless one of its requests is a replay or is refused, or
@@ -46,9 +45,8 @@ public sealed interface Command {
     }
   }
 
-  /// The outcome has the verdict that the request would get now, if no other
-  /// change were in its way, and the contents of the open load that it would end. Its number is the
-  /// fences' mark.
+  /// The outcome has the verdict that the request would get now, if no other change were in its
+  /// way, and the contents of the open load that it would end. Its number is the fences' mark.
   record Judge(ChangeRequest request) implements Query {}
 
   /// Asks what is next for requests that a commit refused as `OVERTAKEN`. The outcome has a verdict
@@ -241,8 +239,8 @@ public sealed interface Command {
   /// gone.
   record NoteBackupFolders(List<String> noted, List<String> forgotten) implements Command {}
 
-  /// The outcome's number is one more than the index of the first candidate that
-  /// is remembered, or 0 if none is.
+  /// The outcome's number is one more than the index of the first candidate that is remembered, or
+  /// 0 if none is.
   record FindBackupFolder(List<String> candidates) implements Query {}
 
   /// Notes that all the pairs of one of the backup's groups are committed.

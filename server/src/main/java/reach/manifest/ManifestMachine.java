@@ -126,8 +126,7 @@ public final class ManifestMachine implements StateMachine {
   @Override
   public boolean isRead(byte[] command) {
     Envelope envelope = decode(command);
-    return envelope.command() instanceof Command.Query
-        && envelope.request() == null;
+    return envelope.command() instanceof Command.Query && envelope.request() == null;
   }
 
   @Override

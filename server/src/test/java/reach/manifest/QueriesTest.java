@@ -1,19 +1,26 @@
 package reach.manifest;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import reach.runtime.Versioned;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class QueriesTest {
-@Test
-void questionsNeedNoEntryInTheLogAndReplayWithoutEffect() {
-var machine = new ManifestMachine(Configs.of(5, 4, 3));
-byte[] before = machine.save();
-for (Command question : List.of(new Command.Judge(new ChangeRequest(new IdempotencyKey(1, 2, 3), null)), new Command.ReadPurged(), new Command.FindBackup(1), new Command.FindBackupFolder(List.of("folder")))) {
-byte[] sent = Versioned.write(new Envelope(0, question));
-assertThat(machine.isRead(sent)).as("%s", question).isTrue();
-assertThat(Versioned.read(machine.apply(sent), Outcome.class).refused()).isNull();
-}
-assertThat(machine.save()).isEqualTo(before);
-}
+  @Test
+  void questionsNeedNoEntryInTheLogAndReplayWithoutEffect() {
+    var machine = new ManifestMachine(Configs.of(5, 4, 3));
+    byte[] before = machine.save();
+    for (Command question :
+        List.of(
+            new Command.Judge(new ChangeRequest(new IdempotencyKey(1, 2, 3), null)),
+            new Command.ReadPurged(),
+            new Command.FindBackup(1),
+            new Command.FindBackupFolder(List.of("folder")))) {
+      byte[] sent = Versioned.write(new Envelope(0, question));
+      assertThat(machine.isRead(sent)).as("%s", question).isTrue();
+      assertThat(Versioned.read(machine.apply(sent), Outcome.class).refused()).isNull();
+    }
+    assertThat(machine.save()).isEqualTo(before);
+  }
 }
