@@ -29,6 +29,10 @@ A race's rounds count every large segment on all households, so they grow with t
 The second change loosens the condition of the 95% for such plans. The sign was 1.5% because a probe finds only part of a family. With a lead of 4.5%, the answer misses the promise only if greedy is 10% ahead of the draft, so peeling must find 45% of greedy's lead where it had to find 28%.
 Cheap races still run. To test the rule on small data I made every race count as dear, and every hard catalog and trap still passed.
 
+**That rule was wrong.** A list can hold a whole family that peeling does not find. With families in five regions, a challenger led by 2.4% and the answer had 91.7% of greedy's reach, where a race gave 100%.
+With every race counted as dear, 5 of the 314 plans that skipped one on such catalogs were under 95%. Ties had cost each of them over 30% of its reach, and under 1% in four ordinary raced plans.
+So the race is now skipped only if ties cost under 5%, whatever the lists held.
+
 ## Screens
 
 | change, by itself | data | effect |
@@ -65,8 +69,9 @@ A plan that read its whole target needed another round for its picks' sizes. The
 
 ## The solver's own time
 
-Noise is measured only on a draft that may be the last. Drafts and lists keep their sums, thinning sorts by radix and reads fewer slices, rows give columns only from three hits, and the survey has four sets of large segments.
+Noise is measured only on a draft that may be the last. Drafts and lists keep their sums, thinning sorts by radix, rows give columns only from three hits, and the survey has four sets of large segments.
 Together these took a tenth to a fifth off the solver, in single runs: 31 to 26 ms on wide data, and 113 to 92 on flat. They were not measured apart.
+Those figures include thinning on fewer slices, which `b6b99964` took out again. On a catalog of faint families it left 12 seeds of 60 under 95%, against 1.
 
 Breaking a sample's ties by length before names saved about 1%, and was not kept. It changed the outcome of the test of a family that no sample shows. Of four seeds, one finds that family, with either order.
 

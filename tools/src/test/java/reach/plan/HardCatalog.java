@@ -136,6 +136,33 @@ enum HardCatalog {
       return addStaleBands(data, 0.02, 12, 3);
     }
   },
+  /// Each region has two families of shrinking tiers, and four sellers have every tier.
+  RESOLD_TIERS_IN_A_FEW_REGIONS {
+    @Override
+    List<Ask> build(SetSystem data) {
+      Random random = new Random(18);
+      int[] sizes = {10_001, 8_770, 7_590, 6_550, 6_550, 6_550, 6_550};
+      for (int region = 0; region < 4; region++) {
+        int[] homes = data.fresh(70_000);
+        for (int model = 0; model < 2; model++) {
+          IntArrays.shuffle(homes, random);
+          for (int tier = 0, start = 0; tier < sizes.length; start += sizes[tier++]) {
+            for (int seller = 0; seller < 4; seller++) {
+              data.add(
+                  "m/%d/%d/%d/%d".formatted(region, model, tier, seller),
+                  Arrays.copyOfRange(homes, start, start + sizes[tier]));
+            }
+          }
+        }
+        for (int other = 0; other < 56; other++) {
+          data.add(
+              "m/%d/other/%d".formatted(region, other), filled(new int[0], 10_000, homes, random));
+        }
+      }
+      data.add("bought", data.fresh(50));
+      return List.of(from(28).noneOf("bought"), from(20).noneOf("bought"));
+    }
+  },
   /// Percentiles of a few models, among unrelated segments of their size.
   THREE_MODELS_IN_A_CROWD {
     @Override
@@ -288,6 +315,39 @@ enum HardCatalog {
       }
     }
     return besideALargePick(data, homes, 100, random);
+  }
+
+  /// Three regions, each with ten bands of which two sellers each know a half, five vaguer models'
+  /// bands, and many unrelated segments. A large segment of other households takes the first pick.
+  static Ask addFaintFamilies(SetSystem data) {
+    Random random = new Random(17);
+    int size = 10_000;
+    for (int region = 0; region < 3; region++) {
+      int[] homes = data.fresh(10 * size);
+      for (int model = 0; model < 7; model++) {
+        boolean family = model < 2;
+        int[] order = family ? homes : IntArrays.shuffle(homes.clone(), random);
+        for (int band = 0; band < 10; band++) {
+          int[] whole = Arrays.copyOfRange(order, band * size, (band + 1) * size);
+          int[] known = Arrays.copyOf(IntArrays.shuffle(whole, random), family ? 5_000 : 3_800);
+          int lead = family && band == 0 ? 1 : 0;
+          data.add(
+              "m/%d/%d/%d".formatted(region, model, band),
+              filled(known, size + lead, homes, random));
+        }
+      }
+      for (int other = 0; other < 170; other++) {
+        data.add("m/%d/other/%d".formatted(region, other), filled(new int[0], size, homes, random));
+      }
+    }
+    data.add("m/large", data.fresh(6 * size)).add("bought", data.fresh(50));
+    return from(28).noneOf("bought");
+  }
+
+  /// The known households, and others of `homes` at random, up to exactly `size`.
+  private static int[] filled(int[] known, int size, int[] homes, Random random) {
+    IntStream drawn = random.ints(0, homes.length).map(place -> homes[place]);
+    return IntStream.concat(Arrays.stream(known), drawn).distinct().limit(size).toArray();
   }
 
   private static List<Ask> addModelsToCrowd(SetSystem data, int models) {

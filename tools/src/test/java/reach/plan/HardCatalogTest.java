@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.PlanRequest;
 import reach.study.Lab;
 
@@ -80,6 +81,30 @@ class HardCatalogTest {
     HardCatalog.addTiedHalves(data, 700, 20, region -> 900 + region / 2, 3);
     try (Lab lab = new Lab(data.source(), dir)) {
       expectThePromise(lab, HardCatalog.from(1_400).noneOf("bought").request(), 0);
+    }
+  }
+
+  /// A crowd that is thinned on only a part of the held sample loses these for one seed in five.
+  @Test
+  void faintFamiliesAreFoundForNearlyEverySeed() throws IOException {
+    PlanRequest request = HardCatalog.addFaintFamilies(data).request();
+    try (Lab lab = new Lab(data.source(), dir)) {
+      assertThat(
+              IntStream.range(0, 24)
+                  .mapToDouble(seed -> lab.score(request, Ask.seeded(seed)).quality()))
+          .filteredOn(quality -> quality < 0.95)
+          .hasSizeLessThanOrEqualTo(2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no list of the challenge has enough of a family",
+      withExceptions = AssertionError.class)
+  void faintFamiliesAreFoundForAnUnluckySeed() throws IOException {
+    PlanRequest request = HardCatalog.addFaintFamilies(data).request();
+    try (Lab lab = new Lab(data.source(), dir)) {
+      expectThePromise(lab, request, 14);
     }
   }
 

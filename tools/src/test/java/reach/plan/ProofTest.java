@@ -20,6 +20,9 @@ import reach.study.Lab;
 
 /// What `quality_floor` and `proved` claim is true, and `prove` always gets a proof.
 class ProofTest {
+  private static final Budgets DEAR_RACES =
+      new Budgets(20_000, 133, 1_024, 5_000, 16_000_000, 1_800_000, 3_000_000, 30, 200);
+
   private static final int CATALOGS = Integer.getInteger("catalogs", 30);
 
   @TempDir Path dir;
@@ -165,6 +168,31 @@ class ProofTest {
   @CsvSource({"20000, 1.03, false", "40000, 1.06, true"})
   void aBeatenPlanOfFewPicksGetsADearRaceOnlyForALargeLead(
       int straddle, double quality, boolean raced) throws IOException {
+    SetSystem data = straddled(straddle);
+    try (Lab lab = new Lab(data.source(), dir)) {
+      PlanRequest request = Ask.plan(3).from("s/").request();
+      PlanAnswer answer = lab.plan(request, Ask.seeded(0), DEAR_RACES);
+
+      assertThat(lab.score(request, answer).quality()).isGreaterThan(quality);
+      assertThat(answer.proved()).isEqualTo(raced);
+    }
+  }
+
+  /// The challenger wins 2% from the straddle, and leaves what two tied picks lose to each other.
+  @Test
+  void aPlanThatLostMuchToTiesGetsADearRaceForASmallLead() throws IOException {
+    SetSystem data = straddled(15_000);
+    int[] tied = data.fresh(150_000);
+    data.add("s/x", Arrays.copyOf(tied, 100_000));
+    data.add("s/y", Arrays.copyOfRange(tied, 50_000, 150_000));
+    try (Lab lab = new Lab(data.source(), dir)) {
+      PlanRequest request = Ask.plan(5).from("s/").request();
+
+      assertThat(lab.plan(request, Ask.seeded(0), DEAR_RACES).proved()).isTrue();
+    }
+  }
+
+  private static SetSystem straddled(int straddle) {
     SetSystem data = new SetSystem();
     int[] both = data.fresh(200_000);
     int[] giant = data.fresh(420_000);
@@ -173,14 +201,7 @@ class ProofTest {
     data.add("s/right", Arrays.copyOfRange(both, 100_000, 200_000));
     data.add("s/middle", Arrays.copyOfRange(both, straddle, straddle + 101_000));
     Stream.of("s/a", "s/b", "s/c").forEach(name -> data.add(name, giant));
-    var scaled = new Budgets(20_000, 133, 1_024, 5_000, 16_000_000, 1_800_000, 3_000_000, 30, 200);
-    try (Lab lab = new Lab(data.source(), dir)) {
-      PlanRequest request = Ask.plan(3).from("s/").request();
-      PlanAnswer answer = lab.plan(request, Ask.seeded(0), scaled);
-
-      assertThat(lab.score(request, answer).quality()).isGreaterThan(quality);
-      assertThat(answer.proved()).isEqualTo(raced);
-    }
+    return data;
   }
 
   @Test

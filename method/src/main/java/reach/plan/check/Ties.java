@@ -33,6 +33,9 @@ final class Ties {
   /// The first peeling has the likes of picks that are so few and still matter.
   private static final int FEW_REGIONS = 12;
 
+  /// A segment with this share of what the picks gain on average could replace a later one.
+  private static final double LIKE_GAIN = 0.8;
+
   private final Draft draft;
 
   /// For each sampled household, the step that covered it, or the number of steps if none did.
@@ -195,9 +198,10 @@ final class Ties {
     return ascending[(int) (quantile * ascending.length)] / draft.sample().rate();
   }
 
-  /// The segments of the contested picks' crowd are larger than this.
+  /// The segments of the contested picks' crowd are larger than this. Where the picks lose much to
+  /// each other, a family's later members need only beat what is left of them.
   double leastLike() {
-    return Likes.LIKE * contestedSize(0.25);
+    return Math.min(Likes.LIKE, LIKE_GAIN / (1 + stake())) * contestedSize(0.25);
   }
 
   /// The share of a step's households that a tied pick near it holds, or 0 if the sample cannot
