@@ -64,11 +64,11 @@ public final class Refusals {
     return refusal;
   }
 
-  static byte[] encode(Refusal refusal) {
+  public static byte[] encode(Refusal refusal) {
     return Json.write(new Sent(refusal.reason(), refusal.detail(), refusal.segments()));
   }
 
-  static Refusal decode(byte[] bytes) {
+  public static Refusal decode(byte[] bytes) {
     Sent sent = Json.read(bytes, Sent.class);
     return new Refusal(sent.reason(), sent.detail(), sent.segments());
   }

@@ -1,5 +1,7 @@
 package reach.solver;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,8 +40,12 @@ final class Forwarder<Q, A> {
     A answer(Q request, String token, Deadline deadline);
   }
 
-  /// The reply is the answer, or empty from a gateway that cannot give it.
+  /// The reply is a [Result], or empty from a gateway that cannot give one.
   private record Forwarded(String request, String token) {}
+
+  /// The query's own refusal is a result, so that it is not taken for that of a node that is
+  /// starting or stopping.
+  private record Result(boolean refused, String json) {}
 
   /// The other gateway does not count a request's own memory, so large ones stay where they are.
   private static final int MOST_SHED_BYTES = 256 << 10;
@@ -80,12 +86,21 @@ final class Forwarder<Q, A> {
           Q request = Json.MAPPER.readValue(query.request(), requestType);
           try {
             return ready.getAsBoolean()
-                ? Versioned.write(local.answer(request, query.token(), deadline))
+                ? Versioned.write(resultOf(request, query.token(), deadline))
                 : new byte[0];
           } catch (OtherSolver _) {
             return new byte[0];
           }
         });
+  }
+
+  private Result resultOf(Q request, String token, Deadline deadline) {
+    try {
+      return new Result(
+          false, Json.MAPPER.writeValueAsString(local.answer(request, token, deadline)));
+    } catch (Refusal refusal) {
+      return new Result(true, new String(Refusals.encode(refusal), UTF_8));
+    }
   }
 
   /// For a gateway that could answer too, but only after seconds. It is empty if no other is ready,
@@ -100,8 +115,7 @@ final class Forwarder<Q, A> {
     }
   }
 
-  /// It is empty if the query must run here after all. A final refusal is found again here, since
-  /// its details do not travel.
+  /// It is empty if the query must run here after all.
   private Optional<A> shed(Member gateway, Q request, String token, Deadline deadline) {
     byte[] message = messageOf(request, token);
     if (message.length > MOST_SHED_BYTES) {
@@ -173,14 +187,21 @@ final class Forwarder<Q, A> {
     var call = routes.transport.call(gateway.rpc(), method, message, deadline);
     try {
       byte[] reply = awaitWhileAlive(call, gateway, patience);
-      return reply.length > 0 ? Optional.of(Versioned.read(reply, answerType)) : Optional.empty();
+      if (reply.length == 0) {
+        return Optional.empty();
+      }
+      Result result = Versioned.read(reply, Result.class);
+      if (result.refused()) {
+        throw Refusals.decode(result.json().getBytes(UTF_8));
+      }
+      return Optional.of(Json.MAPPER.readValue(result.json(), answerType));
     } finally {
       call.cancel(false);
     }
   }
 
   /// A query may rightly take long, so only a ping tells that its gateway has stopped. The reply is
-  /// then empty. The refusal of a gateway that runs is the query's own.
+  /// then empty, as it is if the node does not serve.
   private byte[] awaitWhileAlive(
       CompletableFuture<byte[]> call, Member gateway, Duration patience) {
     while (!Refusals.endsWithin(call, Timing.URGENT_PERIOD)) {
@@ -188,9 +209,10 @@ final class Forwarder<Q, A> {
         return new byte[0];
       }
     }
-    return call.isCompletedExceptionally() && !answersPing(gateway, patience)
-        ? new byte[0]
-        : Refusals.await(call);
+    boolean absent =
+        call.isCompletedExceptionally()
+            && Refusals.of(call.exceptionNow()).reason() == Reason.UNAVAILABLE;
+    return absent ? new byte[0] : Refusals.await(call);
   }
 
   private boolean answersPing(Member gateway, Duration patience) {

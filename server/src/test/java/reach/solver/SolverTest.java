@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
@@ -602,6 +603,42 @@ class SolverTest {
           .allSatisfy(
               answer -> assertThat(answer.join().segments()).isEqualTo(expected.segments()));
     }
+  }
+
+  @Test
+  void gatewayThatDoesNotServeYetIsPassedOverAndAnothersRefusalIsKept() {
+    Routes _ = routesOf("booting", new Address("booting", 1, "booting"));
+    Forwarder.Local<String, String> other =
+        (request, _, _) -> {
+          if (request.equals("bad")) {
+            throw new Refusal(Reason.UNAVAILABLE, "no answer from shard 1");
+          }
+          return "answered";
+        };
+    Forwarder.Local<String, String> lacking =
+        (_, _, _) -> {
+          throw new Forwarder.OtherSolver(1, 8);
+        };
+    forwarderOn("other", other).serve(String.class, () -> true);
+    Forwarder<String, String> asking = forwarderOn("asking", lacking);
+    gateways =
+        List.of(
+            new Member("booting", List.of(Role.GATEWAY), "d", "booting", 0),
+            new Member("other", List.of(Role.GATEWAY), "d", "other", 0));
+    var pinned = new When(1L, null, 30_000);
+    Deadline deadline = Deadline.after(Duration.ofSeconds(30));
+
+    for (int turn = 0; turn < 20; turn++) {
+      assertThat(asking.answer("good", pinned, "t", deadline)).isEqualTo("answered");
+      assertThatThrownBy(() -> asking.answer("bad", pinned, "t", deadline))
+          .hasMessageContaining("no answer from shard 1");
+    }
+  }
+
+  private Forwarder<String, String> forwarderOn(
+      String host, Forwarder.Local<String, String> local) {
+    Routes routes = routesOf(host, new Address(host, 1, host));
+    return new Forwarder<>(routes, "echo", String.class, local, () -> true, Optional::empty);
   }
 
   private static Question reseeded(Question question, double rate) {
