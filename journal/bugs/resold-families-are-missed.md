@@ -19,6 +19,8 @@ Also, a crowd had only segments of 70% of the picks' size. Where the picks lose 
 - **A least size of 85% of the median pick's gain** left 8 of the 264, and is the table's third row. It cost wide data 19% more pairs and deep data 59%, against 1% and 6% now.
 
 **Still open.** The seven have 94.0% to 95.0%, on catalogs with families of four to seven members in each of a few regions. Their cause was not traced.
+Of 1,970 plans on new catalogs after the fix, two were under 95%, both of that kind. The worse had 93.4%.
 Bands that overlap by three quarters of what chance gives are missed for about one seed in 30, at 94.6%. `prove` always gives 95%.
 
-**Tests.** `HardCatalog.RESOLD_TIERS_IN_A_FEW_REGIONS`, and in `HardCatalogTest`, `faintFamiliesAreFoundForNearlyEverySeed`. `faintFamiliesAreFoundForAnUnluckySeed` is expected to fail.
+**Tests.** `HardCatalog.RESOLD_TIERS_IN_A_FEW_REGIONS`, and in `HardCatalogTest`, `faintFamiliesAreFoundForNearlyEverySeed`.
+`faintFamiliesAreFoundForAnUnluckySeed` and `shrinkingTiersThatFillHalfOfEachRegionAreFoundForEverySeed` are expected to fail.

@@ -140,26 +140,8 @@ enum HardCatalog {
   RESOLD_TIERS_IN_A_FEW_REGIONS {
     @Override
     List<Ask> build(SetSystem data) {
-      Random random = new Random(18);
       int[] sizes = {10_001, 8_770, 7_590, 6_550, 6_550, 6_550, 6_550};
-      for (int region = 0; region < 4; region++) {
-        int[] homes = data.fresh(70_000);
-        for (int model = 0; model < 2; model++) {
-          IntArrays.shuffle(homes, random);
-          for (int tier = 0, start = 0; tier < sizes.length; start += sizes[tier++]) {
-            for (int seller = 0; seller < 4; seller++) {
-              data.add(
-                  "m/%d/%d/%d/%d".formatted(region, model, tier, seller),
-                  Arrays.copyOfRange(homes, start, start + sizes[tier]));
-            }
-          }
-        }
-        for (int other = 0; other < 56; other++) {
-          data.add(
-              "m/%d/other/%d".formatted(region, other), filled(new int[0], 10_000, homes, random));
-        }
-      }
-      data.add("bought", data.fresh(50));
+      addResoldTiers(data, 70_000, sizes, /* models= */ 2, /* others= */ 56);
       return List.of(from(28).noneOf("bought"), from(20).noneOf("bought"));
     }
   },
@@ -315,6 +297,30 @@ enum HardCatalog {
       }
     }
     return besideALargePick(data, homes, 100, random);
+  }
+
+  /// Four regions, each with some models' tiers from four sellers, and unrelated segments.
+  static void addResoldTiers(SetSystem data, int households, int[] sizes, int models, int others) {
+    Random random = new Random(18);
+    for (int region = 0; region < 4; region++) {
+      int[] homes = data.fresh(households);
+      for (int model = 0; model < models; model++) {
+        IntArrays.shuffle(homes, random);
+        for (int tier = 0, start = 0; tier < sizes.length; start += sizes[tier++]) {
+          for (int seller = 0; seller < 4; seller++) {
+            data.add(
+                "m/%d/%d/%d/%d".formatted(region, model, tier, seller),
+                Arrays.copyOfRange(homes, start, start + sizes[tier]));
+          }
+        }
+      }
+      for (int other = 0; other < others; other++) {
+        data.add(
+            "m/%d/other/%d".formatted(region, other),
+            filled(new int[0], sizes[0] - 1, homes, random));
+      }
+    }
+    data.add("bought", data.fresh(50));
   }
 
   /// Three regions, each with ten bands of which two sellers each know a half, five vaguer models'

@@ -108,6 +108,20 @@ class HardCatalogTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the challenge finds no lead for some seeds",
+      withExceptions = AssertionError.class)
+  void shrinkingTiersThatFillHalfOfEachRegionAreFoundForEverySeed() throws IOException {
+    int[] sizes = {5_356, 5_071, 4_748, 4_437, 4_437, 4_437, 4_437};
+    HardCatalog.addResoldTiers(data, 75_000, sizes, /* models= */ 1, /* others= */ 42);
+    try (Lab lab = new Lab(data.source(), dir)) {
+      for (long seed = 0; seed < 60; seed++) {
+        expectThePromise(lab, HardCatalog.from(26).noneOf("bought").request(), seed);
+      }
+    }
+  }
+
   /// The manual's limit: no pick need be in the family, and its crowd is too large to read.
   @Test
   void familyThatNoSampleShowsIsLeftUnprovedUnlessAProofIsAskedFor() throws IOException {
