@@ -2,13 +2,11 @@ package reach.solver;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import reach.api.When;
 import reach.base.Deadline;
 import reach.base.Json;
@@ -19,9 +17,8 @@ import reach.rpc.Refusals;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;
 
-/// Has another gateway answer one kind of query: while this one is starting, while its queue is the
-/// longer, and when the snapshot needs a solver that this build lacks, which happens only while the
-/// gateways run two releases.
+/// Has another gateway answer one kind of query: while this one is starting, and when the snapshot
+/// needs a solver that this build lacks, which happens only while the gateways run two releases.
 final class Forwarder<Q, A> {
   /// Ends a query whose snapshot needs another build's solver.
   static final class OtherSolver extends RuntimeException {
@@ -47,29 +44,15 @@ final class Forwarder<Q, A> {
   /// starting or stopping.
   private record Result(boolean refused, String json) {}
 
-  /// The other gateway does not count a request's own memory, so large ones stay where they are.
-  private static final int MOST_SHED_BYTES = 256 << 10;
-
-  /// Taking a shed query back too soon only repeats its work.
-  private static final Duration SHED_PATIENCE = Duration.ofMillis(500);
-
   private final Routes routes;
   private final String method;
   private final Class<A> answerType;
   private final Local<Q, A> local;
   private final BooleanSupplier warm;
-  private final Supplier<Optional<Member>> idler;
 
   /// @param warm false while this gateway is starting
-  /// @param idler a gateway that would start one more query sooner
   Forwarder(
-      Routes routes,
-      String method,
-      Class<A> answerType,
-      Local<Q, A> local,
-      BooleanSupplier warm,
-      Supplier<Optional<Member>> idler) {
-    this.idler = idler;
+      Routes routes, String method, Class<A> answerType, Local<Q, A> local, BooleanSupplier warm) {
     this.warm = warm;
     this.routes = routes;
     this.method = method;
@@ -115,31 +98,11 @@ final class Forwarder<Q, A> {
     }
   }
 
-  /// It is empty if the query must run here after all.
-  private Optional<A> shed(Member gateway, Q request, String token, Deadline deadline) {
-    byte[] message = messageOf(request, token);
-    if (message.length > MOST_SHED_BYTES) {
-      return Optional.empty();
-    }
-    routes.manifest.head(deadline);
-    try {
-      return ask(gateway, message, SHED_PATIENCE, deadline);
-    } catch (Refusal refusal) {
-      if (refusal.reason().retryable() && deadline.remaining().compareTo(SHED_PATIENCE) < 0) {
-        // It names what the query waited for.
-        throw refusal;
-      }
-      return Optional.empty();
-    }
-  }
-
   /// If no gateway has the solver, a pinned query is refused. Any other waits, since the leader
   /// soon gives new snapshots a solver that runs.
   A answer(Q request, When when, String token, Deadline deadline) {
     Optional<A> sooner =
-        warm.getAsBoolean()
-            ? idler.get().flatMap(other -> shed(other, request, token, deadline))
-            : answerElsewhere(request, token, deadline);
+        warm.getAsBoolean() ? Optional.empty() : answerElsewhere(request, token, deadline);
     if (sooner.isPresent()) {
       return sooner.get();
     }
@@ -170,7 +133,7 @@ final class Forwarder<Q, A> {
       if (deadline.passed()) {
         break;
       }
-      Optional<A> answer = ask(gateway, message, Timing.BRIEF_TIMEOUT, deadline);
+      Optional<A> answer = ask(gateway, message, deadline);
       if (answer.isPresent()) {
         return answer;
       }
@@ -182,11 +145,10 @@ final class Forwarder<Q, A> {
     return Versioned.write(new Forwarded(Json.MAPPER.writeValueAsString(request), token));
   }
 
-  /// @param patience how long the gateway may take to answer a ping
-  private Optional<A> ask(Member gateway, byte[] message, Duration patience, Deadline deadline) {
+  private Optional<A> ask(Member gateway, byte[] message, Deadline deadline) {
     var call = routes.transport.call(gateway.rpc(), method, message, deadline);
     try {
-      byte[] reply = awaitWhileAlive(call, gateway, patience);
+      byte[] reply = awaitWhileAlive(call, gateway);
       if (reply.length == 0) {
         return Optional.empty();
       }
@@ -202,10 +164,9 @@ final class Forwarder<Q, A> {
 
   /// A query may rightly take long, so only a ping tells that its gateway has stopped. The reply is
   /// then empty, as it is if the node does not serve.
-  private byte[] awaitWhileAlive(
-      CompletableFuture<byte[]> call, Member gateway, Duration patience) {
+  private byte[] awaitWhileAlive(CompletableFuture<byte[]> call, Member gateway) {
     while (!Refusals.endsWithin(call, Timing.URGENT_PERIOD)) {
-      if (!answersPing(gateway, patience)) {
+      if (!answersPing(gateway)) {
         return new byte[0];
       }
     }
@@ -215,11 +176,11 @@ final class Forwarder<Q, A> {
     return absent ? new byte[0] : Refusals.await(call);
   }
 
-  private boolean answersPing(Member gateway, Duration patience) {
+  private boolean answersPing(Member gateway) {
     return Refusals.await(
         routes
             .transport
-            .ping(gateway.rpc(), routes.scheduler().after(patience))
+            .ping(gateway.rpc(), routes.scheduler().after(Timing.BRIEF_TIMEOUT))
             .handle((_, failure) -> failure == null));
   }
 }

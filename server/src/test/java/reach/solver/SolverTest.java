@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
@@ -569,43 +568,6 @@ class SolverTest {
   }
 
   @Test
-  void gatewayWithALongQueueHasAnIdleOneAnswerItsPlans() {
-    commit();
-    PlanAnswer expected = solver.plan(plan(5).request());
-    gateways = List.of(new Member("idle", List.of(Role.GATEWAY), "d", "idle", 0));
-    var released = new CompletableFuture<>();
-    try (var idle = solverOn("idle", NAMES);
-        var planners = Executors.newVirtualThreadPerTaskExecutor()) {
-      idle.search("", 1);
-      assertThat(solver.plan(plan(5).request()).segments()).isEqualTo(expected.segments());
-      assertThat(idle.plansAsked()).isZero();
-      shardOne =
-          (group, request) -> {
-            Refusals.await(released);
-            return honestly(group, request);
-          };
-      List<CompletableFuture<PlanAnswer>> answers = new CopyOnWriteArrayList<>();
-      try {
-        await()
-            .pollInterval(Duration.ofMillis(10))
-            .until(
-                () -> {
-                  answers.add(
-                      CompletableFuture.supplyAsync(
-                          () -> solver.plan(plan(5).request()), planners));
-                  return idle.plansAsked() > 0;
-                });
-      } finally {
-        released.complete(true);
-      }
-      assertThat(answers)
-          .hasSizeGreaterThan(QueueLengths.MARGIN)
-          .allSatisfy(
-              answer -> assertThat(answer.join().segments()).isEqualTo(expected.segments()));
-    }
-  }
-
-  @Test
   void gatewayThatDoesNotServeYetIsPassedOverAndAnothersRefusalIsKept() {
     Routes _ = routesOf("booting", new Address("booting", 1, "booting"));
     Forwarder.Local<String, String> other =
@@ -638,7 +600,7 @@ class SolverTest {
   private Forwarder<String, String> forwarderOn(
       String host, Forwarder.Local<String, String> local) {
     Routes routes = routesOf(host, new Address(host, 1, host));
-    return new Forwarder<>(routes, "echo", String.class, local, () -> true, Optional::empty);
+    return new Forwarder<>(routes, "echo", String.class, local, () -> true);
   }
 
   private static Question reseeded(Question question, double rate) {
