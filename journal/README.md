@@ -78,6 +78,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Slight overlaps with its neighbours hide a small family](bugs/neighbours-hide-a-small-family.md)
 - [A challenger's reach was 1.8% too high, and its floor was false](bugs/challenger-counted-on-its-own-choosers.md)
 - [Many regions with their own families got 81% to 90% of greedy](bugs/many-regions-outlast-the-guard.md)
+- [Families that several providers sell were missed](bugs/resold-families-are-missed.md)
 
 ### Segment names
 

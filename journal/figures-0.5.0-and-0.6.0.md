@@ -55,3 +55,30 @@ Nothing was refused, and no node passed 3.0 GiB. On wide data 0.3.0 fell behind 
 
 On wide data with seed 9127, `28f728ab` had a p99 of 12.5, 3.2 and 2.2 s, and 0.6.0 had 14.6, 11.1 and 10.1 s. In the first of those runs the virtual cores waited 798 s for the host's, and in the last 0.4 s.
 A comparison on a shared host says little without that figure.
+
+## Two billion pairs, before score bands
+
+These are single runs of `cae9547` on the same kind of machine, with removals.
+
+```sh
+./reach up --dir D --nodes 24 --shards 600 --pin-seconds 60
+common="--dir D --shape wide --pairs 2B --seed 1813"
+./reach bench $common --phases load,plan --warmup 60 --seconds 30 --ingest-alone 4
+./reach bench $common --phases plan --mix new-targets --warmup 10 --seconds 25 --ingest-alone 0
+./reach bench check --check-answers 100 --check-seconds 0 D/bench-history
+```
+
+| measure | wide | deep |
+|---|---|---|
+| wait, s: median, p99 | 1.9, 4.2 | 2.4, 4.5 |
+| the same, warm questions alone | 1.9, 4.2 | 2.4, 4.3 |
+| p99 in the minute after the load, s | 6.7 | 6.5 |
+| plans a second | 38 | 33 |
+| core-ms a plan: with ingest, and less ingest alone | 687, 416 | 785, 526 |
+| every target new: median, p99, plans a second | 4.6, 7.3, 18 | 2.6, 4.0, 30 |
+| acknowledgement p99, s: standard mix, new targets | **2.1,** 0.17 | 0.22, 0.20 |
+| load by segment, M pairs a second | 7.9 | 9.4 |
+| bytes a pair for each replica | 4.9 | 4.4 |
+| worst quality and reach error, of 200 plans | 99.0%, 0.69% | 99.3%, 0.49% |
+
+Nothing was refused. A node's own memory peaked at 2.6 GiB, and at 4.9 GiB with its mapped files, which nothing limited here. With the default `--pin-seconds`, the wide data took 61 GB just after its load.

@@ -36,3 +36,20 @@ The same set-up, with bands, which make plans dearer. The builds ran in turn. Th
 | | `50cb6d29` | 2.4, 1.9, 1.6 | 9.2, 8.9, 6.9 | 62, 76, 88 | 9.1, 7.3, 7.7 | 738, 308, 271 | 5.3, 4.5, 2.9 |
 
 On wide data the gain in ingest is within the noise. Both builds left 5.2 to 5.4 cores idle while plans queued. One untested guess is the kernel, which stops searching for an idle core at about 85% load.
+
+## Two billion pairs, priced plans and 200 groups
+
+Single runs on 32 cores, with 80 planners and 2M changes a second. The second build [asks for less](asking-for-less.md).
+
+| 2B pairs | `d29ef929`: p99, longest, s | plans/s | `e7e2ac81`: p99, longest, s | plans/s |
+|---|---|---|---|---|
+| wide | 19.3, **41.0,** with two refusals | 23 | 2.1, 5.0 | 63 |
+| small | 8.0, **39.3,** with one refusal | 24 | 5.9, 26.2 | 35 |
+| flat | 22.7, 26.2 | 8.5 | 7.0, 11.6 | 21 |
+
+Part of that gain came from skipping races, which [lost the 95%](bugs/resold-families-are-missed.md) on some catalogs and was then narrowed. The narrower rule has not run at this size.
+
+On 200M wide pairs, `e7e2ac81` answered 47 priced plans a second, with a p99 of 4.5 s, and took the rate card in 11 s.
+
+**With `--groups 200` on the 24 nodes it answered 13 plans a second, with a p99 of 7.3 s.** A plan waited 5.5 s for its gateway's sizes, and ingest alone took 13 cores. The cause was not found.
+One thread on each relay reads the steps of all its 40 replicas, which is where I would look first.
