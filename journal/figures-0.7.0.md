@@ -53,3 +53,14 @@ On 200M wide pairs, `e7e2ac81` answered 47 priced plans a second, with a p99 of 
 
 **With `--groups 200` on the 24 nodes it answered 13 plans a second, with a p99 of 7.3 s.** A plan waited 5.5 s for its gateway's sizes, and ingest alone took 13 cores. The cause was not found.
 One thread on each relay reads the steps of all its 40 replicas, which is where I would look first.
+
+## 200M pairs, after the work on scale
+
+The builds ran in turn on wide data with seed 9355. The host was busy during the first run.
+
+| | p99, s | plans/s | core-ms a plan, with ingest |
+|---|---|---|---|
+| `d29ef929` | 1.78, 1.13, 1.30 | 76, 119, 109 | 316, 209, 229 |
+| `0066a55a` | 1.20, 1.19, 1.08 | 115, 117, 127 | 216, 213, 197 |
+
+**That is no measurable gain.** `d29ef929` had given 1.5 s on another host and seed, so the manual's figure fell mostly by chance.
