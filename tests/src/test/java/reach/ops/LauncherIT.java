@@ -20,6 +20,9 @@ class LauncherIT {
     String archive = Outcome.ofProcess(temp, Outcome.LAUNCHER, "release").succeeded().strip();
     Outcome.ofProcess(temp, "tar", "-xzf", archive, "--strip-components=1").succeeded();
     assertThat(Manual.deadLinks(temp)).isEmpty();
+    assertThat(Files.readString(temp.resolve("README.md")))
+        .contains("./reach demo", "## Documentation")
+        .doesNotContain("Maven");
 
     String printed = Outcome.ofProcess(temp, "./reach", "demo").succeeded();
 
