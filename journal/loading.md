@@ -101,6 +101,23 @@ checks. After that, 1,344 damaged copies gave 741 refusals and no crash or hang.
 fewer pairs: that file has no checksums, so nothing can tell. Twenty files from pyarrow (five codecs, both page
 versions, flat and lists) gave the right number of pairs.
 
+## Speed by format
+
+These figures are of 0.5.0. Later releases take about a quarter more CPU time to read Parquet, and read large Parquet and compressed files twice.
+
+These are two runs of `./reach load --url ... FILE` with a 1 GB heap, sent to a local server that discards the batches. So they measure the loader, and a small
+cluster may be slower. Both ran on two cores of an AMD EPYC whose other cores were busy. The 50M pairs are those of `./reach generate --pairs 50M --order scattered`, and
+DuckDB wrote the other formats.
+
+| format | size | seconds | M pairs/s |
+|---|---|---|---|
+| CSV | 1.4 GB | 12.2, 13.8 | 3.8 |
+| CSV, gzip | 0.4 GB | 15.9, 18.8 | 2.9 |
+| CSV, zstd | 0.5 GB | 18.2, 19.6 | 2.6 |
+| JSON Lines | 2.8 GB | 20.2, 18.6 | 2.6 |
+| Parquet, Snappy | 0.8 GB | 14.1, 18.2 | 3.1 |
+| Parquet, zstd, a list for each household | 0.3 GB | 52.3, 47.8 | 1.0 |
+
 ## Fuzzing
 
 Jazzer ran the whole text path, from the first bytes to the batch, for 65,898 inputs in one run and 93,400 in another, and
