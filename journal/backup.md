@@ -70,6 +70,21 @@ Backups share chunks, and a running one's chunks have no list yet. A prune must 
 [Generations](bugs/late-deletion-breaks-a-later-backup.md) have since replaced the mark. With the mark, one gap was left. If a prune reads the lists between a backup's last look and the writing of its list, that backup fails but leaves a list without its chunks.
 A restore and the next prune both refuse it by name. At first that list also replaced any earlier one of the same snapshot, so with `--keep 1` a stalled backup could destroy the only finished one. A list's name now has its digest.
 
+## Times of 0.5.0
+
+These are single runs of 0.5.0, which read nothing back, with three nodes on 6 cores of an AMD EPYC whose other cores were busy. The folder was on the same disk, and MinIO on the same cores. Three groups are
+restored into four, and each time is the whole command's.
+
+| | 20M pairs, folder | 200M pairs, folder | 200M pairs, MinIO |
+|---|---|---|---|
+| generating and loading them, for comparison | 21 s | 124 s | 98 s |
+| first backup | 2.1 s, 85 MB | 5.4 s, 894 MB | 7.7 s, 905 MB |
+| backup with no change | 1.6 s, nothing sent | 3.9 s, nothing sent | 3.5 s, nothing sent |
+| backup after 1% more pairs | 1.4 s, 0.7 MB sent | 4.3 s, 46 MB sent | 4.3 s, 15 MB sent |
+| restore | 11 s | 62 s | 85 s |
+
+What a later backup sends depends on the merges since the last. A backup also holds the changes that can still be pinned, at 6 to 9 bytes each. These ran after the load's had expired.
+
 ## Under faults
 
 One run of ten minutes had 6 nodes, every kind of change, and 24 faults, from pauses and partitions to power loss, damaged files and a full disk (`--seed 24 --restores 6`). Of 92 backups, the harness killed

@@ -56,6 +56,19 @@ I first tried listing undercutters by size, for four sums that they might win ba
 At the end, the 102 plans on hard catalogs had 97.6% at worst, and 198 on traps 96.2%. Random catalogs that had no part in any change gave 97.1% at worst, in 1,080 plans.
 The priced mix had 99.5% at worst on 40M wide pairs (100 plans), and 98.9% on 60M deep (60). No cost was over 0.7% out there.
 
+## The steps
+
+The planner draws the same [sketches](../docs/accuracy.md#the-rule) as any plan. A segment's *score* is its gain less its added cost over `w`, a household's worth.
+
+1. **Shortlist.** One pass over the pool notes the largest segments of each band of price, apart by the share of the budget that they would cost. The first list has the best scores at the `w` that their sizes forecast,
+   and the largest segments for each of many smaller sums. A pool of up to 5,000 segments and 600,000 pairs is read whole, and its plan is proved.
+2. **Search.** Greedy by score runs for a few values of `w`, until its reach is within 0.5% of the ceiling that the runs suggest. Where single picks are much of the budget, it makes the yardstick's runs too, and more.
+3. **If the budget barred nothing,** the answer is the ordinary plan, provided that it fits.
+4. **Widen.** A *rival* is a segment that is large and cheap enough to beat a pick. All rivals are listed if they are few. Otherwise a screen of sampled rows, cut to the rivals, names the likeliest. Screens go on, and grow, until what they may have missed is under 1.2% of the reach.
+5. **Guard against ties,** if every slot is used and tied picks lost 4% to each other. If the rivals' whole columns have up to 3.6M pairs, the yardstick itself runs on them. Otherwise an ordinary plan among the rivals, with its [challenge](../docs/accuracy.md#the-challenge), joins the list.
+   If that plan shows a family, up to 16M pairs are read whole.
+6. **Count** each pick's cost on other households. The sample grows with the spread of the prices. Picks that do not fit are dropped from the end, and if that loses over 1.2%, the search is made again with a corrected sum.
+
 ## On a cluster
 
 Three nodes and the client shared three cores of a machine with a load of over 100, with 100M wide pairs of a new seed and four planners. Sending the rate card took 15 to 17 s.
