@@ -35,7 +35,14 @@ class ArchitectureTest {
         .matching("reach.(**)")
         .should()
         .beFreeOfCycles()
-        .check(PRODUCT.that(resideInAnyPackage("reach.catalog..", "reach.plan..")));
+        .check(
+            PRODUCT.that(
+                resideInAnyPackage(
+                    "reach.catalog..",
+                    "reach.plan..",
+                    "reach.store.engine..",
+                    "reach.load..",
+                    "reach.manifest..")));
   }
 
   @Test

@@ -2,7 +2,7 @@ package reach.admission;
 
 import java.util.concurrent.atomic.AtomicLong;
 import reach.plan.WorkLimit;
-import reach.store.engine.SharedHeap;
+import reach.store.engine.state.SharedHeap;
 
 /// How a gateway's heap is divided. An eighth is left for the collector and everything else.
 public final class HeapShares {

@@ -11,7 +11,7 @@ import reach.store.Donors;
 import reach.store.Store;
 import reach.store.details.DetailMender;
 import reach.store.engine.LsmStore;
-import reach.store.engine.Mender;
+import reach.store.engine.mend.Mender;
 import reach.store.migration.Conversion;
 
 /// The stores of a real node, in this release's format or in 0.3.0's.

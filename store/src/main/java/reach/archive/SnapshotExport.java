@@ -20,7 +20,7 @@ import reach.store.PairKeys;
 import reach.store.SnapshotReader;
 import reach.store.days.DaySink;
 import reach.store.engine.LsmStore;
-import reach.store.engine.SharedHeap;
+import reach.store.engine.state.SharedHeap;
 import reach.store.file.StoreFile;
 
 /// Turns one snapshot of a saved store into ordinary changes for another cluster. They only erase

@@ -6,6 +6,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import reach.store.Store;
+import reach.store.engine.state.FileCheck;
+import reach.store.engine.state.Index;
+import reach.store.engine.state.IndexFormat;
 import reach.store.file.StoreFile;
 import reach.store.run.Run;
 

@@ -3,6 +3,12 @@ package reach.store.engine;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Set;
+import reach.store.engine.apply.Applier;
+import reach.store.engine.state.Index;
+import reach.store.engine.state.Memory;
+import reach.store.engine.state.Totals;
+import reach.store.engine.state.Views;
+import reach.store.engine.write.Committer;
 import reach.store.table.HouseholdTable;
 
 /// Frees the numbers of households that have no pair, so that new ones take their room.

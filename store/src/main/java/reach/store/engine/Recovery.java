@@ -16,6 +16,14 @@ import reach.base.Refusal;
 import reach.sketch.Households;
 import reach.store.HouseholdNumbers;
 import reach.store.details.DetailFile;
+import reach.store.engine.state.Folder;
+import reach.store.engine.state.Generation;
+import reach.store.engine.state.Index;
+import reach.store.engine.state.IndexFormat;
+import reach.store.engine.state.Memory;
+import reach.store.engine.state.Recent;
+import reach.store.engine.state.Totals;
+import reach.store.engine.state.Views;
 import reach.store.file.Frames;
 import reach.store.file.StoreFile;
 import reach.store.log.LogEntry;
@@ -29,7 +37,7 @@ import reach.store.tree.TreeName;
 
 /// Brings a store back to the snapshot of its index: the runs as they are, the tables from their
 /// file and the logs since, and the memtable from the active log.
-final class Recovery {
+public final class Recovery {
   private Recovery() {}
 
   /// Writes an empty store's index, unless the folder has a store.
@@ -57,14 +65,14 @@ final class Recovery {
   }
 
   /// The same for an index that need not be the folder's yet.
-  static Views read(Folder folder, Index index, Tables tables) throws IOException {
+  public static Views read(Folder folder, Index index, Tables tables) throws IOException {
     for (Run run : index.liveRuns()) {
       run.map();
     }
     return new Views(index, replay(folder, index, tables));
   }
 
-  static byte[] readIndex(Folder folder) throws IOException {
+  public static byte[] readIndex(Folder folder) throws IOException {
     try {
       return Files.readAllBytes(folder.indexFile());
     } catch (NoSuchFileException e) {
@@ -73,7 +81,8 @@ final class Recovery {
   }
 
   /// The numbers of the households in some buckets. It needs no run.
-  static HouseholdTable numbersIn(Index index, int firstBucket, int endBucket) throws IOException {
+  public static HouseholdTable numbersIn(Index index, int firstBucket, int endBucket)
+      throws IOException {
     var tables = new Tables(firstBucket, endBucket);
     readSaved(index, tables);
     for (Generation generation : index.afterTables()) {

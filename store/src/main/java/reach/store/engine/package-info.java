@@ -1,9 +1,9 @@
-/// [LsmStore], and the work that it is made of: applying, flushing, merging, reading and
-/// recovering.
+/// [LsmStore], which joins the work of the packages below it, and recovers, trims and checks a
+/// store.
 ///
-/// - Readers work on an immutable [View], and never wait for a disk write.
+/// - Readers work on an immutable [reach.store.engine.state.View], and never wait for a disk write.
 /// - One thread at a time applies, and it writes nothing to disk.
-/// - Replacing the [Index] is the only commit point, and [Committer] takes those in turn.
+/// - Replacing the [reach.store.engine.state.Index] is the only commit point.
 @NullMarked
 package reach.store.engine;
 

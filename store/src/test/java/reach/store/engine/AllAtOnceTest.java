@@ -33,6 +33,7 @@ import reach.store.HouseholdNumbers;
 import reach.store.PairBuffer;
 import reach.store.SnapshotReader;
 import reach.store.Store;
+import reach.store.engine.state.Limits;
 import reach.store.file.Disk;
 
 /// Applies every kind of change while other threads flush, merge, scrub, copy and read. All that is

@@ -36,6 +36,7 @@ import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.sketch.Sharding;
 import reach.store.Store;
+import reach.store.engine.state.Limits;
 
 /// One store's way into a backup and out again.
 class BackupTest {

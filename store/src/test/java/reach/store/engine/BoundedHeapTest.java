@@ -30,6 +30,7 @@ import reach.store.OwnProcess;
 import reach.store.SnapshotReader;
 import reach.store.Store;
 import reach.store.StoreContract;
+import reach.store.engine.state.Limits;
 import reach.store.file.Disk;
 
 /// Work that would not fit a small heap if it were held all at once, in a process of its own.

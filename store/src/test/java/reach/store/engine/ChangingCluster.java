@@ -25,6 +25,7 @@ import reach.sketch.SketchSpec;
 import reach.store.MemoryStore;
 import reach.store.SnapshotReader;
 import reach.store.Store;
+import reach.store.engine.state.Limits;
 
 /// Two groups, and a solver's sizes that follow their random changes. Each group has a store, and a
 /// model of it that caches no list or row.

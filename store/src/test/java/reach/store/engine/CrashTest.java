@@ -18,6 +18,11 @@ import reach.store.PairModel;
 import reach.store.Scenario;
 import reach.store.SnapshotReader;
 import reach.store.Store;
+import reach.store.engine.state.Environment;
+import reach.store.engine.state.Folder;
+import reach.store.engine.state.IndexFormat;
+import reach.store.engine.state.Limits;
+import reach.store.engine.state.Views;
 import reach.store.file.Disk;
 import reach.store.table.Tables;
 

@@ -29,6 +29,7 @@ import reach.store.PairModel;
 import reach.store.Scenario;
 import reach.store.SnapshotReader;
 import reach.store.Store;
+import reach.store.engine.state.Limits;
 
 /// Whatever happens to its files, a store gives the right answer or says that it is damaged.
 class DamageTest {

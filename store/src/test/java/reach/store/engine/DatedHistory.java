@@ -29,7 +29,7 @@ import reach.store.days.DaySink;
 
 /// A seeded history of days, with renewals, late batches, removals, loads, deletions, erasures and
 /// changed rules, and what a [MemoryStore] holds after each of its snapshots.
-final class DatedHistory {
+public final class DatedHistory {
   private static final Sharding ONE_GROUP = new Sharding(1, 1);
 
   private final Random random;
@@ -46,7 +46,7 @@ final class DatedHistory {
   private int today = 20_000;
   private long load = 1;
 
-  DatedHistory(long seed, int households, int segments, int batchRows, int days) {
+  public DatedHistory(long seed, int households, int segments, int batchRows, int days) {
     random = new Random(seed * 7919);
     this.households = households;
     this.batchRows = batchRows;
@@ -141,17 +141,17 @@ final class DatedHistory {
     states.add(model.days());
   }
 
-  int snapshots() {
+  public int snapshots() {
     return slices.size();
   }
 
   /// Applies up to this many more snapshots.
-  void feed(Store store, int count) {
+  public void feed(Store store, int count) {
     int from = (int) store.applied();
     store.apply(slices.subList(from, Math.min(snapshots(), from + count)));
   }
 
-  void check(LsmStore store, long snapshot) throws IOException {
+  public void check(LsmStore store, long snapshot) throws IOException {
     check(daysIn(store, snapshot, IntStream.range(0, rules.length).toArray()), snapshot);
   }
 

@@ -20,6 +20,9 @@ import reach.change.Change;
 import reach.sketch.Household;
 import reach.store.MemoryStore.Pair;
 import reach.store.Store;
+import reach.store.engine.mend.ClosedCopy;
+import reach.store.engine.state.Index;
+import reach.store.engine.state.Limits;
 import reach.store.tree.TreeName;
 
 /// The golden store has each kind of tree and of log entry that days bring. If a format changes on

@@ -24,6 +24,9 @@ import reach.change.SliceFormat;
 import reach.io.SafeFiles;
 import reach.sketch.Households;
 import reach.sketch.Sharding;
+import reach.store.engine.mend.ClosedCopy;
+import reach.store.engine.mend.Mender;
+import reach.store.engine.state.Limits;
 import reach.store.record.RecordSource;
 import reach.store.tree.TreeName;
 

@@ -29,6 +29,9 @@ import reach.change.DetailBatch;
 import reach.change.DetailColumn;
 import reach.store.Store;
 import reach.store.details.DetailReader;
+import reach.store.engine.mend.DonorFolders;
+import reach.store.engine.mend.Mender;
+import reach.store.engine.state.Limits;
 import reach.store.file.Disk;
 
 /// Holds a store's details to a plain map for each snapshot.

@@ -14,6 +14,7 @@ import reach.change.SliceFormat;
 import reach.sketch.Sharding;
 import reach.store.SnapshotReader;
 import reach.store.Store;
+import reach.store.engine.state.Limits;
 
 class EmptiedSegmentsTest {
   private static final int PAIRS = 1_000;

@@ -30,6 +30,7 @@ import reach.store.PairModel;
 import reach.store.Scenario;
 import reach.store.SnapshotReader;
 import reach.store.Store;
+import reach.store.engine.state.Limits;
 
 class ForgettingTest {
   private static final Limits LIMITS = new Limits(100_000, 1 << 20, 0, 1 << 20, 64);

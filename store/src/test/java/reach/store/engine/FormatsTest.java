@@ -29,6 +29,7 @@ import reach.change.DetailColumn;
 import reach.sketch.Household;
 import reach.store.Store;
 import reach.store.details.DetailReader;
+import reach.store.engine.state.Limits;
 import reach.store.file.Disk;
 import reach.wire.Checksum;
 

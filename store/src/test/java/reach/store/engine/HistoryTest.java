@@ -21,6 +21,7 @@ import reach.store.HouseholdNumbers;
 import reach.store.PairKeys;
 import reach.store.SnapshotReader;
 import reach.store.Store;
+import reach.store.engine.state.Limits;
 
 /// Old snapshots of a history that is too long for the contract's model: generations of hundreds of
 /// snapshots, and large deltas. Each must read as it did when it was the newest.

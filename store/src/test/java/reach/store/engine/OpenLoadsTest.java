@@ -20,6 +20,7 @@ import reach.change.SliceFormat;
 import reach.sketch.Sharding;
 import reach.store.SnapshotReader;
 import reach.store.Store;
+import reach.store.engine.state.Limits;
 
 class OpenLoadsTest {
   private static final int ROWS = 10;

@@ -26,6 +26,7 @@ import reach.sketch.Sharding;
 import reach.store.OwnProcess;
 import reach.store.SnapshotReader;
 import reach.store.Store;
+import reach.store.engine.state.Limits;
 import reach.store.file.Disk;
 import reach.store.query.Answers;
 

@@ -28,6 +28,7 @@ import reach.store.PairBuffer;
 import reach.store.PairKeys;
 import reach.store.SnapshotReader;
 import reach.store.Store;
+import reach.store.engine.state.Limits;
 
 /// Reads through the caches must equal those that go round them, at any snapshot.
 class PairCacheTest {

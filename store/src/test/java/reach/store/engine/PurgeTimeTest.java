@@ -19,6 +19,7 @@ import reach.change.ErasureSlices;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
 import reach.store.Store;
+import reach.store.engine.state.Limits;
 import reach.store.file.Disk;
 import reach.store.file.StoreFile;
 import reach.store.log.LogFile;

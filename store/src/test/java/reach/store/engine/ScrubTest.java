@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import reach.base.Reason;
 import reach.store.Scrub;
 import reach.store.Store;
+import reach.store.engine.state.Limits;
 import reach.store.file.Disk;
 import reach.store.run.OutgrownCache;
 

@@ -20,7 +20,7 @@ import reach.store.file.Disk;
 
 /// One folder of real files, which knows what a power loss would leave of them. It syncs nothing
 /// itself. For one thread.
-final class SimulatedDisk implements Disk {
+public final class SimulatedDisk implements Disk {
   /// Runs between any two effects on the disk, and may fail the operation.
   interface Step {
     void run() throws IOException;
@@ -39,7 +39,7 @@ final class SimulatedDisk implements Disk {
   Step step = () -> {};
   long capacityBytes = Long.MAX_VALUE;
 
-  SimulatedDisk(Path folder) {
+  public SimulatedDisk(Path folder) {
     this.folder = folder;
   }
 
@@ -139,7 +139,7 @@ final class SimulatedDisk implements Disk {
     }
   }
 
-  static List<Path> filesIn(Path folder) {
+  public static List<Path> filesIn(Path folder) {
     try (Stream<Path> files = Files.list(folder)) {
       return files.filter(Files::isRegularFile).sorted().toList();
     } catch (IOException e) {
@@ -147,7 +147,7 @@ final class SimulatedDisk implements Disk {
     }
   }
 
-  static Map<String, byte[]> contentsOf(Path folder) throws IOException {
+  public static Map<String, byte[]> contentsOf(Path folder) throws IOException {
     Map<String, byte[]> contents = new TreeMap<>();
     for (Path file : filesIn(folder)) {
       contents.put(file.getFileName().toString(), Files.readAllBytes(file));

@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.util.Random;
 import reach.store.Store;
 import reach.store.StoreContract;
+import reach.store.engine.state.Environment;
+import reach.store.engine.state.Limits;
 import reach.store.file.Disk;
 
 /// The contract, with limits so small that a few pairs fill memtables, split partitions and outgrow

@@ -7,11 +7,13 @@ import reach.change.PairBatch;
 import reach.sketch.Household;
 import reach.sketch.Sharding;
 import reach.store.Store;
+import reach.store.engine.state.Environment;
+import reach.store.engine.state.Limits;
 import reach.store.file.Disk;
 
 /// What the tests of the engine share.
-final class Stores {
-  static final String IDENTITY = "test/0";
+public final class Stores {
+  public static final String IDENTITY = "test/0";
 
   private Stores() {}
 
@@ -21,12 +23,12 @@ final class Stores {
         dir, IDENTITY, new Environment(disk, new Random(seed)::nextLong, () -> 0, () -> limits));
   }
 
-  static LsmStore open(Path dir, Limits limits, long seed) throws IOException {
+  public static LsmStore open(Path dir, Limits limits, long seed) throws IOException {
     return open(dir, new SimulatedDisk(dir), limits, seed);
   }
 
   /// Flushes, and then does every merge that is due.
-  static void settle(Store store, long horizon) throws IOException {
+  public static void settle(Store store, long horizon) throws IOException {
     store.flush();
     for (boolean busy = true; busy; ) {
       busy = store.compact(horizon);
@@ -38,7 +40,8 @@ final class Stores {
   }
 
   /// A slice that adds or removes random pairs.
-  static byte[] randomPairs(long seed, int count, int households, int segments, boolean remove) {
+  public static byte[] randomPairs(
+      long seed, int count, int households, int segments, boolean remove) {
     var random = new Random(seed);
     var batch = new PairBatch();
     for (int i = 0; i < count; i++) {

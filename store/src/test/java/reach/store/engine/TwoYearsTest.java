@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import reach.store.engine.state.Limits;
 import reach.store.tree.MergePolicy;
 import reach.store.tree.TreeName;
 

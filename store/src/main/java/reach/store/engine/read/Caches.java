@@ -1,0 +1,20 @@
+package reach.store.engine.read;
+
+import java.util.function.IntSupplier;
+import reach.store.tree.TreeName;
+
+/// One store's cached lists and rows. They are apart, so that long rows do not push out the lists,
+/// which save more for their size.
+public record Caches(PairCache lists, PairCache rows) {
+
+  /// @param capacity of each, in ints
+  public static Caches of(IntSupplier capacity) {
+    return new Caches(
+        new PairCache(TreeName.LISTS, capacity), new PairCache(TreeName.ROWS, capacity));
+  }
+
+  public void clear() {
+    lists.clear();
+    rows.clear();
+  }
+}

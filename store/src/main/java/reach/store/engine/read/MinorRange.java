@@ -1,0 +1,73 @@
+package reach.store.engine.read;
+
+import static reach.store.HouseholdNumbers.BUCKETS;
+
+import reach.store.HouseholdNumbers;
+
+/// The part of each list or row that is read: its minor numbers from `first` through `last`.
+public record MinorRange(int first, int last) {
+  static final MinorRange WHOLE = new MinorRange(0, Integer.MAX_VALUE);
+
+  /// A walk over minor numbers takes about a cache line at a time.
+  private static final int STRIDE = 16;
+
+  /// @param end the bucket after the last, which is above the first
+  public static MinorRange ofBuckets(int first, int end) {
+    return end - first == BUCKETS
+        ? WHOLE
+        : new MinorRange(
+            HouseholdNumbers.of(first, 0),
+            HouseholdNumbers.of(end - 1, HouseholdNumbers.slot(-1) - 1));
+  }
+
+  /// About what share of a list it holds.
+  double share() {
+    return (last + 1.0 - first) / (Integer.MAX_VALUE + 1.0);
+  }
+
+  boolean holds(int minor) {
+    return ((minor - first) | (last - minor)) >= 0;
+  }
+
+  /// Where it starts among the ascending minor numbers in `[from, to)`.
+  int startIn(int[] minors, int from, int to) {
+    return first == 0 ? from : search(minors, from, to, first);
+  }
+
+  int endIn(int[] minors, int from, int to) {
+    return last == Integer.MAX_VALUE ? to : search(minors, from, to, last + 1);
+  }
+
+  /// Where a value would be if the minor numbers in `[from, to)` were evenly spread, as a list's
+  /// nearly are.
+  static int guess(int from, int to, int wanted) {
+    return from + (int) (((long) (to - from) * wanted) >>> 31);
+  }
+
+  /// A walk from the guess stays within a few cache lines, which a bisection would not.
+  private static int search(int[] minors, int from, int to, int wanted) {
+    int at = guess(from, to, wanted);
+    while (at > from && minors[at - 1] >= wanted) {
+      at -= STRIDE;
+    }
+    return advance(minors, Math.max(from, at), to, wanted);
+  }
+
+  /// The first index in `[from, to)` whose minor number is at least `wanted`, or else `to`. It is
+  /// for when that is near `from`.
+  static int advance(int[] minors, int from, int to, int wanted) {
+    int at = from;
+    for (; at + STRIDE <= to; at += STRIDE) {
+      if (minors[at + STRIDE - 1] >= wanted) {
+        at += 8 & ((minors[at + 7] - wanted) >> 31);
+        at += 4 & ((minors[at + 3] - wanted) >> 31);
+        at += 2 & ((minors[at + 1] - wanted) >> 31);
+        return at + ((minors[at] - wanted) >>> 31);
+      }
+    }
+    while (at < to && minors[at] < wanted) {
+      at++;
+    }
+    return at;
+  }
+}

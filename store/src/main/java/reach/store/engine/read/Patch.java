@@ -1,0 +1,65 @@
+package reach.store.engine.read;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import reach.store.PairBuffer;
+import reach.store.record.Merge;
+import reach.store.record.Records;
+
+/// A few changes to one decoded list or row, in any order. A pair may have several. It is reused,
+/// by one thread.
+final class Patch {
+  /// Each is the low half of its record with the top bit flipped, so that they sort as ints.
+  private int[] changes = new int[64];
+
+  private int size;
+
+  /// Empties it, and makes room for this many changes.
+  void start(int most) {
+    changes = IntArrays.grow(changes, most, 0);
+    size = 0;
+  }
+
+  /// Takes the low half of a record, if that is in a range.
+  void add(int change, MinorRange range) {
+    if (range.holds(Records.minor(change))) {
+      changes[size++] = change ^ Integer.MIN_VALUE;
+    }
+  }
+
+  /// Gives a place in a buffer the ascending minor numbers in `[from, to)`, as the changes leave
+  /// them.
+  void apply(int[] minors, int from, int to, PairBuffer buffer, int place) {
+    if (size > 1) {
+      Arrays.sort(changes, 0, size);
+    }
+    buffer.reserve(to - from + size);
+    int[] out = buffer.values;
+    int at = buffer.size;
+    int next = from;
+    for (int i = 0; i < size; ) {
+      int minor = minorAt(i);
+      int sum = 0;
+      do {
+        sum += Records.sign(changes[i++]);
+      } while (i < size && minorAt(i) == minor);
+      int stop = MinorRange.advance(minors, next, to, minor);
+      System.arraycopy(minors, next, out, at, stop - next);
+      at += stop - next;
+      int present = stop < to && minors[stop] == minor ? 1 : 0;
+      next = stop + present;
+      sum += present;
+      if ((sum & ~1) != 0) {
+        throw Merge.badSum();
+      }
+      out[at] = minor;
+      at += sum;
+    }
+    System.arraycopy(minors, next, out, at, to - next);
+    buffer.finish(place, at + to - next);
+  }
+
+  private int minorAt(int index) {
+    return Records.minor(changes[index] ^ Integer.MIN_VALUE);
+  }
+}
