@@ -21,8 +21,8 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Words;
 import reach.client.ReachClient;
-import reach.load.ReadOptions;
 import reach.load.SegmentParts;
+import reach.load.input.ReadOptions;
 
 @Command(
     name = "delete",

@@ -14,8 +14,8 @@ import java.util.regex.Pattern;
 import reach.api.IdLimits;
 import reach.base.Words;
 import reach.client.FileErrors;
-import reach.load.LineEnd;
-import reach.load.ListShape;
+import reach.load.text.LineEnd;
+import reach.load.text.ListShape;
 
 /// Lists of segment IDs, from the command line and from files with one ID a line.
 final class IdLists {

@@ -35,9 +35,9 @@ import reach.load.Census;
 import reach.load.LoadReport;
 import reach.load.Loader;
 import reach.load.PrefixRefresh;
-import reach.load.ReadOptions;
 import reach.load.Replacer;
 import reach.load.Throttle;
+import reach.load.input.ReadOptions;
 
 @Command(
     name = "load",

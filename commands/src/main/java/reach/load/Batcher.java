@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reach.api.IdLimits;
+import reach.load.input.ReadOptions;
+import reach.load.row.Ids;
 
 /// Packs pairs into the CSV bodies that `POST /v1/batches` takes, lane by lane.
 final class Batcher {

@@ -13,6 +13,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import reach.api.BatchOption;
+import reach.load.input.ReadOptions;
 
 /// Reads lists of households as a load would, so that an ID which a tool has changed is refused and
 /// does not silently match nobody. Use it as a picocli `@Mixin`.

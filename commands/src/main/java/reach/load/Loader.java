@@ -17,6 +17,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.ToLongFunction;
+import reach.load.folder.Inputs;
+import reach.load.input.BadInput;
+import reach.load.input.Input;
+import reach.load.input.Pipe;
+import reach.load.input.ReadOptions;
+import reach.load.row.Ids;
+import reach.load.row.ListSigns;
+import reach.load.row.Schema;
 
 /// Loads files, folders and pipes.
 ///
@@ -25,8 +33,6 @@ import java.util.function.ToLongFunction;
 /// sent. After that, a bad input stops only itself, unless the order of rows matters. Then one
 /// thread reads the inputs in turn, and stops at a bad one.
 public final class Loader {
-  /// How much input, as it is stored, is checked first. That takes a second or two.
-  static final int CHECKED_BYTES = 32 * 1024 * 1024;
 
   private static final int MOST_READERS = 4;
 
@@ -141,7 +147,7 @@ public final class Loader {
     List<Input> smallest = new ArrayList<>();
     long bytes = 0;
     for (Input input : bySize()) {
-      if (input.size() != Input.UNKNOWN_SIZE && bytes + input.size() <= CHECKED_BYTES) {
+      if (input.size() != Input.UNKNOWN_SIZE && bytes + input.size() <= Inputs.CHECKED_BYTES) {
         bytes += input.size();
         smallest.add(input);
       }

@@ -8,6 +8,12 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import reach.client.FileErrors;
+import reach.load.input.BadInput;
+import reach.load.input.Input;
+import reach.load.input.ReadOptions;
+import reach.load.row.Ids;
+import reach.load.row.ListSigns;
+import reach.load.row.RowSink;
 
 /// One pass over one input, and the account of what came of it.
 final class Reading {
@@ -65,7 +71,7 @@ final class Reading {
     try {
       String cause = read(options, rows);
       if (rows.stopped) {
-        throw new Uploader.Stopped();
+        throw new RowSink.Stopped();
       }
       problem = rows.cutOff ? input.name() + ": " + ABANDONED : cause;
       whole = problem == null;
@@ -76,7 +82,7 @@ final class Reading {
         rows.batcher.flush();
       }
       rows.progress(input.size());
-    } catch (Uploader.Stopped e) {
+    } catch (RowSink.Stopped e) {
       whole = false;
     }
     return whole;
@@ -92,9 +98,9 @@ final class Reading {
   /// Returns what is wrong with the input, if anything.
   private @Nullable String read(ReadOptions options, Rows rows) {
     try {
-      Input ready = verifiesFirst ? Format.verified(input.settled(), options) : input.settled();
+      Input ready = verifiesFirst ? RowReader.verified(input.settled(), options) : input.settled();
       rows.streaming = ready.size() == Input.UNKNOWN_SIZE;
-      Format.read(ready, options, rows);
+      RowReader.read(ready, options, rows);
       return null;
     } catch (BadInput e) {
       String place = rows.position == 0 ? "" : ", %s %d".formatted(rows.unit, rows.position);
@@ -163,7 +169,7 @@ final class Reading {
         stopped = uploader.failure() != null;
       }
       if (stopped) {
-        throw new Uploader.Stopped();
+        throw new RowSink.Stopped();
       }
       if (abandoned) {
         cutOff = true;

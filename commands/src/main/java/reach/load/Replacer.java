@@ -24,6 +24,8 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Shrinkage;
 import reach.client.ReachClient;
+import reach.load.folder.Inputs;
+import reach.load.input.BadInput;
 
 /// Makes each segment in the inputs hold exactly the inputs' households.
 ///

@@ -7,13 +7,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.base.Refusal;
+import reach.load.row.RowSink;
 
 /// Saves a bounded number of batches at once, and stops at the first that cannot be saved.
 final class Uploader {
-  /// Ends a reader whose batches can no longer be saved.
-  static final class Stopped extends RuntimeException {
-    private static final long serialVersionUID = 1;
-  }
 
   @FunctionalInterface
   interface Save {
@@ -53,7 +50,7 @@ final class Uploader {
     if (failure() != null) {
       slots.release();
       turn.release();
-      throw new Stopped();
+      throw new RowSink.Stopped();
     }
     Thread.startVirtualThread(
         () -> {

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reach.load.folder.Inputs;
+import reach.load.input.ReadOptions;
 
 class DamagedFilesTest {
   private static final String TEXT = "segment,household\na,h-10\na,h-21\n";
@@ -39,7 +41,7 @@ class DamagedFilesTest {
         gzip ? storingGzip(bytes) : new ZstdOutputStream(bytes).setChecksum(true)) {
       out.write("segment,household\n".getBytes(UTF_8));
       var random = new Random(1);
-      for (byte[] id = new byte[180]; bytes.size() <= Loader.CHECKED_BYTES; ) {
+      for (byte[] id = new byte[180]; bytes.size() <= Inputs.CHECKED_BYTES; ) {
         random.nextBytes(id);
         out.write(("a,h" + Base64.getEncoder().encodeToString(id) + "\n").getBytes(UTF_8));
       }
@@ -59,7 +61,7 @@ class DamagedFilesTest {
         parquet(
             "SELECT 'a' AS segment, 'h' || i || repeat('x', 200) AS household FROM range(100000, 280000) t(i)");
     byte[] file = Files.readAllBytes(path);
-    assertThat(file.length).isGreaterThan(Loader.CHECKED_BYTES);
+    assertThat(file.length).isGreaterThan(Inputs.CHECKED_BYTES);
     file[new String(file, ISO_8859_1).indexOf("h279000")] ^= 1;
     assertSendsNothing(Loaded.files(Files.write(path, file)));
   }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import reach.load.folder.Inputs;
 
 /// The lists, columns, IDs and file names that other tools write.
 class ExportsTest {
@@ -83,7 +84,7 @@ class ExportsTest {
   void aSmallPartIsNotSavedBeforeALargeOneContradictsIt() throws IOException {
     write("part-0.csv", LISTS + ONE_NAME);
     String row = "h2,a|" + "b".repeat(200) + "\n";
-    write("part-1.csv", LISTS + row.repeat(Loader.CHECKED_BYTES / 200));
+    write("part-1.csv", LISTS + row.repeat(Inputs.CHECKED_BYTES / 200));
     assertThat(Loaded.files(folder).refusal()).contains("Autos,Luxury");
   }
 

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /// To fuzz, run it alone with `JAZZER_FUZZ=1` in the environment, and add what it finds to
-/// [TextTest].
+/// [reach.load.text.TextTest].
 @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
 class LoadFuzzTest {
   private static final List<String[]> OPTIONS =

@@ -11,28 +11,29 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine;
+import reach.load.input.ReadOptions;
 
 /// The result of a load into memory.
 ///
 /// @param pairs what was sent, each as `segment>household`, after a minus sign if it is removed
-record Loaded(List<String> pairs, LoadReport report) {
-  static Loaded text(String text, String... options) {
+public record Loaded(List<String> pairs, LoadReport report) {
+  public static Loaded text(String text, String... options) {
     return bytes(text.getBytes(UTF_8), options);
   }
 
-  static Loaded bytes(byte[] bytes, String... options) {
+  public static Loaded bytes(byte[] bytes, String... options) {
     return of(new Loader(List.of(Path.of("-")), new ByteArrayInputStream(bytes), options(options)));
   }
 
-  static Loaded files(Path... paths) {
+  public static Loaded files(Path... paths) {
     return of(new Loader(List.of(paths), InputStream.nullInputStream(), options()));
   }
 
-  static Loaded file(Path path, String... options) {
+  public static Loaded file(Path path, String... options) {
     return of(new Loader(List.of(path), InputStream.nullInputStream(), options(options)));
   }
 
-  static ReadOptions options(String... arguments) {
+  public static ReadOptions options(String... arguments) {
     return CommandLine.populateCommand(new ReadOptions(), arguments);
   }
 
@@ -43,14 +44,14 @@ record Loaded(List<String> pairs, LoadReport report) {
   }
 
   /// The pairs of a load that must have succeeded.
-  List<String> saved() {
+  public List<String> saved() {
     assertThat(report.errors()).isEmpty();
     assertThat(report.pairs()).isEqualTo(pairs.size());
     return pairs;
   }
 
   /// The message of a load that must have failed and sent nothing.
-  String refusal() {
+  public String refusal() {
     assertThat(report.succeeded()).isFalse();
     assertThat(pairs).isEmpty();
     assertThat(report.errors()).singleElement().asString().endsWith(". Nothing was saved.");

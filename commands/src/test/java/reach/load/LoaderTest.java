@@ -24,13 +24,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.load.folder.Inputs;
 
 class LoaderTest {
   private static final String HEADER = "segment,household\n";
   private static final String LONG_ROW = "s".repeat(200) + ",1\n";
 
   /// Enough long rows that the input is not checked before it is sent.
-  private static final int MANY = Loader.CHECKED_BYTES / LONG_ROW.length() + 1;
+  private static final int MANY = Inputs.CHECKED_BYTES / LONG_ROW.length() + 1;
 
   @TempDir Path folder;
 

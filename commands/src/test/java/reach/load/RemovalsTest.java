@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reach.load.folder.Inputs;
 
 class RemovalsTest {
   @TempDir Path dir;
@@ -100,7 +101,7 @@ class RemovalsTest {
     Path after = Files.writeString(dir.resolve("after.csv"), header + "z,1,add\n");
     String row = "a," + "h".repeat(200) + ",add\n";
     byte[] pipe =
-        (header + row.repeat(Loader.CHECKED_BYTES / 200) + "a,,add\n")
+        (header + row.repeat(Inputs.CHECKED_BYTES / 200) + "a,,add\n")
             .getBytes(StandardCharsets.UTF_8);
 
     Loaded loaded =

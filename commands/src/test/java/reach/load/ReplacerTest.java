@@ -22,6 +22,7 @@ import reach.api.OpenLoad;
 import reach.api.SegmentList;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.load.folder.Inputs;
 
 /// Against a cluster of plain sets, whose commits may change 100 pairs.
 class ReplacerTest implements Replacer.Cluster {
@@ -228,7 +229,7 @@ class ReplacerTest implements Replacer.Cluster {
   void aLongPipeIsReadTwice() {
     String household = "h".repeat(200);
     List<String> pairs =
-        IntStream.range(0, Loader.CHECKED_BYTES / 200)
+        IntStream.range(0, Inputs.CHECKED_BYTES / 200)
             .mapToObj(row -> "s>" + household + row)
             .toList();
 

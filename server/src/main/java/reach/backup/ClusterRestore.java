@@ -22,9 +22,9 @@ import reach.base.Refusal;
 import reach.base.Words;
 import reach.manifest.Command;
 import reach.manifest.Expiry;
-import reach.manifest.ManifestClient;
 import reach.manifest.Outcome;
 import reach.manifest.Restore;
+import reach.manifest.client.ManifestClient;
 import reach.runtime.Timing;
 import reach.sketch.SketchSpec;
 

@@ -9,7 +9,7 @@ import reach.base.Json;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.Layout;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 import reach.names.Dictionary;
 import reach.runtime.Hedger;
 import reach.runtime.Host;

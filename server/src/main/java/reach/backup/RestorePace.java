@@ -2,7 +2,7 @@ package reach.backup;
 
 import java.util.concurrent.CompletableFuture;
 import reach.manifest.Bulletin;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 import reach.runtime.Scheduler;
 import reach.runtime.Timing;
 

@@ -12,7 +12,7 @@ import reach.manifest.Placement;
 import reach.shard.ShardReport.Claim;
 
 /// Decides through which snapshot the producers may count the log as applied. Their
-/// [windows][reach.manifest.SendWindow] do the rest.
+/// [windows][reach.manifest.client.SendWindow] do the rest.
 ///
 /// That is the snapshot of the slowest group's middle replica, or an earlier one while some replica
 /// has to [catch up][CatchUp]. A group with no replica does not count: the log keeps its blocks.

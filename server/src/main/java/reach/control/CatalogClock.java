@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import reach.base.Deadline;
 import reach.manifest.Command;
-import reach.manifest.ManifestClient;
 import reach.manifest.Progress;
+import reach.manifest.client.ManifestClient;
 import reach.runtime.Host;
 import reach.runtime.Timing;
 

@@ -9,10 +9,10 @@ import reach.log.LogNode;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
 import reach.manifest.Layout;
-import reach.manifest.ManifestMachine;
 import reach.manifest.Placement;
 import reach.manifest.Progress;
 import reach.manifest.Restore;
+import reach.manifest.machine.ManifestMachine;
 import reach.shard.ShardReport;
 
 /// The manifest at the start of a round, and what the nodes then said.

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import reach.base.Deadline;
 import reach.manifest.BlockPage;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 import reach.runtime.Coalescer;
 import reach.runtime.Deputies;
 import reach.runtime.Host;

@@ -18,7 +18,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.change.Days;
 import reach.cluster.Member;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 import reach.runtime.Coalescer;
 import reach.runtime.Host;
 import reach.runtime.Timing;

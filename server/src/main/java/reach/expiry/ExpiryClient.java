@@ -12,7 +12,7 @@ import reach.base.Refusal;
 import reach.change.Days;
 import reach.manifest.Command;
 import reach.manifest.Expiry;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 import reach.runtime.Coalescer;
 import reach.runtime.Retry;
 import reach.runtime.Scheduler;

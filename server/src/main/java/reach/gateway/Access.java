@@ -11,8 +11,8 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.FoundingToken;
-import reach.manifest.Authenticator;
 import reach.manifest.Token;
+import reach.manifest.client.Authenticator;
 import reach.runtime.Timing;
 
 /// Checks bearer tokens, and decides which routes each may use and which segments it sees. The

@@ -10,7 +10,7 @@ import reach.expiry.Dating;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 import reach.names.Dictionary;
 import reach.solver.PastReader;
 import reach.solver.Queries;

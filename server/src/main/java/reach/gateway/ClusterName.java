@@ -6,7 +6,7 @@ import reach.api.When;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 
 /// The name that answers give their cluster, which changes whenever snapshot numbers may be used
 /// again.

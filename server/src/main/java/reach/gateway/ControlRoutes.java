@@ -14,8 +14,8 @@ import reach.gateway.JsonBody.Shape;
 import reach.gateway.JsonBody.Text;
 import reach.gateway.JsonBody.Whole;
 import reach.log.Saved;
-import reach.manifest.Administration;
 import reach.manifest.ManifestReader;
+import reach.manifest.client.Administration;
 import reach.runtime.Timing;
 import reach.sketch.SketchSpec;
 

@@ -34,7 +34,7 @@ import reach.base.Refusal;
 import reach.cluster.Credentials;
 import reach.cluster.FoundingToken;
 import reach.cluster.NodeConfig;
-import reach.manifest.Authenticator;
+import reach.manifest.client.Authenticator;
 import reach.names.Dictionary;
 import reach.plan.Names;
 import reach.runtime.Timing;

@@ -29,10 +29,10 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.log.BlockParts;
 import reach.log.Saved;
-import reach.manifest.Administration;
 import reach.manifest.ChangeRequest;
 import reach.manifest.IdempotencyKey;
 import reach.manifest.Outcome;
+import reach.manifest.client.Administration;
 
 /// One change's `Idempotency-Key` and fence, if it has them, and a digest of what it says. Every
 /// change is made through here, so that all its copies end alike. Not thread-safe.

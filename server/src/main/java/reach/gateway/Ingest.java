@@ -41,7 +41,7 @@ import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.DigestUse;
 import reach.manifest.LoadContents;
-import reach.manifest.SendWindow;
+import reach.manifest.client.SendWindow;
 import reach.sketch.Sharding;
 
 /// Serves `POST /v1/batches`.

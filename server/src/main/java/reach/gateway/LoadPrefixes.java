@@ -10,7 +10,7 @@ import reach.manifest.ChangeRequest.CloseLoad;
 import reach.manifest.ChangeRequest.Fate;
 import reach.manifest.Command;
 import reach.manifest.LoadContents;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 
 /// The prefixes of the loads that this gateway has had batches for. A load's never changes, so the
 /// catalog is asked once.

@@ -6,8 +6,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reach.base.Reason;
 import reach.base.Refusal;
-import reach.manifest.ManifestClient;
 import reach.manifest.Restore;
+import reach.manifest.client.ManifestClient;
 
 /// Refuses requests while the cluster is being restored, so that no answer comes from a part of a
 /// backup. It reads the catalog only while it believes a restore to be under way.

@@ -17,7 +17,7 @@ import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeRequest.CloseLoad;
 import reach.manifest.ChangeRequest.Fate;
 import reach.manifest.LoadContents;
-import reach.manifest.SendWindow;
+import reach.manifest.client.SendWindow;
 import reach.question.Question;
 import reach.runtime.Parallel;
 import reach.runtime.Timing;

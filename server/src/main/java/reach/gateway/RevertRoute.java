@@ -17,7 +17,7 @@ import reach.manifest.ChangeRequest.CloseLoad;
 import reach.manifest.ChangeRequest.Fate;
 import reach.manifest.LoadContents;
 import reach.manifest.Outcome;
-import reach.manifest.SendWindow;
+import reach.manifest.client.SendWindow;
 import reach.plan.SizeQuery;
 import reach.sketch.Sharding;
 import reach.solver.PastReader;

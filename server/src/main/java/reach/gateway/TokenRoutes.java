@@ -18,8 +18,8 @@ import reach.gateway.JsonBody.Ids;
 import reach.gateway.JsonBody.Text;
 import reach.gateway.JsonBody.Whole;
 import reach.log.Saved;
-import reach.manifest.Administration;
 import reach.manifest.Token;
+import reach.manifest.client.Administration;
 
 /// Serves `/v1/tokens`.
 record TokenRoutes(Backend backend) {

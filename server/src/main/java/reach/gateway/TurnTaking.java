@@ -7,7 +7,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 
 /// Sees one change past the catalog's fences. It waits while overtaken changes have their turn, and
 /// gets this one a turn before its sender is told that it was overtaken.

@@ -19,7 +19,7 @@ import reach.base.Refusal;
 import reach.manifest.Audit;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 import reach.runtime.Host;
 import reach.runtime.Timing;
 import reach.runtime.Versioned;

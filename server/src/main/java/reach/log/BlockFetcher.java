@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import reach.base.Deadline;
 import reach.manifest.Block;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 import reach.runtime.Hedger;
 import reach.runtime.Host;
 import reach.runtime.Timing;

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import reach.change.Change;
 import reach.manifest.ChangeRequest;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 import reach.runtime.Host;
 import reach.runtime.Loop;
 import reach.runtime.Timing;

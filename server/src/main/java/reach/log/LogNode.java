@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.Set;
 import reach.base.Deadline;
 import reach.cluster.NodeConfig;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 import reach.runtime.DiskProbe;
 import reach.runtime.Host;
 import reach.runtime.Loop;

@@ -8,7 +8,7 @@ import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.manifest.BlockPage;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 import reach.runtime.Deputies;
 import reach.runtime.DeputyCalls;
 import reach.runtime.Host;

@@ -14,7 +14,7 @@ public record Audit(List<BlockId> garbage, List<Missing> missing, int missingCou
   /// The call that a log node makes to the catalog's leader.
   public static final String METHOD = "manifest.audit";
 
-  static final int MAX_MISSING = 2_048;
+  public static final int MAX_MISSING = 2_048;
 
   public record Missing(long snapshot, Block block) {}
 

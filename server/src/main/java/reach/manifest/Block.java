@@ -24,7 +24,7 @@ public record Block(BlockId id, int checksum, int bytes, List<String> holders) {
     return bytes > 0;
   }
 
-  Block withHolder(String node) {
+  public Block withHolder(String node) {
     return new Block(
         id, checksum, bytes, Stream.concat(holders.stream(), Stream.of(node)).distinct().toList());
   }

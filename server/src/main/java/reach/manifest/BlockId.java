@@ -9,7 +9,7 @@ import reach.wire.WireWriter;
 /// Names one block for ever.
 ///
 /// @param bornMillis the catalog's time as its writer knew it, which limits when it can be
-///   committed; see [BlockLog]
+///   committed; see [reach.manifest.machine.BlockLog]
 /// @param nonce random
 public record BlockId(long bornMillis, long nonce) implements Comparable<BlockId> {
   /// How long after its birth a block can be committed.

@@ -28,7 +28,7 @@ public record Bulletin(
     @Nullable Room room,
     int logBlocks,
     @Nullable Applied applied) {
-  /// Through which snapshot each [SendWindow] may count the log as applied.
+  /// Through which snapshot each [reach.manifest.client.SendWindow] may count the log as applied.
   ///
   /// @param ageMillis how long before this bulletin the replicas were asked
   public record Applied(long forLive, long forBulk, long ageMillis) {

@@ -13,8 +13,10 @@ import reach.base.DigestCases;
 ///
 /// @param effect absent if the request changes only pairs
 /// @param kinds what it does that another change could undo. Absent before release 0.6.0.
-/// @param noAddsSince a mark of the [FenceTable]. The request is `STALE` if pairs were added since.
-/// @param waitedAt a mark at which its gateway had it already, since it was waiting for a [Turn]
+/// @param noAddsSince a mark of the [reach.manifest.machine.FenceTable]. The request is `STALE` if
+///   pairs were added since.
+/// @param waitedAt a mark at which its gateway had it already, since it was waiting for a
+///   [reach.manifest.machine.Turn]
 /// @param digests what release 0.6.0 stored in place of `digestUse`
 /// @param digestUse absent if none of its households is a digest or UUID
 /// @param expiry absent if the rules of expiry have no bearing on it
@@ -46,12 +48,12 @@ public record ChangeRequest(
     this(key, effect, kinds, fence, noAddsSince, null, null, null, null);
   }
 
-  /// The cases of a change's digests and UUIDs, for the [CaseTable].
+  /// The cases of a change's digests and UUIDs, for the [reach.manifest.machine.CaseTable].
   ///
   /// @param checked of those that must be in the cluster's case
   /// @param added of those that it adds, which settle the case of a new length
   public record Digests(DigestCases checked, DigestCases added) {
-    static final Digests NONE = new Digests(DigestCases.NONE, DigestCases.NONE);
+    public static final Digests NONE = new Digests(DigestCases.NONE, DigestCases.NONE);
   }
 
   /// A way to change the cluster whose order matters.
@@ -62,7 +64,7 @@ public record ChangeRequest(
     /// segments' details.
     SETS;
 
-    Kind undoes() {
+    public Kind undoes() {
       return switch (this) {
         case ADDS -> REMOVES;
         case REMOVES -> ADDS;
@@ -168,7 +170,7 @@ public record ChangeRequest(
     return new ChangeRequest(null, new Restored(origin), List.of(Kind.SETS), null, null);
   }
 
-  boolean changesDetails() {
+  public boolean changesDetails() {
     return effect instanceof Describe
         || (effect instanceof Restored(long origin) && equals(restoringDetails(origin)));
   }

@@ -50,7 +50,8 @@ public sealed interface Command {
   record Judge(ChangeRequest request) implements Query {}
 
   /// Asks what is next for requests that a commit refused as `OVERTAKEN`. The outcome has a verdict
-  /// for each, as of [FenceTable#queue], and its number is the fences' mark from before.
+  /// for each, as of [reach.manifest.machine.FenceTable#queue], and its number is the fences' mark
+  /// from before.
   record Queue(List<Waiter> waiters) implements Command {}
 
   /// @param tookMillis from the request's arrival at its gateway until the refusal
@@ -101,13 +102,13 @@ public sealed interface Command {
   /// Gives the restore under way its backup's settings of digests.
   record RestoreDigests(long origin, DigestSettings settings) implements Command {}
 
-  /// Release 0.6.0 stored it; see [CaseTable].
+  /// Release 0.6.0 stored it; see [reach.manifest.machine.CaseTable].
   ///
   /// @param adds whether digests are stored in these cases, which settles a new length or a
   ///   [GuessCase]. Otherwise it only read.
   record MatchCases(long bits, boolean adds) implements Command {}
 
-  /// Release 0.6.0 stored it; see [CaseTable].
+  /// Release 0.6.0 stored it; see [reach.manifest.machine.CaseTable].
   ///
   /// @param guesses whether a batch was about to settle this case, though none of its households
   ///   was stored. Otherwise it only read.
@@ -150,7 +151,7 @@ public sealed interface Command {
   /// @param process drawn at random when the node starts
   /// @param count rises with each request of that process
   record BootRequest(long process, long count) {
-    boolean isCoveredBy(@Nullable BootRequest granted) {
+    public boolean isCoveredBy(@Nullable BootRequest granted) {
       return granted != null && granted.process == process && granted.count >= count;
     }
   }
@@ -194,7 +195,8 @@ public sealed interface Command {
 
   /// Gives a new catalog its history and its first spec. It does nothing if there is a history.
   ///
-  /// @param spec absent in the oldest logs, where it is [Timeline#FIRST_RELEASED_SPEC]
+  /// @param spec absent in the oldest logs, where it is
+  ///   [reach.manifest.machine.Timeline#FIRST_RELEASED_SPEC]
   /// @param level the first [FormatLevel]; absent before 0.7.0
   record Found(
       String history,

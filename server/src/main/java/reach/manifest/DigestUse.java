@@ -46,7 +46,7 @@ public record DigestUse(DigestCases kept, DigestCases folded, DigestCases added)
     return setting == DigestCase.LOWER || setting == DigestCase.UPPER ? keptBy(setting) : 0;
   }
 
-  DigestUse union(DigestUse other) {
+  public DigestUse union(DigestUse other) {
     return new DigestUse(
         kept.union(other.kept), folded.union(other.folded), added.union(other.added));
   }

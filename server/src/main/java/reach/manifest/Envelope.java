@@ -30,17 +30,17 @@ public record Envelope(
     this(viewVersion, command, rules, request, null);
   }
 
-  Envelope serving(ChangeRequest asked, long copy) {
+  public Envelope serving(ChangeRequest asked, long copy) {
     return new Envelope(viewVersion, command, rules, asked, copy);
   }
 
   /// Whether release 0.6.0 or a later one sent it.
-  boolean strict() {
+  public boolean strict() {
     return rules != null;
   }
 
   /// Whether release 0.7.0 or a later one sent it.
-  boolean isSince070() {
+  public boolean isSince070() {
     return rules != null && rules >= 3;
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.api.ExpiryRule;
@@ -85,9 +86,9 @@ public record Expiry(int today, List<ExpiryRule> rules, long digest, List<Sweep>
         .toList();
   }
 
-  Verdict judge(ChangeRequest request, LoadTable loads) {
+  public Verdict judge(ChangeRequest request, LongUnaryOperator rowsOfLoad) {
     Terms terms = request.expiry();
-    if (terms != null && !holds(terms, request, loads)) {
+    if (terms != null && !holds(terms, request, rowsOfLoad)) {
       return STALE;
     }
     return switch (request.effect()) {
@@ -102,16 +103,16 @@ public record Expiry(int today, List<ExpiryRule> rules, long digest, List<Sweep>
     };
   }
 
-  private boolean holds(Terms terms, ChangeRequest request, LoadTable loads) {
+  private boolean holds(Terms terms, ChangeRequest request, LongUnaryOperator rowsOfLoad) {
     return terms.digest == digest
         && (terms.today == null || terms.today == today)
         && (terms.loadRows == null
             || (request.effect() instanceof ChangeRequest.CloseLoad closing
-                && terms.loadRows == loads.rowsOf(closing.load())));
+                && terms.loadRows == rowsOfLoad.applyAsLong(closing.load())));
   }
 
   /// On another day, with a sweep for every rule.
-  Expiry on(int day, long nowMillis) {
+  public Expiry on(int day, long nowMillis) {
     var next = new Expiry(day, rules, digest, sweeps);
     return next.with(
         rules.stream()
@@ -137,14 +138,14 @@ public record Expiry(int today, List<ExpiryRule> rules, long digest, List<Sweep>
   }
 
   /// With other rules, and no sweep.
-  Expiry under(List<ExpiryRule> all) {
+  public Expiry under(List<ExpiryRule> all) {
     HashStream64 hash = Hashing.xxh3_64().hashStream();
     all.forEach(rule -> hash.putString(rule.prefix()).putInt(rule.days()));
     return new Expiry(today, all, all.isEmpty() ? 0 : hash.getAsLong(), List.of());
   }
 
   /// Once a request that was judged new is committed.
-  Expiry after(ChangeRequest request, long nowMillis) {
+  public Expiry after(ChangeRequest request, long nowMillis) {
     return switch (request.effect()) {
       case ChangeRequest.SetRule(ExpiryRule rule) -> withRule(rule, nowMillis);
       case ChangeRequest.Swept swept -> advanced(swept);

@@ -26,7 +26,7 @@ public record History(String id, List<Ancestor> ancestors) {
     return id.equals(otherId) || ancestor(otherId).isPresent();
   }
 
-  History fork(String nextId, long snapshot) {
+  public History fork(String nextId, long snapshot) {
     var ended = Stream.concat(ancestors.stream(), Stream.of(new Ancestor(id, snapshot)));
     return includes(nextId) ? this : new History(nextId, ended.toList());
   }

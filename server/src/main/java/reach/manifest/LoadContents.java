@@ -38,7 +38,7 @@ public record LoadContents(
     return new LoadContents(rows, bytes.array(), distinct == null ? null : distinct.toBytes());
   }
 
-  LoadContents under(@Nullable String loadPrefix) {
+  public LoadContents under(@Nullable String loadPrefix) {
     return new LoadContents(rows, segments, distinct, loadPrefix);
   }
 
@@ -52,7 +52,7 @@ public record LoadContents(
     return counted == null ? rows : counted.among(rows);
   }
 
-  @Nullable DistinctPairs readDistinct() {
+  public @Nullable DistinctPairs readDistinct() {
     require(
         distinct == null || distinct.length == DistinctPairs.BYTES,
         "a load's count of distinct pairs is garbled");

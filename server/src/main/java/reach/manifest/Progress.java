@@ -9,7 +9,7 @@ package reach.manifest;
 /// @param epoch counts boots and changes of placement, so that a decision which either may have
 ///   made wrong is refused
 public record Progress(long snapshot, long horizon, long truncated, long timeMillis, long epoch) {
-  static final Progress START = new Progress(0, 0, 0, 0, 0);
+  public static final Progress START = new Progress(0, 0, 0, 0, 0);
 
   /// Whether the log has every change since the cluster was empty, so that a replica needs no copy.
   public boolean logIsWhole() {
@@ -26,7 +26,7 @@ public record Progress(long snapshot, long horizon, long truncated, long timeMil
     return timeMillis - BlockId.COMMIT_WINDOW_MILLIS;
   }
 
-  Progress latest(Progress other) {
+  public Progress latest(Progress other) {
     return new Progress(
         Math.max(snapshot, other.snapshot),
         Math.max(horizon, other.horizon),

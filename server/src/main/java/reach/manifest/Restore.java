@@ -39,11 +39,11 @@ public record Restore(String backup, long origin, List<Integer> loadedGroups, lo
   }
 
   /// The snapshot that the restore of a backup must come after.
-  static long floorFor(long backupSnapshot) {
+  public static long floorFor(long backupSnapshot) {
     return backupSnapshot < WRAP_SNAPSHOT ? backupSnapshot : 0;
   }
 
-  static Restore begun(String backup, long afterSnapshot) {
+  public static Restore begun(String backup, long afterSnapshot) {
     require(
         afterSnapshot >= 0 && afterSnapshot < MAX_SNAPSHOT,
         "the backup's snapshot is out of range");
@@ -78,7 +78,7 @@ public record Restore(String backup, long origin, List<Integer> loadedGroups, lo
   }
 
   /// The restore that is under way, provided that it has this origin.
-  static Restore requireUnderWay(@Nullable Restore restore, long origin) {
+  public static Restore requireUnderWay(@Nullable Restore restore, long origin) {
     if (restore == null || restore.origin != origin || restore.whole()) {
       throw superseded();
     }
@@ -92,7 +92,7 @@ public record Restore(String backup, long origin, List<Integer> loadedGroups, lo
   /// Refuses a block unless all its requests are of the restore under way, or none is under way and
   /// none is of a restore. A late block of a finished one could undo a user's removal. A sweep is
   /// always admitted, as a restore has one only once all its pairs are in.
-  static void admit(@Nullable Restore restore, List<ChangeRequest> requests) {
+  public static void admit(@Nullable Restore restore, List<ChangeRequest> requests) {
     for (ChangeRequest request : requests.isEmpty() ? List.of(ChangeRequest.PLAIN) : requests) {
       if (request.effect() instanceof ChangeRequest.Restored(long origin)) {
         var _ = requireUnderWay(restore, origin);
@@ -102,12 +102,12 @@ public record Restore(String backup, long origin, List<Integer> loadedGroups, lo
     }
   }
 
-  Restore withLoaded(int group) {
+  public Restore withLoaded(int group) {
     var groups = Stream.concat(loadedGroups.stream(), Stream.of(group)).distinct().toList();
     return new Restore(backup, origin, groups, 0);
   }
 
-  Restore finishedAt(long snapshot) {
+  public Restore finishedAt(long snapshot) {
     var notes = loadedGroups.stream().filter(group -> group < COUNTED).toList();
     return new Restore(backup, origin, notes, snapshot);
   }

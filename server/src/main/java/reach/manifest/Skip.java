@@ -9,7 +9,7 @@ public final class Skip {
 
   /// This many numbers before a new cluster's first skip lands can be pinned, and are empty. So a
   /// client can count back from any snapshot, as it could when they began at 1.
-  static final long RUN_UP = 100_000;
+  public static final long RUN_UP = 100_000;
 
   private static final long WIDEST_CHOICE = 1L << 44;
 
@@ -20,7 +20,7 @@ public final class Skip {
 
   /// Every voter finds the same, and yet it is random, since a cluster's name is. It uses at most
   /// an eighth of the numbers that are left.
-  static long from(long snapshot, String cluster, long salt) {
+  public static long from(long snapshot, String cluster, long salt) {
     long choices = Math.clamp((LIMIT - snapshot) / 8, 1, WIDEST_CHOICE);
     long random = mix(snapshot ^ mix(salt));
     for (int i = 0; i < cluster.length(); i++) {

@@ -35,7 +35,7 @@ public record Slot(long snapshot, long era) {
     return low;
   }
 
-  static List<Break> breaks(Slot before, List<Slot> slots) {
+  public static List<Break> breaks(Slot before, List<Slot> slots) {
     var breaks = new ArrayList<Break>();
     for (int i = 0; i < slots.size(); i++) {
       if (!slots.get(i).equals((i == 0 ? before : slots.get(i - 1)).next())) {
@@ -46,7 +46,7 @@ public record Slot(long snapshot, long era) {
   }
 
   /// The reverse of [#breaks].
-  static List<Slot> following(Slot before, int count, List<Break> breaks) {
+  public static List<Slot> following(Slot before, int count, List<Break> breaks) {
     var slots = new ArrayList<Slot>(count);
     for (int i = 0, taken = 0; i < count; i++) {
       boolean broken = taken < breaks.size() && breaks.get(taken).index == i;

@@ -71,11 +71,11 @@ public record Token(
     return term != null && Instant.now().toEpochMilli() >= term.endMillis();
   }
 
-  Token withSecret(String secret) {
+  public Token withSecret(String secret) {
     return new Token(name, role, digest(secret), team, term);
   }
 
-  static String digest(String secret) {
+  public static String digest(String secret) {
     try {
       return HexFormat.of()
           .formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(UTF_8)));

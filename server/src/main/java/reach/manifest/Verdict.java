@@ -21,11 +21,11 @@ public record Verdict(long firstSnapshot, @Nullable Reason refused, String detai
     return firstSnapshot;
   }
 
-  static Verdict replay(long firstSnapshot) {
+  public static Verdict replay(long firstSnapshot) {
     return new Verdict(firstSnapshot, null, "");
   }
 
-  static Verdict refuse(Reason reason, String detail) {
+  public static Verdict refuse(Reason reason, String detail) {
     return new Verdict(0, reason, detail);
   }
 }

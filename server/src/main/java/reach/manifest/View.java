@@ -83,48 +83,48 @@ public record View(
   }
 
   /// Whether a node may have been drained and emptied, and be in use again, since a version.
-  boolean hasEndedADrainSince(long earlier) {
+  public boolean hasEndedADrainSince(long earlier) {
     return undrainedIn != null && undrainedIn > earlier;
   }
 
   /// The same version, noted as one that has ended a drain.
-  View endingADrain() {
+  public View endingADrain() {
     return edited(version, draft -> draft.undrainedIn = version);
   }
 
-  View withJoined(List<Member> changed) {
+  public View withJoined(List<Member> changed) {
     return next(draft -> draft.joined = changed);
   }
 
-  View withDraining(List<String> changed) {
+  public View withDraining(List<String> changed) {
     return next(draft -> draft.draining = changed);
   }
 
-  View withPlacements(List<Placement> changed) {
+  public View withPlacements(List<Placement> changed) {
     return next(draft -> draft.placements = changed);
   }
 
-  View withTokens(List<Token> changed) {
+  public View withTokens(List<Token> changed) {
     return next(draft -> draft.tokens = changed);
   }
 
-  View withRestore(Restore changed) {
+  public View withRestore(Restore changed) {
     return next(draft -> draft.restore = changed);
   }
 
-  View withLostEras(List<Long> changed) {
+  public View withLostEras(List<Long> changed) {
     return next(draft -> draft.lostEras = changed);
   }
 
-  View withLevel(int changed) {
+  public View withLevel(int changed) {
     return next(draft -> draft.raisedTo = changed);
   }
 
-  View withVoters(VoterSet changed) {
+  public View withVoters(VoterSet changed) {
     return next(draft -> draft.voters = changed);
   }
 
-  View withForgotten(List<String> changed) {
+  public View withForgotten(List<String> changed) {
     return next(draft -> draft.forgotten = changed);
   }
 

@@ -8,8 +8,7 @@
 ///   that has ended. Both are checked as a block commits.
 /// - Time is the catalog's own, and never runs faster than a monotonic clock.
 ///
-/// [reach.manifest.ManifestMachine] guards the mutable state with its monitor, and
-/// [reach.manifest.ManifestClient] is safe to share. Records are immutable.
+/// This package has the commands and the immutable records that voters and other nodes share.
 @NullMarked
 package reach.manifest;
 

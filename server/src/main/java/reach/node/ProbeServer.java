@@ -20,8 +20,8 @@ import reach.base.Refusal;
 import reach.cluster.Credentials;
 import reach.cluster.FoundingToken;
 import reach.cluster.NodeConfig;
-import reach.manifest.Authenticator;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.Authenticator;
+import reach.manifest.client.ManifestClient;
 import reach.runtime.Timing;
 
 /// `/healthz`, `/readyz` and `/metrics` on a node that is not a gateway. The JDK's server starts in

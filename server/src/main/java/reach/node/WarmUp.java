@@ -8,7 +8,7 @@ import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.cluster.Role;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 import reach.names.Dictionary;
 import reach.rpc.Transport;
 import reach.runtime.Retry;

@@ -5,8 +5,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import reach.base.Deadline;
-import reach.manifest.BootNumber;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.BootNumber;
+import reach.manifest.client.ManifestClient;
 import reach.store.Store;
 
 /// The snapshot through which no shard file on this node holds an erased pair.

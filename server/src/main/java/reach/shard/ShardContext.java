@@ -2,7 +2,7 @@ package reach.shard;
 
 import java.util.function.BooleanSupplier;
 import reach.log.LogReader;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 import reach.runtime.Host;
 
 /// What the replicas of one node share.

@@ -17,11 +17,11 @@ import reach.manifest.Bulletin;
 import reach.manifest.Command;
 import reach.manifest.Configs;
 import reach.manifest.Layout;
-import reach.manifest.ManifestMachine;
 import reach.manifest.Placement;
 import reach.manifest.Progress;
 import reach.manifest.Restore;
 import reach.manifest.View;
+import reach.manifest.machine.ManifestMachine;
 import reach.shard.HeldHouseholds;
 import reach.shard.ShardReport;
 

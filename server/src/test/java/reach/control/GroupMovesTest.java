@@ -13,10 +13,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import reach.manifest.BlockPage;
 import reach.manifest.Configs;
 import reach.manifest.Layout;
-import reach.manifest.ManifestMachine;
 import reach.manifest.Placement;
 import reach.manifest.Progress;
 import reach.manifest.View;
+import reach.manifest.machine.ManifestMachine;
 import reach.shard.ShardReport;
 
 /// 72 groups on n0, n1 and n2, and none on n3.

@@ -14,8 +14,8 @@ import reach.manifest.BlockId;
 import reach.manifest.BlockPage;
 import reach.manifest.Configs;
 import reach.manifest.Layout;
-import reach.manifest.ManifestMachine;
 import reach.manifest.Progress;
+import reach.manifest.machine.ManifestMachine;
 
 /// A log of two blocks. n0 keeps the first, and is being given the second, which n1 keeps.
 class MissingBlocksTest {

@@ -16,10 +16,10 @@ import reach.manifest.BlockId;
 import reach.manifest.BlockPage;
 import reach.manifest.Configs;
 import reach.manifest.Layout;
-import reach.manifest.ManifestMachine;
 import reach.manifest.Placement;
 import reach.manifest.Progress;
 import reach.manifest.View;
+import reach.manifest.machine.ManifestMachine;
 import reach.shard.ShardReport;
 
 /// A catalog that has lost its moves and its first truncation. It places the group on n0, n1 and

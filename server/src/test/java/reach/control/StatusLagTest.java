@@ -12,9 +12,9 @@ import reach.manifest.BlockPage;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Configs;
 import reach.manifest.Layout;
-import reach.manifest.ManifestMachine;
 import reach.manifest.Progress;
 import reach.manifest.Slot;
+import reach.manifest.machine.ManifestMachine;
 
 class StatusLagTest {
   @Test

@@ -14,8 +14,8 @@ import reach.manifest.BlockId;
 import reach.manifest.BlockPage;
 import reach.manifest.Configs;
 import reach.manifest.Layout;
-import reach.manifest.ManifestMachine;
 import reach.manifest.Progress;
+import reach.manifest.machine.ManifestMachine;
 import reach.shard.ShardReport;
 
 /// One group on n0, n1 and n2, and a log of one-megabyte blocks from snapshot 11 to 110.

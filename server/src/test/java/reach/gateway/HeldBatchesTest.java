@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import reach.admission.HeapShares;
 import reach.api.Headers;
 import reach.manifest.Bulletin;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 
 class HeldBatchesTest extends WithGateway {
   private static final String LARGE = rows(300_000, "cars,h%d\n");

@@ -20,8 +20,8 @@ import org.junit.jupiter.api.Test;
 import reach.base.Deadline;
 import reach.gateway.JsonBody.Fields;
 import reach.gateway.JsonBody.Shape;
-import reach.manifest.Administration;
 import reach.manifest.Token;
+import reach.manifest.client.Administration;
 import tools.jackson.databind.JsonNode;
 
 /// Tokens with prefixes, at the gateway. `TeamsIT` has what the solver answers them.

@@ -21,7 +21,7 @@ import reach.cluster.Role;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
 import reach.manifest.BlockPage;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 import reach.names.MemoryCatalog;
 import reach.rpc.LocalNetwork;
 import reach.runtime.Host;

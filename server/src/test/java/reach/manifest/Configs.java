@@ -12,7 +12,7 @@ import reach.sketch.Sharding;
 public final class Configs {
   private Configs() {}
 
-  static Member member(int index, int domains) {
+  public static Member member(int index, int domains) {
     return new Member(
         "n" + index, List.of(Role.LOG, Role.SHARD), "rack" + index % domains, "localhost", index);
   }
@@ -23,7 +23,7 @@ public final class Configs {
   }
 
   /// A cluster whose nodes are all voters too.
-  static NodeConfig ofVoters(int nodes) {
+  public static NodeConfig ofVoters(int nodes) {
     List<Role> roles = List.of(Role.CATALOG, Role.LOG, Role.SHARD);
     return of(
         IntStream.range(0, nodes)

@@ -14,8 +14,8 @@ import reach.base.Refusal;
 import reach.cluster.Role;
 import reach.log.BlockParts;
 import reach.manifest.ChangeRequest;
-import reach.manifest.SendWindow;
-import reach.manifest.SendWindow.Traffic;
+import reach.manifest.client.SendWindow;
+import reach.manifest.client.SendWindow.Traffic;
 import reach.sim.Cluster.Shape;
 
 /// Producers that are far quicker than the replicas, each of which applies five batches a second.

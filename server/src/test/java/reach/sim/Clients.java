@@ -10,10 +10,10 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.log.BlockParts;
-import reach.manifest.Administration;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ClusterStatus;
 import reach.manifest.ManifestReader;
+import reach.manifest.client.Administration;
 import reach.question.GroupCall;
 
 /// What producers, planners and operators do on a gateway. Each method runs on one of its threads,

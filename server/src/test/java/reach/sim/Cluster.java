@@ -19,8 +19,8 @@ import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
-import reach.manifest.ManifestMachine;
 import reach.manifest.Progress;
+import reach.manifest.machine.ManifestMachine;
 import reach.sketch.Sharding;
 
 /// A simulated cluster, and the means for a script to drive it.

@@ -10,10 +10,10 @@ import java.util.stream.LongStream;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import reach.log.BlockParts;
-import reach.manifest.Administration;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
+import reach.manifest.client.Administration;
 import reach.runtime.Versioned;
 
 /// Late adds after removals, replacements and erasures, under random faults. The options of

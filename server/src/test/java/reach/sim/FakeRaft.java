@@ -11,7 +11,7 @@ import reach.base.Refusal;
 import reach.catalog.Catalog;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
-import reach.manifest.ManifestMachine;
+import reach.manifest.machine.ManifestMachine;
 import reach.runtime.DeputyCalls;
 import reach.runtime.Host;
 import reach.runtime.Versioned;

@@ -17,12 +17,12 @@ import reach.base.Refusal;
 import reach.change.Change;
 import reach.log.BlockParts;
 import reach.log.BlockWriter;
-import reach.manifest.Administration;
-import reach.manifest.Authenticator;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
 import reach.manifest.ManifestReader;
 import reach.manifest.Token;
+import reach.manifest.client.Administration;
+import reach.manifest.client.Authenticator;
 import reach.sketch.SketchSpec;
 
 /// The block writer and the manifest's client, as a gateway uses them.

@@ -5,7 +5,7 @@ import static reach.sim.ScenarioTest.play;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import reach.manifest.ManifestClient;
+import reach.manifest.client.ManifestClient;
 import reach.runtime.Loop;
 import reach.sim.Cluster.Shape;
 

@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import reach.manifest.Block;
 import reach.manifest.Command;
-import reach.manifest.ManifestMachine;
+import reach.manifest.machine.ManifestMachine;
 import reach.runtime.Host;
 import reach.shard.HeldHouseholds;
 import reach.sim.Cluster.Shape;

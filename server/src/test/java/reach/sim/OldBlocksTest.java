@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import reach.manifest.Audit;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
-import reach.manifest.ManifestMachine;
+import reach.manifest.machine.ManifestMachine;
 import reach.runtime.Versioned;
 import reach.sim.Cluster.Shape;
 

@@ -1,8 +1,8 @@
 package reach.sim;
 
 import java.time.Duration;
-import reach.manifest.Administration;
 import reach.manifest.ManifestReader;
+import reach.manifest.client.Administration;
 import reach.sketch.SketchSpec;
 
 /// An operator's requests.

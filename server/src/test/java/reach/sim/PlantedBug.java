@@ -8,8 +8,8 @@ import reach.manifest.Audit;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
-import reach.manifest.ManifestMachine;
 import reach.manifest.Progress;
+import reach.manifest.machine.ManifestMachine;
 import reach.runtime.Disk;
 import reach.runtime.Versioned;
 

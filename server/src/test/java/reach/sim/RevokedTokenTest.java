@@ -10,10 +10,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.base.Deadline;
 import reach.base.Refusal;
-import reach.manifest.Administration;
-import reach.manifest.Authenticator;
 import reach.manifest.Command;
 import reach.manifest.Token;
+import reach.manifest.client.Administration;
+import reach.manifest.client.Authenticator;
 
 /// Whatever fails, the node n3 refuses a token a second after it was revoked elsewhere.
 class RevokedTokenTest {

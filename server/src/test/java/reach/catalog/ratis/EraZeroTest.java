@@ -22,7 +22,7 @@ import reach.catalog.storage.Checkpoint;
 import reach.manifest.Command;
 import reach.manifest.Configs;
 import reach.manifest.Envelope;
-import reach.manifest.ManifestMachine;
+import reach.manifest.machine.ManifestMachine;
 import reach.runtime.Versioned;
 import reach.wire.Checksum;
 

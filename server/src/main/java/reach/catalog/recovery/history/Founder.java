@@ -17,7 +17,7 @@ import reach.catalog.recovery.history.FoundingCall.Reply;
 import reach.cluster.Member;
 import reach.manifest.Command;
 import reach.manifest.History;
-import reach.manifest.ManifestMachine;
+import reach.manifest.machine.ManifestMachine;
 import reach.runtime.Broadcast;
 import reach.runtime.Host;
 import reach.runtime.Timing;

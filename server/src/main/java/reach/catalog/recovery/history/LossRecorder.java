@@ -10,7 +10,7 @@ import reach.catalog.LogPosition;
 import reach.catalog.recovery.CommitMarks;
 import reach.catalog.recovery.Witness;
 import reach.manifest.Command;
-import reach.manifest.ManifestMachine;
+import reach.manifest.machine.ManifestMachine;
 import reach.runtime.Host;
 
 /// Makes the catalog record any commit that it goes on without, which renames the cluster.

@@ -1,0 +1,162 @@
+package reach.load.folder;
+
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import reach.base.Refusal;
+import reach.load.input.FileNames;
+
+/// Orders a folder's files of changes, where the last row for a pair wins.
+///
+/// Their paths must be alike but for their numbers. They go by a time that starts with its year,
+/// and those of one time by one counter. Any other folder is refused.
+final class FileOrder {
+  private static final String MONTH = "0?[1-9]|1[0-2]";
+  private static final String DAY = "0?[1-9]|[12]\\d|3[01]";
+
+  /// A number, unless it is a time zone's offset, or a UUID.
+  private static final Pattern VARYING =
+      Pattern.compile(
+          "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|(?<!\\d|(:\\d\\d|T\\d{6})[+-])\\d+");
+
+  /// A day or a month. The groups of these patterns are a time's fields, from the largest.
+  private static final List<Pattern> DATES =
+      patterns(
+          ".*?(?<!\\d)(20\\d\\d)(0[1-9]|1[0-2])(?:(0[1-9]|[12]\\d|3[01])|(?!\\d))",
+          ".*?(?<!\\d)(20\\d\\d)[-_.](%1$s)(?:[-_.](%2$s)(?!\\d)|(?![-_.]?\\d))",
+          ".*?(?<!\\d)(20\\d\\d)/(?:m[a-z]*=)?(%1$s)(?:/(?:d[a-z]*=)?(%2$s)(?![-_.]?\\d)|(?=/))");
+
+  /// The time of day that follows a date, in the same name or in folders of its own.
+  private static final List<Pattern> CLOCKS =
+      patterns(
+          "[-T_ .]?([01]\\d|2[0-3])(?:[-:_.]?([0-5]\\d)(?:[-:_.]?([0-5]\\d))?)?(?!\\d)",
+          "/(?:h[a-z]*=)?(\\d\\d?)(?:/(?:m[a-z]*=)?(\\d\\d?))?(?=/(?!\\d+/))");
+
+  private static final Pattern TWELVE_HOURS = Pattern.compile("(?i)\\d[-_ ]?[ap]m(?![a-z])");
+
+  /// A number such as `12312026`, `311226` or `0127`. A Unix time is none.
+  private static final Pattern DATE_WITHOUT_YEAR_FIRST =
+      Pattern.compile(
+          ("(?!1[5-9]\\d{8}(\\d{3})*$)(?=\\d{3,8}$|(\\d\\d)+$)"
+                  + "((%2$s)(0[1-9]|1[0-2])|(%1$s)([0-2]\\d|3[01])(?<!00))(\\d\\d)*|(%1$s)20\\d\\d")
+              .formatted(MONTH, DAY));
+
+  /// A number of seconds and its point, after which `5` may be more than `25`. A date is none.
+  private static final Pattern BEFORE_FRACTION =
+      Pattern.compile("(?!.*(?<!\\d)20\\d\\d([-_.]?\\d\\d){2}.$).*(\\d{6}|\\d[:_.-]\\d\\d)[.,]");
+
+  /// Longer numbers of different widths may be times in different units.
+  private static final int MOST_UNPADDED_DIGITS = 7;
+
+  /// @param rest the end of its path, by which it has yet to be ordered
+  private record Name(Path file, String rest) {}
+
+  private FileOrder() {}
+
+  static List<Path> of(List<Path> files) {
+    List<Name> names =
+        files.stream().map(file -> new Name(file, FileNames.stem(file.toString()))).toList();
+    for (Name name : names) {
+      Name first = names.getFirst();
+      boolean isAlike = shape(name).equals(shape(first));
+      if (!name.equals(first) && (!isAlike || TWELVE_HOURS.matcher(name.rest).find())) {
+        throw unordered(first, name);
+      }
+    }
+    return inOrder(names, DATES).stream().map(Name::file).toList();
+  }
+
+  private static String shape(Name name) {
+    return VARYING.matcher(name.rest).replaceAll("0");
+  }
+
+  /// @param times the forms that the names' next time may have
+  private static List<Name> inOrder(List<Name> names, List<Pattern> times) {
+    if (names.size() < 2) {
+      return names;
+    }
+    for (Pattern form : times) {
+      List<Name> ordered = new ArrayList<>();
+      for (List<Name> ofOneTime : byTime(names, form).values()) {
+        ordered.addAll(inOrder(ofOneTime, times.equals(DATES) ? CLOCKS : DATES));
+      }
+      if (!ordered.isEmpty()) {
+        return ordered;
+      }
+    }
+    return times.equals(DATES) ? byCounter(names) : inOrder(names, DATES);
+  }
+
+  /// Empty unless every name has such a time, and nothing before it differs.
+  private static Map<String, List<Name>> byTime(List<Name> names, Pattern form) {
+    Map<String, List<Name>> byTime = new TreeMap<>();
+    for (Name name : names) {
+      Matcher time = form.matcher(name.rest);
+      if (!time.lookingAt()
+          || !name.rest.regionMatches(0, names.getFirst().rest, 0, time.start(1))) {
+        return Map.of();
+      }
+      var key = new StringBuilder();
+      for (int field = 1; field <= time.groupCount(); field++) {
+        key.append("%4s".formatted(Objects.toString(time.group(field), "0")).replace(' ', '0'));
+      }
+      byTime
+          .computeIfAbsent(key.toString(), _ -> new ArrayList<>())
+          .add(new Name(name.file, name.rest.substring(time.end())));
+    }
+    return byTime;
+  }
+
+  private static List<Name> byCounter(List<Name> names) {
+    String first = names.getFirst().rest;
+    int common = first.length();
+    for (Name name : names) {
+      while (!name.rest.regionMatches(0, first, 0, common)) {
+        common--;
+      }
+    }
+    String before = first.substring(0, common).replaceFirst("\\d+$", "");
+    String after = first.substring(before.length()).replaceFirst("^\\d+", "");
+    var form = Pattern.compile(Pattern.quote(before) + "(\\d+)" + Pattern.quote(after));
+    var byValue = new TreeMap<BigInteger, Name>();
+    List<String> numbers = new ArrayList<>();
+    for (Name name : names) {
+      Matcher counter = form.matcher(name.rest);
+      if (!counter.matches() || byValue.put(new BigInteger(counter.group(1)), name) != null) {
+        throw unordered(name, names.get(name.equals(names.getFirst()) ? 1 : 0));
+      }
+      numbers.add(counter.group(1));
+    }
+    BigInteger span = byValue.lastKey().subtract(byValue.firstKey());
+    boolean hasGaps = span.compareTo(BigInteger.valueOf(names.size())) >= 0;
+    boolean hasOneWidth = numbers.stream().map(String::length).distinct().count() == 1;
+    String path = FileNames.stem(names.getFirst().file.toString());
+    String passed = path.substring(0, path.length() - first.length());
+    boolean mayBeFractions = BEFORE_FRACTION.matcher(passed + before).matches();
+    boolean isLong = numbers.stream().anyMatch(number -> number.length() > MOST_UNPADDED_DIGITS);
+    if ((!hasOneWidth && (mayBeFractions || (hasGaps && isLong)))
+        || (hasGaps && numbers.stream().allMatch(DATE_WITHOUT_YEAR_FIRST.asMatchPredicate()))) {
+      throw unordered(names.getFirst(), names.getLast());
+    }
+    return List.copyOf(byValue.values());
+  }
+
+  private static List<Pattern> patterns(String... forms) {
+    return Stream.of(forms).map(form -> Pattern.compile(form.formatted(MONTH, DAY))).toList();
+  }
+
+  private static Refusal unordered(Name one, Name other) {
+    return Inputs.refusal(
+        ("%s and %s have no sure order, as they do not differ just in one counter or in a time that"
+                + " starts with its year; with --op-column the last row wins, so name the files in"
+                + " their order")
+            .formatted(one.file, other.file));
+  }
+}

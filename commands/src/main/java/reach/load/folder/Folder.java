@@ -1,0 +1,177 @@
+package reach.load.folder;
+
+import static reach.base.Checks.require;
+import static reach.load.input.FileNames.PACKING;
+import static reach.load.input.FileNames.name;
+import static reach.load.input.FileNames.series;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import reach.load.input.Input;
+import reach.load.input.ReadOptions;
+
+/// Finds a folder's data files. A folder that describes itself is obeyed or refused.
+final class Folder {
+
+  private static final Pattern NEVER_EMPTY =
+      Pattern.compile("(?i).*(" + PACKING + "|\\.(parquet|parq|pq))");
+
+  /// What a table keeps beside its files when only some of them, or of their rows, are current.
+  private static final Pattern TABLE_LOG =
+      Pattern.compile(
+          "_delta_log|\\.hoodie(_partition_metadata.*)?|_spark_metadata"
+              + "|(v\\d+|\\d+-[-\\p{XDigit}]{36})(\\.gz)?\\.metadata\\.json(\\.gz)?");
+
+  /// A file in the folder of one transaction of a Hive ACID table. Impala does not pad its numbers,
+  /// so such a folder counts only if Hive or Impala named the file.
+  private static final Pattern PART_OF_TRANSACTION =
+      Pattern.compile(
+          "(?:.*/)?(?:(?:base|(?:delete_)?delta)_\\d{7}(?:_v?\\d+)*/.*"
+              + "|(?:base_\\d{1,3}|(?:delete_)?delta_(\\d{1,6})_\\1)/(?:\\d{6}_\\d|bucket_\\d).*"
+              + "|(?:base|delta_\\d+)_\\d+/\\p{XDigit}+-\\p{XDigit}+_\\d+_data\\.\\d+\\.\\w*)");
+
+  /// As Beam and Hugging Face name their parts: `pairs-00001-of-00004.csv`.
+  private static final Pattern COUNTED_PART = Pattern.compile("(.*?)(\\d+)-of-(\\d{1,9})(\\D.*)?");
+
+  private Folder() {}
+
+  /// Every file that may hold pairs is loaded, refused or noted.
+  static List<Input> inputs(Path folder, ReadOptions options, Consumer<String> notes)
+      throws IOException {
+    List<Path> entries;
+    try (Stream<Path> tree = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+      entries = tree.sorted().toList();
+    }
+    refuseTable(folder, entries);
+    List<Path> files = entries.stream().filter(entry -> !Files.isDirectory(entry)).toList();
+    var hidden = new HiddenFiles(folder, options, notes);
+    DatabricksCommits.check(files.stream().filter(file -> !hidden.isInHiddenFolder(file)).toList());
+    List<Path> visible = hidden.leaveOut(files);
+    List<Path> parts = parts(visible, options, notes);
+    checkCounts(parts);
+    List<Input> inputs = new ArrayList<>();
+    for (Path part : options.isOrdered() ? FileOrder.of(parts) : parts) {
+      if (Files.size(part) == 0 && options.replacing && NEVER_EMPTY.matcher(name(part)).matches()) {
+        throw Inputs.refusal(
+            part
+                + " has no bytes, which no whole file of its kind has, and --replace would drop the"
+                + " households that it lacks; fetch it again, or delete it");
+      } else if (Files.size(part) == 0 && !options.replacing) {
+        notes.accept(part + ": skipped, as it is empty");
+      } else {
+        inputs.add(new Input.Stored(part.toString(), part, Files.size(part), true));
+      }
+    }
+    require(
+        !inputs.isEmpty(),
+        folder
+            + " holds no CSV, TSV, Parquet or JSON Lines file"
+            + (parts.isEmpty() && !visible.isEmpty()
+                ? " with a usual name; to load others, such as %s, name them"
+                    .formatted(visible.getFirst())
+                : ""));
+    return inputs;
+  }
+
+  private static List<Path> parts(List<Path> files, ReadOptions options, Consumer<String> notes)
+      throws IOException {
+    var manifests = new PartManifests(files);
+    Map<Path, FileKind> kinds = new LinkedHashMap<>();
+    Set<String> seriesOfData = new HashSet<>();
+    for (Path file : files) {
+      if (!manifests.isManifest(file)) {
+        kinds.put(file, FileKind.of(file, manifests.lists(file), options));
+        if (kinds.get(file) == FileKind.DATA) {
+          seriesOfData.add(series(file));
+        }
+      }
+    }
+    List<Path> parts = new ArrayList<>();
+    kinds.forEach(
+        (file, kind) -> {
+          // A part that is cut short may not look like the others.
+          if (seriesOfData.contains(series(file))) {
+            manifests.checkListed(file);
+            parts.add(file);
+          } else if (kind == FileKind.MAY_HOLD_PAIRS) {
+            throw Inputs.refusal(
+                file
+                    + " may hold pairs, but its name is not a data file's; rename it, move it away,"
+                    + " or name the files to load");
+          } else {
+            notes.accept(file + ": skipped, as it does not seem to be data; name it to load it");
+          }
+        });
+    return parts;
+  }
+
+  private static void refuseTable(Path folder, List<Path> entries) throws IOException {
+    List<Path> suspects = new ArrayList<>(entries);
+    // The folder may be one partition of a table.
+    Path at = folder.toRealPath();
+    for (; name(at).contains("="); at = Objects.requireNonNull(at.getParent())) {
+      Stream.of("_delta_log", ".hoodie", "_spark_metadata")
+          .map(at::resolveSibling)
+          .filter(Files::exists)
+          .forEach(suspects::add);
+    }
+    // Iceberg keeps its log beside its folder of data.
+    if (name(at).equals("data") && Files.isDirectory(at.resolveSibling("metadata"))) {
+      try (Stream<Path> log = Files.list(at.resolveSibling("metadata"))) {
+        log.forEach(suspects::add);
+      }
+    }
+    for (Path entry : suspects) {
+      if (TABLE_LOG.matcher(name(entry)).matches()
+          || PART_OF_TRANSACTION.matcher(entry.toString()).matches()) {
+        throw Inputs.refusal(
+            entry
+                + " shows a table whose files also hold deleted or replaced rows; export its"
+                + " current rows, or name the files to load");
+      }
+      if (name(entry).equals("_temporary") && Files.notExists(entry.resolveSibling("_SUCCESS"))) {
+        throw Inputs.refusal(
+            entry
+                + " shows an export that has not finished; wait for it, or name the files to load");
+      }
+    }
+  }
+
+  private static void checkCounts(List<Path> parts) {
+    record Series(String pattern, int count) {}
+    Map<Series, Set<BigInteger>> found = new HashMap<>();
+    for (Path part : parts) {
+      Matcher name = COUNTED_PART.matcher(name(part));
+      if (name.matches()) {
+        String pattern = part.resolveSibling(name.group(1) + "*-of-" + name.group(3)).toString();
+        found
+            .computeIfAbsent(
+                new Series(pattern, Integer.parseInt(name.group(3))), _ -> new HashSet<>())
+            .add(new BigInteger(name.group(2)));
+      }
+    }
+    found.forEach(
+        (series, numbers) -> {
+          if (numbers.size() < series.count) {
+            throw Inputs.refusal(
+                "%s has only %d of its parts; copy the others, or name the files to load"
+                    .formatted(series.pattern, numbers.size()));
+          }
+        });
+  }
+}

@@ -1,0 +1,101 @@
+package reach.load.parquet;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import reach.load.input.BadInput;
+import reach.load.input.Input;
+import reach.load.input.Ranges;
+import reach.load.input.ReadOptions;
+import reach.load.row.IdColumns;
+import reach.load.row.JsonCell;
+import reach.load.row.RowSink;
+import reach.load.row.Schema;
+import reach.load.row.SegmentLists;
+
+/// Reads Parquet.
+public final class ParquetRows {
+  private static final int ROWS_BETWEEN_PROGRESS = 1024;
+
+  /// Four files may be read at once, each with a page packed and unpacked.
+  private static final long LARGEST_OTHER_PAGE = Runtime.getRuntime().maxMemory() / 10;
+
+  private final ParquetFile file;
+  private final List<ParquetField> fields;
+  private final IdColumns columns;
+  private final ReadOptions options;
+
+  private ParquetRows(ParquetFile file, Schema schema) {
+    this.file = file;
+    fields = ParquetField.allIn(file.footer().schema);
+    schema.partitionedBy(file.partitionColumns());
+    columns = schema.require(fields.stream().map(ParquetField::name).toList());
+    options = schema.options();
+  }
+
+  public static void read(Input input, Schema schema, RowSink sink) throws IOException {
+    try (Ranges bytes = input.ranges()) {
+      long rows = 0;
+      for (ParquetFile file : ParquetFile.allIn(bytes, input.size())) {
+        rows += new ParquetRows(file, schema).readRows(sink, rows);
+      }
+    } catch (BadInput | RowSink.Stopped | UncheckedIOException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      // The library reports damage with all kinds of exceptions.
+      throw new IOException("bad Parquet: " + Objects.requireNonNullElse(e.getMessage(), e), e);
+    }
+  }
+
+  /// Returns how many rows there were.
+  private long readRows(RowSink sink, long rowsBefore) throws IOException {
+    ParquetColumn segments = reader(columns.segment());
+    ParquetColumn households = reader(columns.household());
+    if (households != null && households.isList()) {
+      throw BadInput.householdLists();
+    }
+    ParquetColumn ops = columns.hasOp() ? reader(columns.op()) : null;
+    if (ops != null && ops.isList()) {
+      throw BadInput.opNotText();
+    }
+    new ParquetOthers(
+            file, columns.others(), LARGEST_OTHER_PAGE, row -> sink.atRow(rowsBefore + row))
+        .check(fields);
+    var lists = new SegmentLists(options, sink.listSigns());
+    long rows = file.rows();
+    double bytesPerRow = (double) (file.footerStart() - file.start()) / Math.max(1, rows);
+    for (long row = 1; row <= rows; row++) {
+      sink.atRow(rowsBefore + row);
+      JsonCell cell = next(segments, columns.segment());
+      List<String> ids;
+      if (segments != null && segments.isList() && cell instanceof JsonCell.Items(var items)) {
+        ids = segments.isText() ? lists.checked(items) : items;
+      } else {
+        ids = cell.segments(name(columns.segment()), columns.listed(), lists);
+      }
+      sink.row(
+          next(households, columns.household()).household(name(columns.household())),
+          ids,
+          columns.hasOp() && next(ops, columns.op()).removes());
+      if (row % ROWS_BETWEEN_PROGRESS == 0) {
+        sink.progress(file.start() + (long) (row * bytesPerRow));
+      }
+    }
+    return rows;
+  }
+
+  /// Null for a column that the path or an option supplies.
+  private @Nullable ParquetColumn reader(int column) {
+    return columns.isStored(column) ? ParquetColumn.ofIds(file, fields.get(column), options) : null;
+  }
+
+  private String name(int column) {
+    return columns.isStored(column) ? fields.get(column).name() : "";
+  }
+
+  private JsonCell next(@Nullable ParquetColumn reader, int column) throws IOException {
+    return reader == null ? new JsonCell.Text(columns.constant(column)) : reader.nextCell();
+  }
+}

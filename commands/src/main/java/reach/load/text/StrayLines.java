@@ -1,0 +1,225 @@
+package reach.load.text;
+
+import static java.util.stream.Collectors.toSet;
+
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import reach.load.input.BadInput;
+import reach.load.input.ReadOptions;
+import reach.load.row.IdColumns;
+import reach.load.row.Ids;
+
+/// Refuses a line of text that has a row's width, and yet may be a comment, a closing note or a
+/// second header. It is known by being unlike the first rows.
+final class StrayLines {
+  /// A stream starts with few rows, so its shape is learned until it has this many households.
+  private static final int ENOUGH_HOUSEHOLDS = 100;
+
+  /// In a shorter file of pairs, a new segment is no sign of anything.
+  private static final int FEWEST_BESIDE_SEGMENTS = 4;
+
+  private static final int FEWEST_ABOVE_TRAILER = 3;
+  private static final int CELLS_COMPARED = 500;
+
+  private static final Set<String> TOTALS =
+      Set.of("Total", "Totals", "TOTAL", "Total:", "Grand Total", "Grand total", "Subtotal");
+
+  private final IdColumns columns;
+  private final ReadOptions options;
+  private final ColumnNames columnNames = new ColumnNames();
+  private final SequencedSet<String> households = new LinkedHashSet<>();
+  private final Set<String> firstStems;
+  private final boolean allStartAsComments;
+
+  /// Whether a space would rather set a date or a remark apart than be part of an ID.
+  private final boolean refusesSpaces;
+
+  /// The one household of each segment in the first rows, or an empty one if it has several.
+  private final Map<String, String> householdBySegment = new HashMap<>();
+
+  /// Of those households that differ only in the digits at their end, the first.
+  private final Map<String, String> firstByLabel = new HashMap<>();
+
+  private ListShape shape;
+  private String lastSegment = "";
+  private String lastHousehold = "";
+  private long rows;
+
+  StrayLines(TextHeader header, ReadOptions options) {
+    this.columns = header.columns();
+    this.options = options;
+    refusesSpaces = options.erasing && header.line() == 0 && options.columns == null;
+    header.cells(columns.household()).stream()
+        .filter(household -> !header.names().contains(household))
+        .forEach(this::learn);
+    shape = new ListShape(households);
+    List<String> firstCells = header.cells(0).stream().distinct().limit(CELLS_COMPARED).toList();
+    firstStems = firstCells.stream().map(IdShape::stem).collect(toSet());
+    allStartAsComments = firstCells.stream().allMatch(IdShape::isComment);
+    for (CsvRecord row : header.sample()) {
+      if (row.getFieldCount() > Math.max(columns.segment(), columns.household())) {
+        householdBySegment.merge(
+            Ids.unpadded(row.getField(columns.segment())),
+            Ids.unpadded(row.getField(columns.household())),
+            (one, other) -> one.equals(other) ? one : "");
+      }
+    }
+  }
+
+  /// @param written the row's household
+  /// @param segment its cell for the segment, or the one that the path or an option gives
+  /// @param isLast may wait for a stream's next row, so it is asked only of a likely trailer
+  void check(CsvRecord row, String written, String segment, BooleanSupplier isLast) {
+    String household = Ids.unpadded(written);
+    if (refusesSpaces && household.indexOf(' ') >= 0) {
+      throw refusal(row, written, "has a space, so it may be more than an ID", "--whole-lines");
+    }
+    if (options.verbatimIds) {
+      return;
+    }
+    String first = row.getField(0);
+    if ((isTotal(first) || isComment(first)) && !isAllowed(first)) {
+      throw refusal(
+          row,
+          written,
+          isTotal(first) ? "looks like a row of totals" : "looks like a comment",
+          columns.segment() == 0 ? "--allow-segment " + BadInput.quote(first) : "--mixed-ids");
+    }
+    if (columns.isStored(columns.household()) && !options.mixedIds) {
+      checkHousehold(row, written, household, segment, isLast);
+    }
+    lastSegment = segment;
+    lastHousehold = household;
+    rows++;
+  }
+
+  private void checkHousehold(
+      CsvRecord row, String written, String household, String segment, BooleanSupplier isLast) {
+    if (columnNames.standsOut(household)) {
+      throw refusal(row, written, "looks like the header of a joined file", "--mixed-ids");
+    }
+    if (households.size() < ENOUGH_HOUSEHOLDS && learn(household)) {
+      shape = new ListShape(households);
+    }
+    if (!isOfTheList(segment) && mayBeTrailer(household) && isLast.getAsBoolean()) {
+      throw refusal(
+          row,
+          written,
+          "is unlike the other rows and ends in their count, so it may be a trailer",
+          "--mixed-ids");
+    }
+    boolean mayBeComment = columns.household() == 0 && IdShape.isComment(household);
+    if ((mayBeComment || !isOfTheList(segment))
+        && shape.isOdd(household, rows)
+        && !isSaidToBeAnId(household)
+        && (mayBeComment || !(isAmongFirstRows(segment, household) || isByHand(household)))) {
+      throw refusal(
+          row,
+          written,
+          "is unlike the other rows, so it may be a comment, a note or the header of a joined file",
+          "--mixed-ids");
+    }
+  }
+
+  /// Whether it alone ends in the count of rows, as `TRL0000006` does below six other codes. A
+  /// random code may do so by chance, but hardly after zeros.
+  private boolean mayBeTrailer(String household) {
+    if (rows < FEWEST_ABOVE_TRAILER
+        || haveOneLabel(household, lastHousehold)
+        || !RowCount.ends(household, rows)
+        || (shape.isAsRandom(household) && !household.contains("00"))) {
+      return false;
+    }
+    return !(shape.isAsRandom(household) && RowCount.ends(lastHousehold, rows - 1))
+        && firstByLabel.getOrDefault(labelOf(household), household).equals(household);
+  }
+
+  private static String labelOf(String id) {
+    return id.substring(0, RowCount.labelLength(id));
+  }
+
+  /// Returns whether the household is new.
+  private boolean learn(String household) {
+    firstByLabel.putIfAbsent(labelOf(household), household);
+    return households.add(household);
+  }
+
+  /// As `h-9` and `h-10` have. It spares IDs that number their rows any closer look.
+  private static boolean haveOneLabel(String one, String other) {
+    int label = RowCount.labelLength(one);
+    return one.regionMatches(0, other, 0, label) && label == RowCount.labelLength(other);
+  }
+
+  /// The user who names a list's one column says that its first line is no header, and with
+  /// `--whole-lines` that IDs may have spaces.
+  private boolean isSaidToBeAnId(String household) {
+    IdShape odd = IdShape.of(household);
+    return options.columns != null
+        && options.columns.size() == 1
+        && ((rows == 0 && odd == IdShape.WORD) || (options.erasing && odd == IdShape.PHRASE));
+  }
+
+  /// Whether the segment vouches for its row, whatever the household is like. No note has a path.
+  private boolean isOfTheList(String segment) {
+    return columns.isStored(columns.segment())
+        && (areNumberedAlike(segment, lastSegment)
+            || segment.indexOf('/') >= 0
+            || segment.equals(lastSegment)
+            || shape.codes() < FEWEST_BESIDE_SEGMENTS);
+  }
+
+  /// As `s7` and `s12` are. It spares such rows the look at their household.
+  private static boolean areNumberedAlike(String one, String other) {
+    return endsInDigit(one) && endsInDigit(other) && one.charAt(0) == other.charAt(0);
+  }
+
+  private static boolean endsInDigit(String id) {
+    return !id.isEmpty() && Character.isDigit(id.charAt(id.length() - 1));
+  }
+
+  /// Whether it is a name such as `bob`, among pairs such as `cars,h1`.
+  private boolean isByHand(String household) {
+    return columns.isStored(columns.segment())
+        && IdShape.of(household) == IdShape.WORD
+        && !shape.hasLongCodes()
+        && lastSegment.indexOf('/') < 0;
+  }
+
+  private boolean isAmongFirstRows(String segment, String household) {
+    return columns.isStored(columns.segment())
+        && !householdBySegment.getOrDefault(Ids.unpadded(segment), household).equals(household);
+  }
+
+  /// Its first character spares most cells the cost of hashing.
+  private static boolean isTotal(String first) {
+    return !first.isEmpty() && Character.isUpperCase(first.charAt(0)) && TOTALS.contains(first);
+  }
+
+  /// `#sale` is a good segment. A comment has a space after its mark, or is a row that was put out
+  /// of use.
+  private boolean isComment(String first) {
+    if (columns.household() == 0 || allStartAsComments || !IdShape.isComment(first)) {
+      return false;
+    }
+    String rest = IdShape.COMMENT_MARK.matcher(first).replaceFirst("");
+    return rest.startsWith(" ") || rest.contains("/") || firstStems.contains(IdShape.stem(rest));
+  }
+
+  private boolean isAllowed(String first) {
+    return columns.segment() == 0 ? options.allowedSegments.contains(first) : options.mixedIds;
+  }
+
+  /// A rule on the ID itself names the cause better, so it comes first.
+  private BadInput refusal(CsvRecord row, String household, String finding, String remedy) {
+    var _ = new Ids(options).household(household);
+    return new BadInput(
+        "%s %s; remove the line, or pass %s if it is meant"
+            .formatted(BadInput.quote(row.getFields()), finding, remedy));
+  }
+}

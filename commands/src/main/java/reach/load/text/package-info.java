@@ -1,0 +1,5 @@
+/// Reads the rows of delimited text and of JSON Lines.
+@NullMarked
+package reach.load.text;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,354 @@
+package reach.manifest.client;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reach.api.DigestCase;
+import reach.api.DigestSettings;
+import reach.base.Deadline;
+import reach.base.Json;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.cluster.Secrets;
+import reach.cluster.VoterSet;
+import reach.manifest.ChangeRequest;
+import reach.manifest.ClusterStatus;
+import reach.manifest.Command;
+import reach.manifest.IdempotencyKey;
+import reach.manifest.Layout;
+import reach.manifest.ManifestReader.ActiveSpec;
+import reach.manifest.Outcome;
+import reach.manifest.Token;
+import reach.manifest.View;
+import reach.manifest.machine.ViewChanges;
+import reach.manifest.machine.VoterChanges;
+import reach.runtime.Timing;
+import reach.sketch.SketchSpec;
+
+/// What an operator asks of the catalog: rollouts, tokens, drains and the cluster's status.
+public record Administration(ManifestClient manifest, @Nullable Sender sender) {
+  private static final Logger LOG = LoggerFactory.getLogger(Administration.class);
+
+  private static final String UNMARKED =
+      "the change is in force, but voters on old disks could undo it. Repeat it";
+
+  /// Every node is sent all tokens whenever the view changes.
+  private static final int MAX_TOKEN_BYTES = 2 << 20;
+
+  /// The client for whom a setting is changed.
+  ///
+  /// @param credential what it proved its right with
+  public record Sender(
+      ChangeRequest request, String credential, BooleanSupplier hasGone, Turns turns) {}
+
+  /// Repeats a sender's attempt after others' [reach.manifest.machine.Turn], and gets it one if it
+  /// is overtaken.
+  @FunctionalInterface
+  public interface Turns {
+    Outcome commit(
+        ChangeRequest request, Function<ChangeRequest, Outcome> attempt, Deadline deadline);
+  }
+
+  /// For reads, and for changes that no client can repeat.
+  public Administration(ManifestClient manifest) {
+    this(manifest, null);
+  }
+
+  /// Makes a changed spec govern every later snapshot, unless it equals the one in force. If
+  /// another rollout commits first, the change is made again to that one's spec, so neither undoes
+  /// the other.
+  public ActiveSpec changeSpec(UnaryOperator<SketchSpec> change, Deadline deadline) {
+    return manifest.retrying(
+        deadline,
+        Reason.STALE,
+        () -> {
+          ActiveSpec current = manifest.head(deadline).specs().getLast();
+          SketchSpec spec = change.apply(current.spec());
+          if (current.spec().equals(spec)) {
+            if (sender != null) {
+              // It changes nothing now, and nor may a later copy or an earlier request.
+              submitAndMark(new Command.ActivateSpec(current.number(), spec), deadline);
+            }
+            return current;
+          }
+          int number = current.number() + 1;
+          return new ActiveSpec(
+              number,
+              submitAndMark(new Command.ActivateSpec(number, spec), deadline).number(),
+              spec);
+        });
+  }
+
+  /// Allows a length of digest, and sets its case.
+  ///
+  /// @param force whether households that are stored may get other fingerprints
+  public void setDigestCase(DigestSettings.Length setting, boolean force, Deadline deadline) {
+    DigestCase replacing = force ? manifest.digests(deadline).caseOf(setting.length()) : null;
+    submitAndMark(new Command.SetDigestCase(setting, replacing), deadline);
+    LOG.info(
+        "Set the case of digests of length {} to {}",
+        setting.length(),
+        setting.letterCase().label());
+  }
+
+  public List<Token> tokens(Deadline deadline) {
+    manifest.head(deadline);
+    return manifest.layout().view().tokens();
+  }
+
+  /// Returns the new token's secret, which cannot be had again.
+  ///
+  /// @param wanted the token, but for its secret
+  /// @param checkIssuer refuses if the caller's own token is revoked. It runs after the view is
+  ///   read, and a revocation changes the view, so no token is made after its maker's revocation.
+  public String createToken(Token wanted, Runnable checkIssuer, Deadline deadline) {
+    // A token that cannot be confirmed would take its name, and its secret might be lost.
+    mark("no token was made. Ask again", deadline);
+    var random = ByteBuffer.allocate(32);
+    while (random.hasRemaining()) {
+      random.putLong(manifest.scheduler().randomLong());
+    }
+    String made =
+        manifest.retrying(
+            deadline,
+            Reason.STALE,
+            () -> {
+              long decidedOn = withRoomFor(wanted, deadline).version();
+              checkIssuer.run();
+              String secret =
+                  keyedSecret(decidedOn).orElseGet(() -> Secrets.encode(random.array()));
+              var token = wanted.withSecret(secret);
+              submitAndMark(new Command.AddToken(decidedOn, token), deadline);
+              return secret;
+            });
+    LOG.info("Made the {} token {}", wanted.role().label(), wanted.name());
+    return made;
+  }
+
+  /// Revokes the expired tokens that hold a new one's name or room, and returns the view after
+  /// that. Others are left, so that a clock that runs ahead destroys no more than it must.
+  private View withRoomFor(Token wanted, Deadline deadline) {
+    while (true) {
+      View view = manifest.layout().view();
+      boolean tooLong = Json.write(List.of(view.tokens(), wanted)).length > MAX_TOKEN_BYTES;
+      boolean full = tooLong || view.tokens().size() >= ViewChanges.MAX_TOKENS;
+      Optional<Token> inTheWay =
+          view.tokens().stream()
+              .filter(token -> token.hasExpired() && (full || token.name().equals(wanted.name())))
+              .findFirst();
+      if (inTheWay.isPresent()) {
+        manifest.submit(new Command.RevokeToken(inTheWay.get()), deadline);
+      } else if (tooLong) {
+        throw new Refusal(
+            Reason.TOO_LARGE, "all tokens and their prefixes may take 2 MiB together; revoke some");
+      } else {
+        return view;
+      }
+    }
+  }
+
+  public record Recalled(Token token, String secret) {}
+
+  /// The token that another copy of this request made.
+  ///
+  /// @param first that copy's [reach.manifest.Verdict#firstSnapshot], which is one more than the
+  ///   view it named
+  public Recalled recallToken(long first) {
+    String secret = keyedSecret(first - 1).orElseThrow();
+    String digest = Token.digest(secret);
+    return manifest.layout().view().tokens().stream()
+        .filter(token -> token.sha256().equals(digest) && !token.hasExpired())
+        .map(token -> new Recalled(token, secret))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new Refusal(
+                    Reason.CONFLICT,
+                    "this request has made a token, which is revoked by now or has expired, or was another operator's"));
+  }
+
+  /// Secrets are stored nowhere, so a keyed request derives its own from its sender's credential,
+  /// and any copy can derive it again. The view makes it differ once the key is used anew.
+  private Optional<String> keyedSecret(long viewVersion) {
+    IdempotencyKey key = sender == null ? null : sender.request().key();
+    if (sender == null || key == null) {
+      return Optional.empty();
+    }
+    String request = key.name() + " " + key.digest() + " " + viewVersion;
+    return Optional.of(Secrets.derive(sender.credential(), request));
+  }
+
+  /// Every node refuses the token within a second of the commit; see [Authenticator].
+  public void revokeToken(String name, Deadline deadline) {
+    Optional<Token> token = findToken(name, deadline);
+    if (token.isEmpty()) {
+      // A held request could still make it, until it is barred.
+      manifest.submit(new Command.BarSettings(), deadline);
+      token = findToken(name, deadline);
+    }
+    if (token.isEmpty()) {
+      mark("no token has that name, but its revocation may not be safe yet. Repeat it", deadline);
+      throw new Refusal(Reason.NOT_FOUND, "there is no token named " + name);
+    }
+    submit(new Command.RevokeToken(token.get()), deadline);
+    mark(UNMARKED, deadline);
+    LOG.info("Revoked the token {}", name);
+  }
+
+  private Optional<Token> findToken(String name, Deadline deadline) {
+    return tokens(deadline).stream().filter(token -> token.name().equals(name)).findAny();
+  }
+
+  /// Starts moving all data off a node. [#status] tells when it is drained.
+  public void drain(String node, Deadline deadline) {
+    manifest.retrying(
+        deadline,
+        Reason.STALE,
+        () -> {
+          manifest.head(deadline);
+          Layout known = manifest.layout();
+          if (!ViewChanges.drain(known, node).equals(known.view())) {
+            ViewChanges.requireLiveSuccessors(known, node, down(deadline));
+          }
+          return submitAndMark(
+              new Command.SetDraining(known.view().version(), node, true), deadline);
+        });
+  }
+
+  /// Lets a drained node hold data again.
+  public void undrain(String node, Deadline deadline) {
+    manifest.head(deadline);
+    if (manifest.layout().member(node).isEmpty()) {
+      // A held request could still drain it, once it has joined.
+      manifest.submit(new Command.BarSettings(), deadline);
+      mark(UNMARKED, deadline);
+    }
+    manifest.retrying(
+        deadline,
+        Reason.STALE,
+        () ->
+            submitAndMark(
+                new Command.SetDraining(manifest.layout().view().version(), node, false),
+                deadline));
+  }
+
+  /// Moves the cluster to the formats of the release that its nodes run, and returns their level.
+  public int upgrade(Deadline deadline) {
+    ClusterStatus status = status(deadline);
+    // The catalog checks again, but cannot tell a node that is still draining from a drained one.
+    ViewChanges.refuseOldNodes(status.oldNodes());
+    submitAndMark(new Command.RaiseLevel(status.newestLevel()), deadline);
+    LOG.info("The cluster is at format level {}", status.newestLevel());
+    return status.newestLevel();
+  }
+
+  /// Begins to give one node a vote, to take another's, or both. [#voters] tells when that is done.
+  public void changeVoters(@Nullable String add, @Nullable String remove, Deadline deadline) {
+    // Three log nodes must store each step, so without them it could only begin.
+    mark("the voters were not changed. Ask again", deadline);
+    manifest.retrying(
+        deadline,
+        Reason.STALE,
+        () -> {
+          manifest.head(deadline);
+          Layout known = manifest.layout();
+          VoterSet next = VoterChanges.begin(known, add, remove);
+          if (known.voters().changing().isEmpty()) {
+            VoterChanges.requireQuorum(next, down(deadline));
+          }
+          return submitAndMark(
+              new Command.ChangeVoters(known.voters().version(), add, remove), deadline);
+        });
+  }
+
+  public VoterSet voters(Deadline deadline) {
+    manifest.head(deadline);
+    return manifest.layout().voters();
+  }
+
+  /// Drops a drained node that has no vote from the members, for good.
+  public void forget(String node, Deadline deadline) {
+    manifest.head(deadline);
+    Layout known = manifest.layout();
+    var _ = ViewChanges.forget(known, node);
+    if (manifest.isDeputy(node)) {
+      throw new Refusal(
+          Reason.CONFLICT, node + " is a deputy, and must keep running although it is drained");
+    }
+    // Only its reports show whether it has the last copy of a group that has moved on.
+    if (status(deadline).nodes().stream()
+        .anyMatch(each -> each.name().equals(node) && !each.drained())) {
+      throw ViewChanges.notDrained(node);
+    }
+    submitAndMark(new Command.Forget(node), deadline);
+    LOG.info("Forgot the node {}", node);
+  }
+
+  private Set<String> down(Deadline deadline) {
+    return status(deadline).nodes().stream()
+        .filter(node -> !node.alive())
+        .map(ClusterStatus.Node::name)
+        .collect(Collectors.toSet());
+  }
+
+  /// The leader's view of the cluster. Without a leader it refuses, and names the silent voters.
+  public ClusterStatus status(Deadline deadline) {
+    if (!manifest.catalogAnswers(deadline)) {
+      List<String> silent = List.copyOf(manifest.pingVoters(deadline).keySet());
+      if (silent.size() > manifest.voterCount() / 2 || !manifest.hearsLeader()) {
+        throw new Refusal(Reason.UNAVAILABLE, describeOutage(silent));
+      }
+    }
+    return manifest.retrying(deadline, Reason.UNAVAILABLE, () -> manifest.askStatus(deadline));
+  }
+
+  private String describeOutage(List<String> silent) {
+    return silent.isEmpty()
+        ? "the catalog has no leader, though every voter runs. Their logs say what they wait for."
+        : "the catalog has no leader: of its %d voters, %s %s not answer. Start them."
+            .formatted(
+                manifest.voterCount(),
+                String.join(", ", silent),
+                silent.size() == 1 ? "does" : "do");
+  }
+
+  /// Commits a change, so that an operator can act on a cluster that is short of log nodes. But it
+  /// is confirmed only once it is marked.
+  private Outcome submitAndMark(Command command, Deadline deadline) {
+    Outcome outcome = submit(command, deadline);
+    mark(UNMARKED, deadline);
+    return outcome;
+  }
+
+  private Outcome submit(Command command, Deadline deadline) {
+    return sender == null
+        ? manifest.submit(command, deadline)
+        : sender
+            .turns()
+            .commit(sender.request(), next -> attempt(command, next, deadline), deadline);
+  }
+
+  private Outcome attempt(Command command, ChangeRequest request, Deadline deadline) {
+    if (sender != null && sender.hasGone().getAsBoolean()) {
+      throw new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
+    }
+    return manifest.submit(command, request, deadline);
+  }
+
+  private void mark(String otherwise, Deadline deadline) {
+    try {
+      manifest.markCommits(deadline.atMost(Timing.ATTEMPT_TIMEOUT));
+    } catch (Refusal refusal) {
+      throw new Refusal(
+          Reason.UNAVAILABLE, otherwise + " once the log nodes run; " + refusal.detail());
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package reach.manifest.client;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import reach.base.Deadline;
+import reach.base.Refusal;
+import reach.runtime.Coalescer;
+import reach.runtime.Scheduler;
+import reach.runtime.Timing;
+
+/// Has a snapshot's commit marked before an answer shows it, as its acknowledgement may never come.
+/// Otherwise voters that go back to old disks could give its number to other contents.
+///
+/// Plans must go on without log nodes. Then those that run get the mark, and this node's own disk.
+final class AnswerMarks {
+  private final Scheduler scheduler;
+  private final Consumer<Deadline> onLogNodes;
+  private final Consumer<Deadline> onOwnDisk;
+  private final Coalescer<Long, Long> writes;
+  private volatile long marked;
+
+  AnswerMarks(Scheduler scheduler, Consumer<Deadline> onLogNodes, Consumer<Deadline> onOwnDisk) {
+    this.scheduler = scheduler;
+    this.onLogNodes = onLogNodes;
+    this.onOwnDisk = onOwnDisk;
+    writes = new Coalescer<>(scheduler, "a commit mark", Duration.ZERO, this::write);
+  }
+
+  /// @param snapshot one that this node has learned of from a reply, so that its mark covers it
+  void await(long snapshot, Deadline deadline) {
+    if (snapshot > marked) {
+      var _ = writes.get(snapshot, 0, deadline);
+    }
+  }
+
+  private List<Long> write(List<Long> snapshots) {
+    long newest = Collections.max(snapshots);
+    if (newest > marked) {
+      try {
+        onLogNodes.accept(scheduler.after(Timing.QUICK_TIMEOUT));
+      } catch (Refusal _) {
+        onOwnDisk.accept(scheduler.after(Timing.ATTEMPT_TIMEOUT));
+      }
+      marked = newest;
+    }
+    return snapshots;
+  }
+}

@@ -1,0 +1,98 @@
+package reach.manifest.machine;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reach.base.Json;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.manifest.Command;
+import reach.manifest.Expiry;
+import reach.manifest.History;
+import reach.manifest.View;
+import reach.wire.Checksum;
+import reach.wire.WireReader;
+import reach.wire.WireWriter;
+
+/// The whole manifest as a voter stores it:
+///
+///     varint   format version
+///     bytes    the body: [Fields] as length-prefixed JSON, the [BlockLog], the [RequestTables]
+///     4        CRC32C of the body, plus the version from version 3 on
+///
+/// Version 1, which release 0.3.0 wrote, lacks the request tables. Version 2, of 0.4.0 and 0.5.0,
+/// lacks the fences, the digests' cases and the keys' endings. Version 3, of 0.6.0, lacks the settings of digests and the keys' figures.
+record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
+  private static final int VERSION = 4;
+  private static final int VERSION_WITHOUT_FENCES = 2;
+  private static final int VERSION_WITHOUT_REQUESTS = 1;
+
+  /// The parts that are small enough for JSON. Their names are a stored format.
+  record Fields(
+      View view,
+      Timeline timeline,
+      long epoch,
+      TreeMap<String, Long> boots,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY)
+          @Nullable TreeMap<String, Command.BootRequest> grantedBoots,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable History history,
+      @JsonInclude(JsonInclude.Include.NON_NULL) BlockLog.@Nullable Numbering numbering,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long unusedThrough,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable TreeMap<Long, Long> guessedCases,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Long> backedUp,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable TreeMap<String, Long> householdLimits,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable TreeMap<String, Integer> levels,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<String> backupFolders,
+      DigestTable.@Nullable Stored digests,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long describedAt,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Expiry expiry,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable SortedMap<Long, String> loadPrefixes,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer pinSeconds) {}
+
+  /// Returns what encodes the log and the tables as they are now, whatever changes meanwhile.
+  Supplier<byte[]> capture() {
+    Consumer<WireWriter> tables = log.capture().andThen(requests.capture());
+    return () -> {
+      var body = new WireWriter();
+      body.writeBytes(Json.write(fields));
+      tables.accept(body);
+      byte[] bytes = body.toBytes();
+      var out = new WireWriter(bytes.length + 32);
+      out.writeVarint(VERSION);
+      out.writeBytes(bytes);
+      out.writeInt(checksum(bytes, VERSION));
+      return out.toBytes();
+    };
+  }
+
+  static ManifestCheckpoint read(byte[] checkpoint) {
+    var in = new WireReader(checkpoint);
+    int version =
+        checkpoint.length == 0
+            ? VERSION
+            : Math.clamp(checkpoint[0], VERSION_WITHOUT_REQUESTS, VERSION);
+    in.expectVersion("the manifest's checkpoint", version);
+    byte[] bytes = in.readBytes();
+    if (in.readInt() != checksum(bytes, version)) {
+      throw new Refusal(Reason.DAMAGED, "the manifest's checkpoint fails its checksum");
+    }
+    var body = new WireReader(bytes);
+    Fields fields = Json.read(body.readBytes(), Fields.class);
+    return new ManifestCheckpoint(
+        fields,
+        BlockLog.read(
+            body, Objects.requireNonNullElse(fields.numbering(), BlockLog.Numbering.PLAIN)),
+        version == VERSION_WITHOUT_REQUESTS
+            ? new RequestTables()
+            : RequestTables.read(body, version > VERSION_WITHOUT_FENCES, fields.digests()));
+  }
+
+  private static int checksum(byte[] body, int version) {
+    return Checksum.of(body) + (version > VERSION_WITHOUT_FENCES ? version : 0);
+  }
+}

@@ -1,0 +1,759 @@
+package reach.manifest.machine;
+
+import static reach.base.Checks.broken;
+import static reach.base.Checks.invariant;
+import static reach.base.Checks.require;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reach.api.DigestCase;
+import reach.api.DigestSettings;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.catalog.StateMachine;
+import reach.cluster.NodeConfig;
+import reach.cluster.VoterSet;
+import reach.manifest.Audit;
+import reach.manifest.Block;
+import reach.manifest.BlockPage;
+import reach.manifest.ChangeRequest;
+import reach.manifest.Command;
+import reach.manifest.Envelope;
+import reach.manifest.Expiry;
+import reach.manifest.History;
+import reach.manifest.IdempotencyKey;
+import reach.manifest.Layout;
+import reach.manifest.LoadContents;
+import reach.manifest.ManifestReader.ActiveSpec;
+import reach.manifest.Outcome;
+import reach.manifest.Progress;
+import reach.manifest.Restore;
+import reach.manifest.Skip;
+import reach.manifest.Slot;
+import reach.manifest.Token;
+import reach.manifest.Verdict;
+import reach.manifest.View;
+import reach.runtime.Versioned;
+import reach.runtime.Watermark;
+import reach.sketch.SketchSpec;
+
+/// The manifest on one voter. Its readers see committed state only, but possibly old state.
+public final class ManifestMachine implements StateMachine {
+  /// The manifest at one moment.
+  ///
+  /// @param boots each node's current boot number
+  /// @param log every block that is not truncated
+  /// @param householdLimits what each shard node's heap had room for at its last boot
+  /// @param levels the newest [reach.wire.FormatLevel] of each node's build at its last boot
+  public record State(
+      Progress progress,
+      Layout layout,
+      Map<String, Long> boots,
+      BlockPage log,
+      Map<String, Long> householdLimits,
+      Map<String, Integer> levels) {
+    /// With no node's level known.
+    public State(
+        Progress progress,
+        Layout layout,
+        Map<String, Long> boots,
+        BlockPage log,
+        Map<String, Long> householdLimits) {
+      this(progress, layout, boots, log, householdLimits, Map.of());
+    }
+
+    /// With no limit known.
+    public State(Progress progress, Layout layout, Map<String, Long> boots, BlockPage log) {
+      this(progress, layout, boots, log, Map.of());
+    }
+  }
+
+  /// What a command gives, beside the state after it.
+  private record Result(
+      long number,
+      List<Verdict> verdicts,
+      @Nullable LoadContents load,
+      @Nullable DigestSettings digests,
+      @Nullable Expiry expiry) {
+    static final Result NONE = of(0);
+
+    Result(long number, List<Verdict> verdicts, @Nullable LoadContents load) {
+      this(number, verdicts, load, null, null);
+    }
+
+    static Result of(long number) {
+      return new Result(number, List.of(), null);
+    }
+  }
+
+  /// Eleven years of hourly ones, in a few megabytes. A forgotten one passes for a roll-back.
+  private static final int REMEMBERED_BACKUPS = 100_000;
+
+  private static final int REMEMBERED_FOLDERS = 1_000;
+
+  private final Watermark committed = new Watermark(0);
+  private Layout layout;
+  private Timeline timeline;
+  private BlockLog log = new BlockLog();
+  private RequestTables requests = new RequestTables();
+  private TreeMap<String, Long> boots = new TreeMap<>();
+  private TreeMap<String, Command.BootRequest> grantedBoots = new TreeMap<>();
+  private TreeMap<String, Long> householdLimits = new TreeMap<>();
+  private TreeMap<String, Integer> levels = new TreeMap<>();
+  private long epoch;
+  private long unusedThrough;
+  private long describedAt;
+  private Expiry expiry = Expiry.NONE;
+  private @Nullable Integer pinSeconds;
+  private TreeSet<Long> backedUp = new TreeSet<>();
+
+  /// The one that was noted last comes last.
+  private LinkedHashSet<String> backupFolders = new LinkedHashSet<>();
+
+  /// That of the command in hand.
+  private long era;
+
+  private volatile @Nullable History history;
+
+  public ManifestMachine(NodeConfig config) {
+    this(config, SketchSpec.DEFAULT);
+  }
+
+  /// @param spec governs until the history is founded
+  ManifestMachine(NodeConfig config, SketchSpec spec) {
+    layout = Layout.first(config);
+    timeline = new Timeline(0, 0, List.of(), List.of(new ActiveSpec(1, 0, spec)));
+  }
+
+  @Override
+  public void check(byte[] command) {
+    var _ = decode(command);
+  }
+
+  @Override
+  public boolean isRead(byte[] command) {
+    Envelope envelope = decode(command);
+    return envelope.command() instanceof Command.Query && envelope.request() == null;
+  }
+
+  @Override
+  public long blockBytes(byte[] command) {
+    return decode(command).command() instanceof Command.Commit commit ? commit.block().bytes() : 0;
+  }
+
+  @Override
+  public Set<String> historiesIn(Optional<byte[]> checkpoint, List<byte[]> commands) {
+    var ids = new TreeSet<String>();
+    checkpoint
+        .map(saved -> ManifestCheckpoint.read(saved).fields().history())
+        .ifPresent(
+            saved -> {
+              ids.add(saved.id());
+              saved.ancestors().forEach(ancestor -> ids.add(ancestor.id()));
+            });
+    for (byte[] command : commands) {
+      try {
+        switch (decode(command).command()) {
+          case Command.Found found -> ids.add(found.history());
+          case Command.Fork fork -> ids.add(fork.history());
+          default -> {}
+        }
+      } catch (Refusal _) {
+        // Applying it deals with that.
+      }
+    }
+    return ids;
+  }
+
+  @Override
+  public synchronized void enter(long committing) {
+    era = committing;
+  }
+
+  @Override
+  public synchronized byte[] apply(byte[] command) {
+    Envelope envelope;
+    try {
+      envelope = decode(command);
+    } catch (Refusal unreadable) {
+      throw broken(
+          "this build cannot read a committed command; run the newest build: "
+              + unreadable.detail());
+    }
+    Progress before = progress();
+    long viewBefore = layout.view().version();
+    try {
+      ChangeRequest asked = envelope.request();
+      Result result = asked == null ? applyAlone(envelope) : applyOnce(envelope, asked);
+      if (!envelope.isSince070()) {
+        inheritDigests();
+      }
+      invariant(
+          progress().includes(before) && layout.view().version() >= viewBefore,
+          "a command took the manifest back");
+      checkInvariants();
+      committed.raise(log.snapshot());
+      return outcome(null, "", result, envelope.viewVersion());
+    } catch (Refusal refusal) {
+      invariant(
+          progress().equals(before) && layout.view().version() == viewBefore,
+          "a refused command changed the manifest");
+      return outcome(refusal.reason(), refusal.detail(), Result.NONE, envelope.viewVersion());
+    }
+  }
+
+  /// Keeps the settings of digests in step with what an earlier release has stored. Voters replay
+  /// its commands from different checkpoints, so they follow from the state alone.
+  private void inheritDigests() {
+    // Only a cluster that has unused numbers has noted the case of digests from its first change.
+    DigestCase ofOthers = unusedThrough > 0 ? DigestCase.ONLY_LOWER : DigestCase.UNKNOWN;
+    requests.digests().adopt(requests.cases().asSettings(isEmpty() ? DigestCase.LOWER : ofOthers));
+  }
+
+  /// Each spec after the first made one snapshot. Any snapshot beyond those came from a change.
+  private boolean isEmpty() {
+    return log.snapshot() - log.skipped() < newestSpec().number();
+  }
+
+  private void checkInvariants() {
+    invariant(
+        timeline.horizon() <= log.snapshot(),
+        "the oldest snapshot that can be pinned is not committed");
+    invariant(
+        timeline.specs().getFirst().sinceSnapshot() <= timeline.horizon(),
+        "a snapshot that can be pinned has no spec");
+    invariant(
+        newestSpec().sinceSnapshot() <= log.snapshot(),
+        "the newest spec begins after the newest snapshot");
+  }
+
+  private static Envelope decode(byte[] command) {
+    Envelope envelope = Versioned.read(command, Envelope.class);
+    Nulls.refuse(envelope, "envelope");
+    return envelope;
+  }
+
+  private byte[] outcome(@Nullable Reason refused, String detail, Result result, long senderView) {
+    View newer = layout.view().version() > senderView ? layout.view() : null;
+    return Versioned.write(
+        new Outcome(
+            refused,
+            detail,
+            result.number(),
+            result.verdicts(),
+            result.load(),
+            result.digests(),
+            result.expiry(),
+            progress(),
+            timeline.specs(),
+            unusedThrough,
+            describedAt,
+            newer));
+  }
+
+  /// Changes a setting for a client. A copy of a request that has succeeded is refused here, and
+  /// learns of that success when it settles its refusal.
+  private Result applyOnce(Envelope envelope, ChangeRequest asked) {
+    long number =
+        switch (envelope.command()) {
+          case Command.ActivateSpec activate -> activate.number();
+          case Command.AddToken add -> add.viewVersion() + 1;
+          case Command.RaiseLevel raise -> raise.level();
+          case Command.ChangeVoters _, Command.Forget _ -> 1;
+          case Command.RevokeToken _, Command.SetDraining _, Command.SetDigestCase _ -> 1;
+          default -> 0;
+        };
+    require(number > 0 && number < 1 << 30 && asked.effect() == null, "this is no setting");
+    if (requests.judge(List.of(asked), timeline.timeMillis(), true).getFirst().orRefuse() > 0) {
+      throw new Refusal(Reason.CONFLICT, "this request has taken effect already");
+    }
+    Result result = applyAlone(envelope);
+    requests.addSetting(asked, (int) number, log.snapshot(), timeline.timeMillis());
+    return result;
+  }
+
+  /// Applies the command, and leaves aside the request that it may serve.
+  private Result applyAlone(Envelope envelope) {
+    boolean strict = envelope.strict();
+    switch (envelope.command()) {
+      case Command.Read() -> {
+        return Result.of(requests.fences().mark());
+      }
+      case Command.FindSlot(Slot slot) -> {
+        return Result.of(log.has(slot) ? 1 : 0);
+      }
+      case Command.Refuse(IdempotencyKey key, Reason reason) -> {
+        Verdict earlier = requests.refuse(key, reason, log.snapshot(), timeline.timeMillis());
+        return new Result(0, List.of(earlier), null);
+      }
+      case Command.BarSettings() -> requests.barSettings();
+      case Command.NoteFigure(IdempotencyKey key, long figure) -> {
+        return Result.of(requests.keys().note(key, figure));
+      }
+      case Command.Commit(Block block, var asked, var writtenOn, var writtenIn) -> {
+        // A node counts as drained once no committed block names it, and may then have been
+        // emptied.
+        boolean misplaced =
+            (strict && block.holders().stream().anyMatch(layout::isDraining))
+                || (writtenOn != null && layout.view().hasEndedADrainSince(writtenOn))
+                || (writtenIn != null && hasBootedSince(block.holders(), writtenIn));
+        return commit(block, asked == null ? List.of() : asked, misplaced, strict);
+      }
+      case Command.Judge(ChangeRequest request) -> {
+        return judge(request);
+      }
+      case Command.Queue(var waiters) -> {
+        long mark = requests.fences().mark();
+        return new Result(mark, requests.queue(waiters, timeline.timeMillis()), null);
+      }
+      case Command.MarkPurged(long decidedOn, long through) -> {
+        expectEpoch(decidedOn);
+        require(through <= log.snapshot(), "cannot purge past the newest snapshot");
+        requests.erasures().markPurged(through);
+      }
+      case Command.ReadExpiry(long known) -> {
+        return new Result(0, List.of(), null, null, expiry.fingerprint() == known ? null : expiry);
+      }
+      case Command.SetDate(int from, int to) -> {
+        if (from == expiry.today() && to != from) {
+          expiry = expiry.on(to, timeline.timeMillis());
+        }
+      }
+      case Command.RestoreExpiry(long origin, var rules) -> {
+        var _ = restoreAt(origin);
+        expiry = expiry.under(rules).on(expiry.today(), timeline.timeMillis());
+      }
+      case Command.ReadPinPeriod() -> {
+        return Result.of(Objects.requireNonNullElse(pinSeconds, 0));
+      }
+      case Command.ReadDigests() -> {
+        return new Result(0, List.of(), null, requests.digests().settings(), null);
+      }
+      case Command.SetDigestCase(var setting, var replacing) ->
+          requests.digests().set(setting.length(), setting.letterCase(), replacing);
+      case Command.RestoreDigests(long origin, DigestSettings settings) -> {
+        var _ = restoreAt(origin);
+        requests.digests().adopt(settings);
+      }
+      case Command.MatchCases(long bits, boolean adds) -> {
+        if (adds) {
+          requests.cases().settle(bits);
+        }
+      }
+      case Command.GuessCase(long bits, boolean guesses) -> {
+        // Only a cluster that an earlier release began, or that was restored, has no unused
+        // numbers.
+        if (guesses && log.snapshot() > 0 && unusedThrough == 0) {
+          requests.cases().guess(bits, log.snapshot());
+        }
+      }
+      case Command.ReadPurged() -> {
+        return Result.of(requests.erasures().purgedThrough());
+      }
+      case Command.ActivateSpec(int number, SketchSpec spec) -> {
+        return Result.of(activate(number, spec, strict));
+      }
+      case Command.Tick(long from, long to, int configured) -> {
+        if (from == timeline.timeMillis() && to > from) {
+          timeline =
+              timeline.tick(to, log.snapshot(), Objects.requireNonNullElse(pinSeconds, configured));
+          log.advanceTime(to);
+          requests.advanceTime(to);
+        }
+      }
+      case Command.Boot boot -> {
+        return Result.of(boot(boot));
+      }
+      case Command.RaiseLevel(int level) -> change(ViewChanges.raiseLevel(layout, level, levels));
+      case Command.Truncate(long decidedOn, long through) -> {
+        expectEpoch(decidedOn);
+        log.truncate(through);
+      }
+      case Command.Place(long decidedOn, var moves) -> {
+        expectEpoch(decidedOn);
+        change(ViewChanges.place(layout.view(), moves));
+        epoch++;
+      }
+      case Command.AddHolders(var holders) ->
+          holders.forEach(holder -> log.addHolder(holder.snapshot(), holder.node()));
+      case Command.ChangeVoters(long decidedOn, var add, var remove) ->
+          changeVoters(decidedOn, add, remove);
+      case Command.StepVoters(long version) -> {
+        if (version == layout.voters().version()) {
+          change(layout.view().withVoters(layout.voters().stepped()));
+        }
+      }
+      case Command.Forget(String node) -> forget(node);
+      case Command.Drain(String node) -> change(ViewChanges.drain(layout, node));
+      case Command.SetDraining(long decidedOn, String node, boolean draining) -> {
+        View next = ViewChanges.setDraining(layout, decidedOn, node, draining);
+        change(strict && !draining ? next.endingADrain() : next);
+      }
+      case Command.AddToken(long decidedOn, Token token) ->
+          change(ViewChanges.addToken(layout.view(), decidedOn, token));
+      case Command.RevokeToken(Token token) ->
+          change(ViewChanges.revokeToken(layout.view(), token));
+      case Command.NoteBackup(long snapshot) -> {
+        backedUp.add(snapshot);
+        if (backedUp.size() > REMEMBERED_BACKUPS) {
+          backedUp.removeFirst();
+        }
+      }
+      case Command.FindBackup(long snapshot) -> {
+        return Result.of(backedUp.contains(snapshot) ? 1 : 0);
+      }
+      case Command.NoteBackupFolders(var noted, var forgotten) -> {
+        forgotten.forEach(backupFolders::remove);
+        noted.forEach(backupFolders::addLast);
+        while (backupFolders.size() > REMEMBERED_FOLDERS) {
+          backupFolders.removeFirst();
+        }
+      }
+      case Command.FindBackupFolder(var candidates) -> {
+        return Result.of(
+            1 + candidates.stream().map(backupFolders::contains).toList().indexOf(true));
+      }
+      case Command.BeginRestore begin -> beginRestore(begin, envelope);
+      case Command.AdvanceRestore(long origin, int group) ->
+          change(layout.view().withRestore(restoreAt(origin).withLoaded(group)));
+      case Command.FinishRestore(long origin) -> {
+        change(layout.view().withRestore(restoreAt(origin).finishedAt(log.snapshot())));
+        timeline = timeline.from(log.snapshot(), newestSpec());
+        barEarlierFences(strict);
+      }
+      case Command.Found(String id, var spec, var level) -> {
+        if (history == null) {
+          found(id, spec);
+          change(ViewChanges.atLeastAt(layout.view(), Objects.requireNonNullElse(level, 0)));
+          barEarlierFences(strict);
+        }
+      }
+      case Command.RecordLoss(long lost) ->
+          recordLoss(strict, () -> change(ViewChanges.recordLoss(layout.view(), lost)));
+      case Command.Fork(String id, var knownVoters) -> {
+        recordLoss(strict, () -> history = found(id, null).fork(id, log.snapshot()));
+        change(VoterChanges.outranking(layout, Objects.requireNonNullElse(knownVoters, 0L)));
+      }
+    }
+    return Result.NONE;
+  }
+
+  private long boot(Command.Boot boot) {
+    change(ViewChanges.join(layout, boot.member()));
+    String node = boot.member().name();
+    Command.BootRequest request = boot.request();
+    if (request == null || !request.isCoveredBy(grantedBoots.get(node))) {
+      boots.put(node, ++epoch);
+      grantedBoots.compute(node, (_, _) -> request);
+      householdLimits.compute(node, (_, _) -> boot.householdLimit());
+      levels.compute(node, (_, _) -> boot.level());
+    }
+    return boots.getOrDefault(node, 0L);
+  }
+
+  private void changeVoters(long decidedOn, @Nullable String add, @Nullable String remove) {
+    if (decidedOn != layout.voters().version()) {
+      throw new Refusal(Reason.STALE, "the voters have changed meanwhile");
+    }
+    VoterSet next = VoterChanges.begin(layout, add, remove);
+    if (!next.equals(layout.voters())) {
+      change(layout.view().withVoters(next));
+    }
+  }
+
+  private void forget(String node) {
+    View next = ViewChanges.forget(layout, node);
+    if (next.placements().stream().anyMatch(placement -> placement.keepers().contains(node))
+        || log.page(0, Integer.MAX_VALUE).blocks().stream()
+            .anyMatch(block -> block.holders().contains(node))) {
+      throw ViewChanges.notDrained(node);
+    }
+    change(next);
+  }
+
+  private boolean hasBootedSince(List<String> nodes, long earlierEpoch) {
+    return nodes.stream().anyMatch(node -> boots.getOrDefault(node, 0L) > earlierEpoch);
+  }
+
+  /// A repeat of a rejected commit judges its requests afresh, so their verdicts need not be kept.
+  private Result commit(Block block, List<ChangeRequest> asked, boolean misplaced, boolean strict) {
+    long now = timeline.timeMillis();
+    require(block.id().bornMillis() <= now, "a block from the future");
+    OptionalLong earlier = log.earlierFate(block);
+    if (earlier.isPresent() && earlier.getAsLong() != BlockLog.REJECTED) {
+      return Result.of(earlier.getAsLong());
+    }
+    Restore.admit(layout.view().restore(), asked);
+    List<Verdict> verdicts = new ArrayList<>(requests.judge(asked, now, strict));
+    for (int i = 0; i < verdicts.size(); i++) {
+      if (verdicts.get(i).equals(Verdict.NEW)) {
+        verdicts.set(i, expiry.judge(asked.get(i), requests.loads()::rowsOf));
+      }
+    }
+    if (earlier.isPresent() || misplaced || !verdicts.stream().allMatch(Verdict.NEW::equals)) {
+      log.reject(block);
+      return new Result(BlockLog.REJECTED, verdicts, null);
+    }
+    skipIfFirst(strict);
+    long snapshot = log.commit(block, strict ? era : 0);
+    asked.forEach(request -> requests.add(request, snapshot, now));
+    asked.forEach(request -> expiry = expiry.after(request, now));
+    for (ChangeRequest request : asked) {
+      if (request.effect() instanceof ChangeRequest.SetPinPeriod(int seconds)) {
+        pinSeconds = seconds;
+      }
+    }
+    describedAt = asked.stream().anyMatch(ChangeRequest::changesDetails) ? snapshot : describedAt;
+    return Result.of(snapshot);
+  }
+
+  private Result judge(ChangeRequest request) {
+    LoadContents load =
+        request.effect() instanceof ChangeRequest.CloseLoad closing
+            ? requests.loads().contents(closing.load()).orElse(null)
+            : null;
+    Verdict verdict = requests.judgeAlone(request, 1, timeline.timeMillis());
+    return new Result(requests.fences().mark(), List.of(verdict), load);
+  }
+
+  /// The first spec comes from the log, so that a build with other defaults replays it alike.
+  private History found(String id, @Nullable SketchSpec spec) {
+    History founded = history;
+    if (founded == null) {
+      founded = new History(id, List.of());
+      timeline = timeline.begunWith(spec == null ? Timeline.FIRST_RELEASED_SPEC : spec);
+      history = founded;
+    }
+    return founded;
+  }
+
+  /// The spec begins with an empty snapshot. Solvers rely on that to notice it in the stream.
+  private long activate(int number, SketchSpec spec, boolean strict) {
+    for (ActiveSpec active : timeline.specs()) {
+      if (active.number() == number && active.spec().equals(spec)) {
+        return active.sinceSnapshot();
+      }
+    }
+    if (number != timeline.specs().getLast().number() + 1) {
+      throw new Refusal(Reason.STALE, "another rollout took spec number " + number);
+    }
+    skipIfFirst(strict);
+    timeline = timeline.with(new ActiveSpec(number, log.snapshot() + 1, spec), strict);
+    return log.appendEmpty(strict ? era : 0);
+  }
+
+  private void beginRestore(Command.BeginRestore begin, Envelope envelope) {
+    Restore known = layout.view().restore();
+    boolean underWay = known != null && !known.whole();
+    if (known != null
+        && known.backup().equals(begin.backup())
+        && (underWay || known.wholeAt() == log.snapshot())) {
+      return;
+    }
+    if (!underWay && !isEmpty()) {
+      throw new Refusal(
+          Reason.CONFLICT, "the cluster is not empty; a backup is restored into a new one");
+    }
+    if (begin.viewVersion() != layout.view().version()) {
+      throw new Refusal(Reason.STALE, "another restore may have begun");
+    }
+    long floor = envelope.isSince070() ? Restore.floorFor(begin.snapshot()) : begin.snapshot();
+    Restore restore = Restore.begun(begin.backup(), Math.max(floor, log.snapshot()));
+    long origin = restore.origin();
+    log.restartAt(origin);
+    expiry = expiry.under(List.of());
+    // The backup's cluster may have used them.
+    unusedThrough = 0;
+    timeline = timeline.from(origin, new ActiveSpec(begin.specNumber(), origin, begin.spec()));
+    change(layout.view().withRestore(restore));
+    skip(envelope.strict(), era);
+  }
+
+  /// A loss that is news renames the cluster, and ends every pin, also those that name no cluster.
+  private void recordLoss(boolean strict, Runnable record) {
+    Optional<String> before = clusterName();
+    record.run();
+    if (clusterName().equals(before)) {
+      return;
+    }
+    barEarlierFences(strict);
+    if (strict && log.snapshot() > 0) {
+      skip(true, era);
+      timeline = timeline.from(log.snapshot(), newestSpec());
+    }
+  }
+
+  /// An empty cluster stays at snapshot 0, which is the same in all. Its first number comes from
+  /// its name alone, so that a place of backups can tell by the numbers that it has gone back.
+  private void skipIfFirst(boolean strict) {
+    if (log.snapshot() == 0) {
+      skip(strict, 0);
+      unusedThrough = Math.max(0, log.snapshot() - Skip.RUN_UP);
+    }
+  }
+
+  private void skip(boolean strict, long salt) {
+    if (strict) {
+      clusterName()
+          .ifPresent(name -> log.skipTo(new Slot(Skip.from(log.snapshot(), name, salt), era)));
+    }
+  }
+
+  private void barEarlierFences(boolean strict) {
+    if (strict) {
+      requests.fences().leap(clusterName().orElse(""));
+    }
+  }
+
+  private Optional<String> clusterName() {
+    return history().map(known -> layout.view().clusterName(known.id()));
+  }
+
+  private Restore restoreAt(long origin) {
+    return Restore.requireUnderWay(layout.view().restore(), origin);
+  }
+
+  private void expectEpoch(long decidedOn) {
+    if (decidedOn != epoch) {
+      throw new Refusal(Reason.STALE, "a node restarted or a group moved meanwhile");
+    }
+  }
+
+  private void change(View view) {
+    if (view.version() != layout.view().version()) {
+      layout = layout.with(view);
+    }
+  }
+
+  /// Empty until the cluster is founded. Never blocks.
+  public Optional<History> history() {
+    return Optional.ofNullable(history);
+  }
+
+  public synchronized Progress progress() {
+    return new Progress(
+        log.snapshot(), timeline.horizon(), log.truncated(), timeline.timeMillis(), epoch);
+  }
+
+  public synchronized Layout layout() {
+    return layout;
+  }
+
+  public synchronized ActiveSpec newestSpec() {
+    return timeline.specs().getLast();
+  }
+
+  public synchronized State state() {
+    return new State(
+        progress(),
+        layout,
+        Map.copyOf(boots),
+        log.page(0, Integer.MAX_VALUE),
+        Map.copyOf(householdLimits),
+        Map.copyOf(levels));
+  }
+
+  /// The open loads that have had no batch for so long that they may be expired.
+  public synchronized List<Long> idleLoads() {
+    return requests.loads().idle(timeline.timeMillis());
+  }
+
+  /// The newest erasure that is not marked as purged although these findings cover it, or 0.
+  ///
+  /// @param cleanThrough no store holds pairs that were erased at or before this snapshot
+  /// @param oldestBlockMillis no log node holds a block that was born before this time
+  public synchronized long newlyPurged(long cleanThrough, long oldestBlockMillis) {
+    return requests.erasures().newestCovered(cleanThrough, oldestBlockMillis);
+  }
+
+  /// The newest snapshot that a command on this voter has shown.
+  public Watermark committed() {
+    return committed;
+  }
+
+  public synchronized BlockPage page(long after) {
+    return log.page(after, BlockPage.MAX_BLOCKS);
+  }
+
+  public synchronized Audit audit(Audit.Request files) {
+    List<Audit.Missing> missing = log.missingFrom(files.node(), new HashSet<>(files.sound()));
+    return new Audit(
+        Stream.concat(files.sound().stream(), files.damaged().stream())
+            .filter(log::isGarbage)
+            .toList(),
+        missing.stream().limit(Audit.MAX_MISSING).toList(),
+        missing.size(),
+        epoch);
+  }
+
+  @Override
+  public synchronized Supplier<byte[]> capture() {
+    BlockLog.Numbering numbering = log.numbering();
+    var fields =
+        new ManifestCheckpoint.Fields(
+            layout.view(),
+            timeline,
+            epoch,
+            new TreeMap<>(boots),
+            new TreeMap<>(grantedBoots),
+            history,
+            numbering.equals(BlockLog.Numbering.PLAIN) ? null : numbering,
+            unusedThrough == 0 ? null : unusedThrough,
+            new TreeMap<>(requests.cases().guesses()),
+            List.copyOf(backedUp),
+            new TreeMap<>(householdLimits),
+            new TreeMap<>(levels),
+            List.copyOf(backupFolders),
+            requests.digests().stored(),
+            describedAt == 0 ? null : describedAt,
+            expiry.equals(Expiry.NONE) ? null : expiry,
+            requests.loads().prefixes(),
+            pinSeconds);
+    return new ManifestCheckpoint(fields, log, requests).capture();
+  }
+
+  @Override
+  public synchronized void restore(byte[] checkpoint) {
+    ManifestCheckpoint saved = ManifestCheckpoint.read(checkpoint);
+    log = saved.log();
+    requests = saved.requests();
+    requests
+        .cases()
+        .guesses()
+        .putAll(Objects.requireNonNullElse(saved.fields().guessedCases(), Map.of()));
+    layout = layout.with(saved.fields().view());
+    timeline = saved.fields().timeline();
+    pinSeconds = saved.fields().pinSeconds();
+    requests
+        .loads()
+        .restorePrefixes(Objects.requireNonNullElse(saved.fields().loadPrefixes(), Map.of()));
+    epoch = saved.fields().epoch();
+    boots = saved.fields().boots();
+    grantedBoots = Objects.requireNonNullElseGet(saved.fields().grantedBoots(), TreeMap::new);
+    householdLimits = Objects.requireNonNullElseGet(saved.fields().householdLimits(), TreeMap::new);
+    levels = Objects.requireNonNullElseGet(saved.fields().levels(), TreeMap::new);
+    history = saved.fields().history();
+    unusedThrough = Objects.requireNonNullElse(saved.fields().unusedThrough(), 0L);
+    expiry = Objects.requireNonNullElse(saved.fields().expiry(), Expiry.NONE);
+    describedAt = Objects.requireNonNullElse(saved.fields().describedAt(), 0L);
+    backedUp = new TreeSet<>(Objects.requireNonNullElse(saved.fields().backedUp(), List.of()));
+    backupFolders =
+        new LinkedHashSet<>(Objects.requireNonNullElse(saved.fields().backupFolders(), List.of()));
+    if (saved.fields().digests() == null) {
+      inheritDigests();
+    }
+    checkInvariants();
+  }
+}
