@@ -42,14 +42,16 @@ class ArchitectureTest {
                     "reach.plan..",
                     "reach.store.engine..",
                     "reach.load..",
-                    "reach.manifest..")));
+                    "reach.manifest..",
+                    "reach.ops..",
+                    "reach.generate..")));
   }
 
   @Test
   void onlyTheWiringAndTheCommandsKnowHowHistoriesAreKept() {
     noClasses()
         .that()
-        .resideOutsideOfPackages("reach.catalog.recovery.history", "reach.node", "reach.ops")
+        .resideOutsideOfPackages("reach.catalog.recovery.history", "reach.node", "reach.ops..")
         .should()
         .dependOnClassesThat()
         .resideInAPackage("reach.catalog.recovery.history")
@@ -102,10 +104,10 @@ class ArchitectureTest {
   void onlyTheCommandsStartNodes() {
     noClasses()
         .that()
-        .resideOutsideOfPackages("reach", "reach.node", "reach.ops", "reach.tools")
+        .resideOutsideOfPackages("reach", "reach.node", "reach.ops..", "reach.tools")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("reach", "reach.node", "reach.ops")
+        .resideInAnyPackage("reach", "reach.node", "reach.ops..")
         .check(PRODUCT);
   }
 

@@ -2,6 +2,12 @@ package reach.generate;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import reach.generate.market.Listing;
+import reach.generate.market.Market;
+import reach.generate.market.Shape;
+import reach.generate.market.Variants;
+import reach.generate.random.Dice;
+import reach.generate.random.Permutation;
 
 /// Where each of the classic shapes' families is on sale, by its category and rank.
 final class ClassicFamilies {

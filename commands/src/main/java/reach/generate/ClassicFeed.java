@@ -3,6 +3,8 @@ package reach.generate;
 import static reach.base.Checks.require;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import reach.generate.market.PairSink;
+import reach.generate.random.Dice;
 
 /// Live batches for the classic shapes. About half of a batch is new households, 2% repeats loaded
 /// pairs, and the rest is further pairs for loaded households.

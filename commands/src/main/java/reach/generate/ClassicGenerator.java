@@ -6,6 +6,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.SortedMap;
+import reach.generate.market.Market;
+import reach.generate.market.Shape;
+import reach.generate.random.Dice;
+import reach.generate.random.Zipf;
 
 /// The classic shapes, which can only be read by household.
 ///

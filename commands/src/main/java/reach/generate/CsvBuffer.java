@@ -3,6 +3,7 @@ package reach.generate;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import reach.base.Checks;
+import reach.generate.market.Market;
 
 /// Turns pairs into `segment,household` rows, or changes into rows with an `op`, without making a
 /// string for each.

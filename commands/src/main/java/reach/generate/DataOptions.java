@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import reach.generate.market.Shape;
 
 /// The options that choose a data set. Use it as a picocli `@Mixin`.
 public final class DataOptions {

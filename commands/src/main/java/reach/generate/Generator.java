@@ -2,6 +2,9 @@ package reach.generate;
 
 import static reach.base.Checks.require;
 
+import reach.generate.market.Market;
+import reach.generate.market.Shape;
+
 /// A data set: power-law, and correlated by topic, place and resale.
 public abstract sealed class Generator implements PairSource
     permits ClassicGenerator, LayeredGenerator {
@@ -25,7 +28,7 @@ public abstract sealed class Generator implements PairSource
     return (int) Math.ceil(pairs / shape.meanDegree);
   }
 
-  /// Data without [Bands].
+  /// Data without [reach.generate.market.Bands].
   ///
   /// @param pairs about how many pairs to make; households are whole, so the count is not exact
   public static Generator of(Shape shape, long seed, long pairs) {

@@ -1,6 +1,7 @@
 package reach.generate;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import reach.generate.market.PairSink;
 
 /// A data set cut into numbered runs of whole households, each with about `rows` pairs.
 record HouseholdChunks(Generator data, int rows) implements Chunks {

@@ -6,6 +6,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import reach.generate.market.Layer;
+import reach.generate.market.Market;
+import reach.generate.market.PairSink;
+import reach.generate.market.Population;
+import reach.generate.random.Dice;
+import reach.generate.random.Zipf;
 
 /// Live batches for a [LayeredGenerator].
 ///

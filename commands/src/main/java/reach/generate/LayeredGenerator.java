@@ -7,7 +7,20 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reach.generate.Layer.Design;
+import reach.generate.market.Audiences;
+import reach.generate.market.Bands;
+import reach.generate.market.Giants;
+import reach.generate.market.Layer;
+import reach.generate.market.Layer.Design;
+import reach.generate.market.Listing;
+import reach.generate.market.Market;
+import reach.generate.market.PairSink;
+import reach.generate.market.Profiles;
+import reach.generate.market.Shape;
+import reach.generate.market.Slots;
+import reach.generate.market.Traits;
+import reach.generate.random.Dice;
+import reach.generate.random.Permutation;
 
 /// Data that can be read by household, by segment or pair by pair, at the same small cost and with
 /// no table of pairs or households. It is a union of [Layer]s and of [Giants], which share no pair.

@@ -1,5 +1,7 @@
 package reach.generate;
 
+import reach.generate.market.PairSink;
+
 /// The endless, numbered batches that arrive after a data set is loaded.
 public interface LiveFeed {
   Generator data();

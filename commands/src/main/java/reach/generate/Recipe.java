@@ -2,12 +2,14 @@ package reach.generate;
 
 import static reach.base.Checks.require;
 
+import reach.generate.market.Shape;
+
 /// Everything that decides a data set, and how it arrives.
 ///
 /// @param order that of the load, which holds the same pairs in any
 /// @param liveOrder that of the pairs in live batches
 /// @param removals whether live batches also remove pairs
-/// @param bands whether the catalog has [Bands]
+/// @param bands whether the catalog has [reach.generate.market.Bands]
 public record Recipe(
     Shape shape,
     long seed,

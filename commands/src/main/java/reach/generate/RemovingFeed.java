@@ -3,6 +3,8 @@ package reach.generate;
 import static reach.base.Checks.require;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import reach.generate.market.PairSink;
+import reach.generate.random.Dice;
 
 /// Live batches in which about one row in eleven removes a loaded pair.
 ///

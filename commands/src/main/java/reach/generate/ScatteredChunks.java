@@ -2,6 +2,10 @@ package reach.generate;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import reach.generate.market.PairSink;
+import reach.generate.market.Slots;
+import reach.generate.random.Dice;
+import reach.generate.random.Permutation;
 
 /// Chunks that are each an even sample of all pairs, shuffled.
 ///

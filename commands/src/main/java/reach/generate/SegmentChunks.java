@@ -2,6 +2,7 @@ package reach.generate;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.stream.IntStream;
+import reach.generate.market.PairSink;
 
 /// One segment after another, in ID order. A large segment spans several chunks.
 final class SegmentChunks implements Chunks {

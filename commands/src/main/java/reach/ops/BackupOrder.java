@@ -13,6 +13,7 @@ import java.util.UUID;
 import reach.archive.Location;
 import reach.client.ReachClient;
 import reach.io.s3.S3Access;
+import reach.ops.blueprint.Blueprint;
 import tools.jackson.databind.JsonNode;
 
 /// The request for a backup or a restore, which is repeated until the work is done.

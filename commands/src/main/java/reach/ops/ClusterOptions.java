@@ -11,6 +11,7 @@ import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import reach.cluster.Member;
 import reach.cluster.Role;
+import reach.ops.blueprint.Blueprint;
 import reach.sketch.Sharding;
 
 /// The settings that are chosen once, when `up` or `configure` makes a cluster.

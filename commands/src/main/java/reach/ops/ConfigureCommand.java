@@ -21,6 +21,13 @@ import picocli.CommandLine.Spec;
 import reach.cluster.Authority;
 import reach.cluster.Member;
 import reach.cluster.Role;
+import reach.ops.blueprint.Blueprint;
+import reach.ops.blueprint.HostList;
+import reach.ops.blueprint.ListWarnings;
+import reach.ops.blueprint.RoleCounts;
+import reach.ops.blueprint.SuggestedRoles;
+import reach.ops.deploy.ClusterFolder;
+import reach.ops.deploy.PodFolder;
 
 /// `reach configure`.
 @Command(

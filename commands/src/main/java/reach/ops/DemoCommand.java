@@ -22,6 +22,11 @@ import reach.cli.AnswerText;
 import reach.client.ReachClient;
 import reach.cluster.Member;
 import reach.io.SafeFiles;
+import reach.ops.blueprint.Blueprint;
+import reach.ops.blueprint.LocalRoles;
+import reach.ops.deploy.ClusterFolder;
+import reach.ops.deploy.LocalCluster;
+import reach.ops.deploy.Ports;
 
 /// `reach demo`.
 @Command(

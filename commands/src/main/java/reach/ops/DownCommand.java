@@ -7,6 +7,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import reach.ops.deploy.ClusterFolder;
+import reach.ops.deploy.LocalCluster;
 
 /// `reach down`.
 @Command(name = "down", description = "Stops a cluster that `up` started, and keeps its data.")

@@ -12,6 +12,9 @@ import picocli.CommandLine.Spec;
 import reach.cli.ConnectionOptions;
 import reach.client.ReachClient;
 import reach.cluster.Member;
+import reach.ops.blueprint.Blueprint;
+import reach.ops.deploy.ClusterFolder;
+import reach.ops.deploy.NodeProcesses;
 
 /// `reach forget`.
 @Command(

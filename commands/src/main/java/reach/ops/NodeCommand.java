@@ -14,6 +14,7 @@ import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.node.Node;
 import reach.node.NodeFile;
+import reach.ops.deploy.PodFolder;
 
 /// `reach node`.
 ///

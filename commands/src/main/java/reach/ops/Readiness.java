@@ -29,6 +29,9 @@ import reach.client.ReachClient;
 import reach.cluster.Member;
 import reach.manifest.ClusterStatus;
 import reach.node.Node;
+import reach.ops.blueprint.Blueprint;
+import reach.ops.deploy.ClusterFolder;
+import reach.ops.deploy.NodeProcesses;
 
 /// Waits until every node of a local cluster has caught up and all data has its full copies.
 final class Readiness {

@@ -18,6 +18,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import reach.cluster.Member;
 import reach.manifest.ClusterStatus;
+import reach.ops.blueprint.Blueprint;
+import reach.ops.blueprint.LocalRoles;
+import reach.ops.deploy.ClusterFolder;
+import reach.ops.deploy.LocalCluster;
 
 /// `reach up`.
 @Command(

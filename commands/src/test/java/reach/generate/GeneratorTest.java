@@ -20,6 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import picocli.CommandLine;
+import reach.generate.market.Market;
+import reach.generate.market.Shape;
 
 class GeneratorTest {
   private static IntArrayList row(Generator data, int household) {

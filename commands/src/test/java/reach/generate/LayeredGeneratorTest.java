@@ -14,6 +14,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import reach.generate.market.Market;
+import reach.generate.market.PairSink;
+import reach.generate.market.Profiles;
+import reach.generate.market.Shape;
+import reach.generate.random.Dice;
+import reach.generate.random.Permutation;
 
 class LayeredGeneratorTest {
   private static long segment(long pair) {

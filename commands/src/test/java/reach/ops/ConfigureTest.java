@@ -24,6 +24,7 @@ import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
 import reach.node.NodeFile;
+import reach.ops.deploy.ClusterFolder;
 
 class ConfigureTest {
   private static final String HOSTS =

@@ -8,6 +8,9 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import reach.cluster.Member;
 import reach.cluster.Role;
+import reach.ops.blueprint.Blueprint;
+import reach.ops.blueprint.DomainLoss;
+import reach.ops.blueprint.LocalRoles;
 import reach.sketch.Sharding;
 
 class LocalRolesTest {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.cluster.Role;
+import reach.ops.deploy.PodFolder;
 
 class PodFolderTest {
   private static final String FIRST = "all-0.nodes.ads.svc catalog,log,shard,gateway\n";

@@ -13,6 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import reach.cluster.Member;
 import reach.cluster.Role;
+import reach.ops.blueprint.Blueprint;
+import reach.ops.blueprint.SuggestedRoles;
 
 class SuggestedRolesTest {
   @ParameterizedTest

@@ -28,6 +28,8 @@ import reach.base.Refusal;
 import reach.client.ReachClient;
 import reach.faults.TestPorts;
 import reach.node.FolderLock;
+import reach.ops.deploy.ClusterFolder;
+import reach.ops.deploy.NodeProcesses;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 

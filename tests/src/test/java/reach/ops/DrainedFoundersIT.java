@@ -18,6 +18,8 @@ import reach.client.ReachClient;
 import reach.cluster.Member;
 import reach.cluster.Role;
 import reach.faults.TestPorts;
+import reach.ops.blueprint.LocalRoles;
+import reach.ops.deploy.ClusterFolder;
 
 /// Voters that all restart must not wait for log nodes that were drained and switched off.
 class DrainedFoundersIT extends WithCluster {

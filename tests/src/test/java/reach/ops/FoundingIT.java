@@ -15,6 +15,7 @@ import reach.base.Refusal;
 import reach.client.ReachClient;
 import reach.faults.TestPorts;
 import reach.io.SafeFiles;
+import reach.ops.deploy.NodeProcesses;
 
 /// Only an operator founds a cluster, and only once.
 class FoundingIT extends WithCluster {

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import reach.faults.TestPorts;
+import reach.ops.deploy.JvmOptions;
 
 /// A node with every role, and a heap that has room for about 2.6M households.
 class FullHeapIT extends WithCluster {

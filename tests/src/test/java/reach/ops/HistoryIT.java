@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import reach.base.Refusal;
 import reach.faults.TestPorts;
 import reach.io.SafeFiles;
+import reach.ops.deploy.NodeProcesses;
 import reach.runtime.SystemDisk;
 
 /// A catalog that has lost commits is never mixed with the nodes that remember them.

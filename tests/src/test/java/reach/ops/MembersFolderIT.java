@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import reach.faults.TestPorts;
 import reach.node.NodeFile;
+import reach.ops.deploy.NodeProcesses;
 
 /// No voter runs without the folder by which it notices an empty or old disk.
 class MembersFolderIT extends WithCluster {

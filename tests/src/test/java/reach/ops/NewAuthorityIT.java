@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import reach.cluster.Member;
 import reach.faults.TestPorts;
 import reach.io.SafeFiles;
+import reach.ops.deploy.NodeProcesses;
 
 /// A node's folder that has leaked must be made worthless, with no loss of data.
 class NewAuthorityIT extends WithCluster {

@@ -17,6 +17,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import reach.faults.TestPorts;
+import reach.ops.deploy.NodeProcesses;
 
 /// What an operator sees of a running cluster.
 class OperatorsIT extends WithCluster {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import reach.faults.TestPorts;
+import reach.ops.deploy.NodeProcesses;
 
 /// One node's folder runs on two machines, of which the other nodes reach the first.
 class TwinIT extends WithCluster {

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import reach.client.ReachClient;
 import reach.faults.TestPorts;
 import reach.io.SafeFiles;
+import reach.ops.blueprint.Blueprint;
+import reach.ops.blueprint.LocalRoles;
 
 /// The catalog moves from its founders to other nodes.
 class VotersIT extends WithCluster {

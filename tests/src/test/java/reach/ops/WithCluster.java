@@ -24,6 +24,10 @@ import reach.api.Target;
 import reach.api.When;
 import reach.client.ReachClient;
 import reach.io.SafeFiles;
+import reach.ops.blueprint.Blueprint;
+import reach.ops.deploy.ClusterFolder;
+import reach.ops.deploy.LocalCluster;
+import reach.ops.deploy.NodeProcesses;
 
 /// A local cluster whose nodes and disks a test handles one by one.
 @Timeout(value = 400, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

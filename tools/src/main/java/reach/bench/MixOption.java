@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import reach.bench.workload.Mix;
 import reach.bench.workload.Workload;
-import reach.generate.Shape;
+import reach.generate.market.Shape;
 
 /// Which questions to ask.
 final class MixOption {

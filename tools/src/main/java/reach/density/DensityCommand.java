@@ -16,7 +16,7 @@ import picocli.CommandLine.Spec;
 import reach.bench.workload.Mix;
 import reach.generate.Count;
 import reach.generate.Recipe;
-import reach.generate.Shape;
+import reach.generate.market.Shape;
 import reach.sketch.Sharding;
 
 /// Loads one shard at production's density, and measures it and a solver.

@@ -1,7 +1,7 @@
 package reach.study;
 
 import java.util.Locale;
-import reach.generate.Shape;
+import reach.generate.market.Shape;
 
 /// One trial's result.
 ///

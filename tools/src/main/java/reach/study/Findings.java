@@ -21,7 +21,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import reach.bench.workload.Workload;
-import reach.generate.Shape;
+import reach.generate.market.Shape;
 
 /// Every trial of a study, as plots, tables and rows.
 record Findings(List<Finding> trials) {

@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import reach.generate.Count;
 import reach.generate.Generator;
-import reach.generate.Shape;
+import reach.generate.market.Shape;
 import reach.io.SafeFiles;
 
 /// `reach study`.

@@ -13,7 +13,7 @@ import reach.bench.workload.Mix;
 import reach.bench.workload.QueryClass;
 import reach.bench.workload.Workload;
 import reach.generate.Generator;
-import reach.generate.Shape;
+import reach.generate.market.Shape;
 import reach.sketch.Arc;
 import reach.sketch.SketchSpec;
 

@@ -18,7 +18,7 @@ import reach.bench.workload.Workload;
 import reach.change.PairBatch;
 import reach.generate.Generator;
 import reach.generate.Recipe;
-import reach.generate.Shape;
+import reach.generate.market.Shape;
 import reach.plan.SizeTable;
 import reach.question.Audience;
 import reach.question.Question;

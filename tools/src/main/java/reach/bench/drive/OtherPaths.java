@@ -21,9 +21,9 @@ import reach.bench.workload.Workload;
 import reach.client.ReachClient;
 import reach.generate.Chunks;
 import reach.generate.CsvBuffer;
-import reach.generate.Dice;
 import reach.generate.Generator;
 import reach.generate.Order;
+import reach.generate.random.Dice;
 import tools.jackson.databind.JsonNode;
 
 /// The calls that the main job leaves out, each at its usual size and at larger ones up to its

@@ -1,7 +1,7 @@
 package reach.bench.exact;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import reach.generate.PairSink;
+import reach.generate.market.PairSink;
 
 /// A chunk of pairs, grouped by ranges of 4,096 segments. Turning pairs from household order into
 /// segment order a range at a time needs no locks, and stays in the processor's cache.

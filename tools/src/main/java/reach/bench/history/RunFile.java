@@ -15,7 +15,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.bench.workload.Mix;
 import reach.generate.Recipe;
-import reach.generate.Shape;
+import reach.generate.market.Shape;
 import reach.io.SafeFiles;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;

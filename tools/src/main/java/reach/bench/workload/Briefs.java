@@ -7,8 +7,8 @@ import java.util.List;
 import reach.api.Billing;
 import reach.api.PlanRequest;
 import reach.api.Pricing;
-import reach.generate.Dice;
 import reach.generate.LayeredGenerator;
+import reach.generate.random.Dice;
 
 /// Gives questions their impressions, billing and budgets. Half are billed each way. Budgets run
 /// from one that buys a few thousandths of the target to one that changes nothing.

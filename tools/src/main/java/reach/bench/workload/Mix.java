@@ -4,7 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
-import reach.generate.Shape;
+import reach.generate.market.Shape;
 
 /// How many questions in a hundred are of each class, and how many of those are new.
 @SuppressWarnings("ImmutableEnumChecker") // The list cannot be changed.

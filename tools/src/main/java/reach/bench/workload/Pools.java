@@ -6,8 +6,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.api.Selection;
 import reach.api.Target;
-import reach.generate.Dice;
-import reach.generate.Market;
+import reach.generate.market.Market;
+import reach.generate.random.Dice;
 
 /// Draws the candidates of each class of question.
 final class Pools {

@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Map;
-import reach.generate.Dice;
 import reach.generate.Generator;
 import reach.generate.LayeredGenerator;
-import reach.generate.Market;
+import reach.generate.market.Market;
+import reach.generate.random.Dice;
 
 /// The prices of a data set's segments, in thousandths of a CPM.
 ///

@@ -6,8 +6,8 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import reach.api.Target;
-import reach.generate.Dice;
-import reach.generate.Market;
+import reach.generate.market.Market;
+import reach.generate.random.Dice;
 
 /// Draws the targets of each class of question.
 final class Targets {

@@ -10,10 +10,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import reach.generate.Dice;
 import reach.generate.Generator;
 import reach.generate.LayeredGenerator;
-import reach.generate.Market;
+import reach.generate.market.Market;
+import reach.generate.random.Dice;
 
 /// Finds segments to name in questions by looking at loaded households, because naming a segment
 /// that has no pair is an error. Larger segments turn up more often, as they would for a planner.

@@ -10,11 +10,11 @@ import reach.api.Selection;
 import reach.api.Target;
 import reach.api.When;
 import reach.bench.workload.Pools.Pool;
-import reach.generate.Dice;
 import reach.generate.Generator;
 import reach.generate.LayeredGenerator;
-import reach.generate.Shape;
-import reach.generate.Zipf;
+import reach.generate.market.Shape;
+import reach.generate.random.Dice;
+import reach.generate.random.Zipf;
 
 /// An endless list of distinct questions about one data set.
 ///

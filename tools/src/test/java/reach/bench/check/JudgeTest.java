@@ -22,9 +22,9 @@ import reach.bench.workload.Workload;
 import reach.generate.Chunks;
 import reach.generate.Generator;
 import reach.generate.Order;
-import reach.generate.PairSink;
 import reach.generate.Recipe;
-import reach.generate.Shape;
+import reach.generate.market.PairSink;
+import reach.generate.market.Shape;
 
 /// Eight batches are in doubt, and the snapshot holds the first four.
 class JudgeTest {

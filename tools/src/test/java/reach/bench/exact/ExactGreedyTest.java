@@ -16,7 +16,7 @@ import reach.generate.Generator;
 import reach.generate.LiveFeed;
 import reach.generate.Order;
 import reach.generate.Recipe;
-import reach.generate.Shape;
+import reach.generate.market.Shape;
 
 class ExactGreedyTest {
   @ParameterizedTest

@@ -14,7 +14,7 @@ import reach.base.Refusal;
 import reach.bench.workload.Mix;
 import reach.bench.workload.QueryClass;
 import reach.generate.Recipe;
-import reach.generate.Shape;
+import reach.generate.market.Shape;
 
 class HistoryTest {
   private static final Exchange.Answer ANSWER =

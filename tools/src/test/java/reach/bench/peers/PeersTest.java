@@ -9,7 +9,7 @@ import reach.bench.exact.PairIndex;
 import reach.bench.workload.QueryClass;
 import reach.bench.workload.Workload;
 import reach.generate.Generator;
-import reach.generate.Shape;
+import reach.generate.market.Shape;
 
 class PeersTest {
   private final Generator data = Generator.of(Shape.WIDE, 5, 500_000);

@@ -21,9 +21,9 @@ import reach.api.Target;
 import reach.bench.exact.ExactGreedy;
 import reach.bench.exact.PairIndex;
 import reach.generate.Generator;
-import reach.generate.Market;
 import reach.generate.Order;
-import reach.generate.Shape;
+import reach.generate.market.Market;
+import reach.generate.market.Shape;
 
 class WorkloadTest {
   private static List<Question> first(int count, Generator data) {

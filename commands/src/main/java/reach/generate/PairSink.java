@@ -1,7 +1,0 @@
-package reach.generate;
-
-/// Takes pairs as numbers.
-@FunctionalInterface
-public interface PairSink {
-  void add(int segment, int household);
-}
