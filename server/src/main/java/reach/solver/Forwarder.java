@@ -34,7 +34,7 @@ final class Forwarder<Q, A> {
   /// Answers with this build's solver, or throws [OtherSolver].
   @FunctionalInterface
   interface Local<Q, A> {
-    A answer(Q request, String token, Deadline deadline);
+    A answer(Q request, Arrival arrival, Deadline deadline);
   }
 
   /// The reply is a [Result], or empty from a gateway that cannot give one.
@@ -43,6 +43,10 @@ final class Forwarder<Q, A> {
   /// The query's own refusal is a result, so that it is not taken for that of a node that is
   /// starting or stopping.
   private record Result(boolean refused, String json) {}
+
+  /// When all gateways start together none is ready, and asking each for every query would cost
+  /// seconds of cold handshakes and calls.
+  static final int ASKED_WHILE_STARTING = 3;
 
   private final Routes routes;
   private final String method;
@@ -80,7 +84,8 @@ final class Forwarder<Q, A> {
   private Result resultOf(Q request, String token, Deadline deadline) {
     try {
       return new Result(
-          false, Json.MAPPER.writeValueAsString(local.answer(request, token, deadline)));
+          false,
+          Json.MAPPER.writeValueAsString(local.answer(request, Arrival.now(token), deadline)));
     } catch (Refusal refusal) {
       return new Result(true, new String(Refusals.encode(refusal), UTF_8));
     }
@@ -92,7 +97,7 @@ final class Forwarder<Q, A> {
     // The answer will carry the cluster's name, which must be as current as for a local one.
     routes.manifest.head(deadline);
     try {
-      return askOthers(request, token, deadline);
+      return askOthers(ASKED_WHILE_STARTING, request, token, deadline);
     } catch (Refusal _) {
       return Optional.empty();
     }
@@ -101,6 +106,7 @@ final class Forwarder<Q, A> {
   /// If no gateway has the solver, a pinned query is refused. Any other waits, since the leader
   /// soon gives new snapshots a solver that runs.
   A answer(Q request, When when, String token, Deadline deadline) {
+    Arrival arrival = Arrival.now(token);
     Optional<A> sooner =
         warm.getAsBoolean() ? Optional.empty() : answerElsewhere(request, token, deadline);
     if (sooner.isPresent()) {
@@ -108,9 +114,9 @@ final class Forwarder<Q, A> {
     }
     while (true) {
       try {
-        return local.answer(request, token, deadline);
+        return local.answer(request, arrival, deadline);
       } catch (OtherSolver lacking) {
-        Optional<A> answer = askOthers(request, token, deadline);
+        Optional<A> answer = askOthers(Integer.MAX_VALUE, request, token, deadline);
         if (answer.isPresent()) {
           return answer.get();
         }
@@ -124,12 +130,12 @@ final class Forwarder<Q, A> {
   }
 
   /// Asks them in a random order, which spreads the work.
-  private Optional<A> askOthers(Q request, String token, Deadline deadline) {
+  private Optional<A> askOthers(int most, Q request, String token, Deadline deadline) {
     byte[] message = messageOf(request, token);
     var others = new ArrayList<>(routes.manifest.allGateways());
     others.removeIf(gateway -> gateway.name().equals(routes.self));
     Collections.shuffle(others);
-    for (Member gateway : others) {
+    for (Member gateway : others.subList(0, Math.min(most, others.size()))) {
       if (deadline.passed()) {
         break;
       }

@@ -4,6 +4,8 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import reach.base.Deadline;
@@ -41,6 +43,9 @@ final class GrowingCluster implements ManifestReader, AutoCloseable {
   final AtomicInteger counts = new AtomicInteger();
 
   final AtomicInteger stepsMade = new AtomicInteger();
+
+  /// The snapshots at which any group was asked only whether it is there.
+  final Set<Long> rollCalls = ConcurrentHashMap.newKeySet();
 
   private final Signal applied = new Signal();
   private final List<StepServer> servers = new ArrayList<>();
@@ -124,6 +129,9 @@ final class GrowingCluster implements ManifestReader, AutoCloseable {
     int group = call.group();
     byte[] bytes = call.request();
     Request request = Request.read(bytes);
+    if (request.questions().isEmpty()) {
+      rollCalls.add(request.snapshot());
+    }
     List<Tally> tallies = new ArrayList<>();
     for (Question question : request.questions()) {
       if (question instanceof Question.Growth growth) {

@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -263,6 +265,15 @@ class ManyGatewaysTest {
     cluster.replicas(17).forEach(node -> cluster.network.kill(node.rpc()));
     cluster.growTo(5_000);
     expectRefusalToName(LAST, "shard 17");
+  }
+
+  @Test
+  void aQueryThatWaitsForTheSizesCallsNoGroupWhileItHasTimeLeft() {
+    Executor afterAWhile = CompletableFuture.delayedExecutor(1_500, TimeUnit.MILLISECONDS);
+    afterAWhile.execute(() -> cluster.growTo(2));
+    Deadline deadline = Deadline.after(PATIENTLY);
+    cluster.sizes.getFirst().await(2, cluster.head(deadline), deadline);
+    assertThat(cluster.rollCalls).doesNotContain(2L);
   }
 
   private void expectRefusalToName(int gateway, String shard) {

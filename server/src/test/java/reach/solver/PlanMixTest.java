@@ -123,7 +123,9 @@ class PlanMixTest {
         nanos.set(deadline.atNanos());
       }
       try {
-        var _ = scheduler.run(scheduler.plans, "planner", deadline, Optional::empty, this::work);
+        var _ =
+            scheduler.run(
+                scheduler.plans, Arrival.now("planner"), deadline, Optional::empty, this::work);
       } catch (Refusal refused) {
         refusal = refused.reason();
       }

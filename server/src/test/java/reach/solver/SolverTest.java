@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -565,6 +566,26 @@ class SolverTest {
           .isEqualTo(expected.segments());
       assertThat(starting.plansAsked()).isOne();
     }
+  }
+
+  @Test
+  void startingGatewayAsksOnlyAFewOthersThatAreStartingToo() {
+    var asked = new AtomicInteger();
+    gateways =
+        IntStream.range(0, 12)
+            .mapToObj(i -> new Member("g" + i, List.of(Role.GATEWAY), "d", "g" + i, 0))
+            .toList();
+    for (Member gateway : gateways) {
+      forwarderOn(gateway.name(), (_, _, _) -> "there")
+          .serve(String.class, () -> asked.incrementAndGet() < 0);
+    }
+    Routes routes = routesOf("starting", new Address("starting", 1, "starting"));
+    var starting =
+        new Forwarder<String, String>(
+            routes, "echo", String.class, (_, _, _) -> "here", () -> false);
+    Deadline deadline = Deadline.after(Duration.ofSeconds(30));
+    assertThat(starting.answer("plan", When.NOW, "t", deadline)).isEqualTo("here");
+    assertThat(asked).hasValue(Forwarder.ASKED_WHILE_STARTING);
   }
 
   @Test
