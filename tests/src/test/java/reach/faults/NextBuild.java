@@ -35,8 +35,8 @@ final class NextBuild {
           readingNext("runtime/Versioned.java", "VERSION"),
           writingNext("question/Request.java"),
           readingNext("question/Request.java", "VERSION"),
-          writingNext("engine/IndexFormat.java"),
-          readingNext("engine/IndexFormat.java", "version"));
+          writingNext("state/IndexFormat.java"),
+          readingNext("state/IndexFormat.java", "version"));
 
   private NextBuild() {}
 
