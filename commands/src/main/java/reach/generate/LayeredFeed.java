@@ -52,7 +52,7 @@ final class LayeredFeed implements LiveFeed {
     this.rows = rows;
     everything = new Lottery(data.layers());
     List<Layer> sold =
-        data.layers().stream().filter(Layer::isSoldByProviders).filter(l -> l.slots() > 0).toList();
+        data.layers().stream().filter(Layer::isSoldByProviders).filter(l -> l.cells() > 0).toList();
     require(!sold.isEmpty(), "there are too few pairs for live batches to grow from");
     audiences = new Lottery(sold);
   }
@@ -170,7 +170,7 @@ final class LayeredFeed implements LiveFeed {
     data.forEachLayerOf(
         dice.below(data.households()),
         (layer, position) -> {
-          if (layer.slots() > 0 && layer.isSoldByProviders()) {
+          if (layer.cells() > 0 && layer.isSoldByProviders()) {
             join(layer, position, dice, sink);
           }
         });
@@ -185,14 +185,14 @@ final class LayeredFeed implements LiveFeed {
     }
   }
 
-  /// Draws layers in keeping with their slots.
+  /// Draws layers in keeping with their cells.
   private static final class Lottery {
     private final List<Layer> layers;
     private final long[] ends;
 
     Lottery(List<Layer> all) {
-      layers = all.stream().filter(layer -> layer.slots() > 0).toList();
-      ends = layers.stream().mapToLong(Layer::slots).toArray();
+      layers = all.stream().filter(layer -> layer.cells() > 0).toList();
+      ends = layers.stream().mapToLong(Layer::cells).toArray();
       Arrays.parallelPrefix(ends, Long::sum);
     }
 

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.generate.market.Audiences;
 import reach.generate.market.Bands;
+import reach.generate.market.Cells;
 import reach.generate.market.Giants;
 import reach.generate.market.Layer;
 import reach.generate.market.Layer.Design;
@@ -17,7 +18,6 @@ import reach.generate.market.Market;
 import reach.generate.market.PairSink;
 import reach.generate.market.Profiles;
 import reach.generate.market.Shape;
-import reach.generate.market.Slots;
 import reach.generate.market.Traits;
 import reach.generate.random.Dice;
 import reach.generate.random.Permutation;
@@ -50,7 +50,7 @@ public final class LayeredGenerator extends Generator {
   /// Where a segment's pairs come from.
   ///
   /// @param layer null if only giants can be in it
-  /// @param length the slots that the layer has for it
+  /// @param length the cells that the layer has for it
   private record Column(
       Shelf shelf, int place, int member, @Nullable Layer layer, int family, int length) {}
 
@@ -95,7 +95,7 @@ public final class LayeredGenerator extends Generator {
     giants = new Giants(pairs, households(), categories, dice.bits());
     double degree =
         shape.meanDegree
-            - (double) giants.slots() / households()
+            - (double) giants.cells() / households()
             - traits.values().stream().flatMap(List::stream).mapToDouble(Design::degree).sum();
     List<List<Design>> audiences = new Audiences(shape, profiles, families).design(degree, dice);
     for (int category = 0; category < categories.size(); category++) {
@@ -152,7 +152,7 @@ public final class LayeredGenerator extends Generator {
       case HOUSEHOLD -> new HouseholdChunks(this, rows);
       case SEGMENT -> new SegmentChunks(this, rows);
       case SCATTERED -> {
-        List<Slots> all = new ArrayList<>(layers);
+        List<Cells> all = new ArrayList<>(layers);
         all.add(giants);
         yield new ScatteredChunks(all, Math.toIntExact(Math.ceilDiv(pairs, rows)), seed());
       }
@@ -197,16 +197,16 @@ public final class LayeredGenerator extends Generator {
     return households;
   }
 
-  /// How many slots the segment has. Each of its pairs is in one, and those of a place or a
+  /// How many cells the segment has. Each of its pairs is in one, and those of a place or a
   /// demographic are all full.
-  public int slots(int segment) {
+  public int cells(int segment) {
     Column column = column(segment);
     return column == null
         ? 0
         : column.length() + (column.shelf().category() < 0 ? 0 : giants.laps());
   }
 
-  /// Writes the pairs in the segment's slots from `from` to `to`. Its giants all go with slot 0.
+  /// Writes the pairs in the segment's cells from `from` to `to`. Its giants all go with cell 0.
   void write(int segment, int from, int to, PairSink sink) {
     Column column = column(segment);
     if (column == null || from >= to) {

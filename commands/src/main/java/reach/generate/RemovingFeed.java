@@ -15,7 +15,7 @@ record RemovingFeed(LayeredGenerator data, LiveFeed plain) implements LiveFeed {
   private static final int REMOVALS = 12;
   private static final int LEAVER_SHARE = 10;
 
-  private static final int SLOTS_SEARCHED = 4;
+  private static final int CELLS_SEARCHED = 4;
   private static final int MOST_TRIES = 10_000;
 
   @Override
@@ -64,10 +64,10 @@ record RemovingFeed(LayeredGenerator data, LiveFeed plain) implements LiveFeed {
   }
 
   /// Questions may name any loaded segment, so none may be emptied. This looks at only a few of its
-  /// slots, and not at the first, which brings all its giants.
+  /// cells, and not at the first, which brings all its giants.
   private boolean keepsAHousehold(int segment) {
     var members = new IntArrayList();
-    int end = Math.min(data.slots(segment), 1 + SLOTS_SEARCHED);
+    int end = Math.min(data.cells(segment), 1 + CELLS_SEARCHED);
     data.write(segment, 1, end, (_, household) -> members.add(household));
     return members.intStream().anyMatch(household -> !isLeaver(household));
   }

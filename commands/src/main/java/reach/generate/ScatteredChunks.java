@@ -2,24 +2,24 @@ package reach.generate;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import reach.generate.market.Cells;
 import reach.generate.market.PairSink;
-import reach.generate.market.Slots;
 import reach.generate.random.Dice;
 import reach.generate.random.Permutation;
 
 /// Chunks that are each an even sample of all pairs, shuffled.
 ///
-/// All slots are cut into runs as long as the number of chunks, and each chunk takes one slot of
+/// All cells are cut into runs as long as the number of chunks, and each chunk takes one cell of
 /// every run, at random.
 final class ScatteredChunks implements Chunks {
   private static final int SCATTER = 5;
 
-  private final List<Slots> sources;
+  private final List<Cells> sources;
   private final int count;
   private final long seed;
   private final Permutation turns;
 
-  ScatteredChunks(List<Slots> sources, int count, long seed) {
+  ScatteredChunks(List<Cells> sources, int count, long seed) {
     this.sources = sources;
     this.count = count;
     this.seed = seed;
@@ -36,12 +36,12 @@ final class ScatteredChunks implements Chunks {
     LongArrayList pairs = new LongArrayList();
     PairSink keep = (segment, household) -> pairs.add(((long) segment << 32) | household);
     long run = 0;
-    long slot = slot(run, chunk);
+    long cell = cell(run, chunk);
     long start = 0;
-    for (Slots source : sources) {
-      long end = start + source.slots();
-      for (; slot < end; slot = slot(++run, chunk)) {
-        source.write(slot - start, keep);
+    for (Cells source : sources) {
+      long end = start + source.cells();
+      for (; cell < end; cell = cell(++run, chunk)) {
+        source.write(cell - start, keep);
       }
       start = end;
     }
@@ -49,7 +49,7 @@ final class ScatteredChunks implements Chunks {
     pairs.forEach((long pair) -> sink.add((int) (pair >>> 32), (int) pair));
   }
 
-  private long slot(long run, long chunk) {
+  private long cell(long run, long chunk) {
     long turn = chunk + (((Dice.mix(seed + run) >>> 32) * count) >>> 32);
     return run * count + turns.apply((int) (turn < count ? turn : turn - count));
   }

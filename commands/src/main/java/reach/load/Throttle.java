@@ -16,7 +16,7 @@ public final class Throttle {
 
   private final int parallel;
   private final Supplier<Duration> heldBack;
-  private final Semaphore slots;
+  private final Semaphore permits;
   private int limit;
   private Duration counted = Duration.ZERO;
   private Duration lost = Duration.ZERO;
@@ -27,17 +27,17 @@ public final class Throttle {
     this.parallel = parallel;
     this.heldBack = heldBack;
     limit = parallel;
-    slots = new Semaphore(parallel, true);
+    permits = new Semaphore(parallel, true);
   }
 
   /// Saves a batch once it may, and returns its snapshot.
   public long save(LongSupplier batch) {
-    slots.acquireUninterruptibly();
+    permits.acquireUninterruptibly();
     Duration before = heldBack.get();
     try {
       return batch.getAsLong();
     } finally {
-      slots.release(1 + adjust(before));
+      permits.release(1 + adjust(before));
     }
   }
 

@@ -22,7 +22,7 @@ final class Uploader {
   private final Lanes lanes;
   private final List<Semaphore> turns;
   private final int parallel;
-  private final Semaphore slots;
+  private final Semaphore permits;
   private final AtomicLong snapshot = new AtomicLong();
   private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
   private volatile boolean inDoubt;
@@ -35,20 +35,20 @@ final class Uploader {
             .limit(lanes.count())
             .toList();
     this.parallel = parallel;
-    this.slots = new Semaphore(parallel, true);
+    this.permits = new Semaphore(parallel, true);
   }
 
   Lanes lanes() {
     return lanes;
   }
 
-  /// Waits for its lane's turn and a free slot, and saves the batch in the background.
+  /// Waits for its lane's turn and a free permit, and saves the batch in the background.
   void send(int lane, byte[] csv, Runnable onSaved) {
     Semaphore turn = turns.get(lane);
     turn.acquireUninterruptibly();
-    slots.acquireUninterruptibly();
+    permits.acquireUninterruptibly();
     if (failure() != null) {
-      slots.release();
+      permits.release();
       turn.release();
       throw new RowSink.Stopped();
     }
@@ -63,7 +63,7 @@ final class Uploader {
             }
             failure.compareAndSet(null, e.getMessage() == null ? e.toString() : e.getMessage());
           } finally {
-            slots.release();
+            permits.release();
             turn.release();
           }
         });
@@ -71,8 +71,8 @@ final class Uploader {
 
   /// Waits until every batch has been saved or given up on.
   void drain() {
-    slots.acquireUninterruptibly(parallel);
-    slots.release(parallel);
+    permits.acquireUninterruptibly(parallel);
+    permits.release(parallel);
   }
 
   /// Holds every batch that has been saved.

@@ -134,7 +134,7 @@ class LayeredGeneratorTest {
     var data = (LayeredGenerator) Generator.of(Shape.FLAT, 5, 100_000_000);
     int[] large =
         IntStream.range(0, data.segments())
-            .filter(segment -> data.slots(segment) > 0.015 * data.households())
+            .filter(segment -> data.cells(segment) > 0.015 * data.households())
             .filter(segment -> isAudience(data, segment))
             .filter(segment -> data.householdsOf(segment).length > 0.015 * data.households())
             .toArray();
@@ -166,7 +166,7 @@ class LayeredGeneratorTest {
     int[] launched =
         Arrays.stream(pairs)
             .mapToInt(p -> (int) (p >>> 32))
-            .filter(s -> data.slots(s) == 0)
+            .filter(s -> data.cells(s) == 0)
             .toArray();
     assertThat(launched.length).isBetween(2_000, 2_200);
     assertThat(Arrays.stream(launched).filter(s -> isAudience(data, s)).count())

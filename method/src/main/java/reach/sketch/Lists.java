@@ -130,10 +130,10 @@ public record Lists(int[] starts, int[] entries) {
       }
     }
     out.writePacked(lengths, lengths.length);
-    int mark = out.size();
+    int before = out.size();
     boolean asGaps = entries.length >= MIN_MEAN_FOR_GAPS * (long) filled && writeGaps(out);
     if (!asGaps) {
-      out.truncate(mark);
+      out.truncate(before);
       out.writePacked(entries, entries.length);
     }
     out.writePacked(firsts, asGaps ? filled : 0);

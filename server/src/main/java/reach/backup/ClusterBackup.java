@@ -20,9 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.archive.Archive;
 import reach.archive.Backup;
+import reach.archive.BackupGeneration;
 import reach.archive.Chunk;
 import reach.archive.ChunkWriter;
-import reach.archive.Generation;
 import reach.archive.ListName;
 import reach.archive.Location;
 import reach.archive.SavedNames;
@@ -61,7 +61,7 @@ final class ClusterBackup {
   private final Archive archive;
   private final Job job;
   private final int groups;
-  private final Generation generation;
+  private final BackupGeneration generation;
   private final RoaringBitmap used = new RoaringBitmap();
   private final AtomicInteger savedGroups = new AtomicInteger();
   private final AtomicLong sentBytes = new AtomicLong();
@@ -76,7 +76,7 @@ final class ClusterBackup {
     newPlace = order.newPlace();
     groups = node.host().config().sharding().groups();
     var _ = checkMount();
-    generation = Generation.join(archive);
+    generation = BackupGeneration.join(archive);
     // From here on, the generation goes away with the mount.
     folderNotes = checkMount();
   }

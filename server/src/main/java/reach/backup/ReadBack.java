@@ -6,8 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reach.archive.Archive;
 import reach.archive.Backup;
+import reach.archive.BackupGeneration;
 import reach.archive.Chunk;
-import reach.archive.Generation;
 import reach.archive.ListName;
 import reach.archive.Location;
 import reach.base.Reason;
@@ -21,7 +21,7 @@ final class ReadBack {
   /// A group, some pages of names, or a list.
   record Request(
       Location location,
-      Generation generation,
+      BackupGeneration generation,
       Backup.@Nullable Group group,
       List<Chunk> pages,
       @Nullable ListName list) {}

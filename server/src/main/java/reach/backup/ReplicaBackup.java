@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.archive.Archive;
 import reach.archive.Backup;
+import reach.archive.BackupGeneration;
 import reach.archive.Chunk;
 import reach.archive.ChunkWriter;
-import reach.archive.Generation;
 import reach.archive.Location;
 import reach.archive.SavedErasures;
 import reach.archive.SavedStore;
@@ -36,7 +36,7 @@ public final class ReplicaBackup {
   /// @param previous the group's part in the place's newest backup
   record Request(
       Location location,
-      Generation generation,
+      BackupGeneration generation,
       int group,
       long snapshot,
       Backup.@Nullable Group previous) {}

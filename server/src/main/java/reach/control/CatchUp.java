@@ -22,12 +22,12 @@ final class CatchUp {
 
   private final boolean joining;
   private final long trialMillis;
-  private long mark;
+  private long waypoint;
   private long spareBytes;
   private long applied;
   private long lagMillis;
   private long seenAtMillis;
-  private long behindMarkAtMillis;
+  private long behindWaypointAtMillis;
   private long creditMillis = GRACE_MILLIS;
   private long trialEndsMillis;
 
@@ -43,9 +43,9 @@ final class CatchUp {
     this.applied = applied;
     this.lagMillis = lagMillis;
     this.joining = joining;
-    mark = middle;
+    waypoint = middle;
     seenAtMillis = nowMillis;
-    behindMarkAtMillis = nowMillis;
+    behindWaypointAtMillis = nowMillis;
     trialMillis = dead.toMillis() / 3;
   }
 
@@ -59,9 +59,9 @@ final class CatchUp {
     trialBacklog -= bytes / LEAST_GAIN_DIVISOR;
     if (creditMillis > 0) {
       spareBytes += bytes / 2;
-      advance(observation.manifest().log().from(mark), middle);
+      advance(observation.manifest().log().from(waypoint), middle);
     } else {
-      mark = middle;
+      waypoint = middle;
     }
     if (joining && now >= trialEndsMillis) {
       long backlog = observation.bytesBetween(nowApplied, Long.MAX_VALUE);
@@ -72,15 +72,15 @@ final class CatchUp {
     applied = nowApplied;
     lagMillis = nowLagMillis;
     seenAtMillis = now;
-    behindMarkAtMillis = applied < mark ? now : behindMarkAtMillis;
+    behindWaypointAtMillis = applied < waypoint ? now : behindWaypointAtMillis;
   }
 
   boolean isFutile() {
-    return seenAtMillis - behindMarkAtMillis > LAST_STRETCH_MILLIS;
+    return seenAtMillis - behindWaypointAtMillis > LAST_STRETCH_MILLIS;
   }
 
   private void advance(BlockPage rest, long middle) {
-    mark = rest.after();
+    waypoint = rest.after();
     int blocks = rest.countThrough(middle);
     for (int i = 0; i < blocks; i++) {
       int bytes = rest.blocks().get(i).bytes();
@@ -88,17 +88,17 @@ final class CatchUp {
         return;
       }
       spareBytes -= bytes;
-      mark = rest.snapshotAt(i);
+      waypoint = rest.snapshotAt(i);
     }
     spareBytes = 0;
   }
 
   long forBulk() {
-    return mark;
+    return waypoint;
   }
 
   /// The live feed waits only for a joining replica that holding bulk work back did not help.
   long forLive() {
-    return holdsLive ? mark : Long.MAX_VALUE;
+    return holdsLive ? waypoint : Long.MAX_VALUE;
   }
 }

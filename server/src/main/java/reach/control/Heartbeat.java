@@ -37,7 +37,7 @@ record Heartbeat(
       boolean otherRolesReady,
       LogNode.@Nullable Report log,
       @Nullable ShardReport shard,
-      Purging.Marks marks,
+      Purging.Findings marks,
       String version,
       int solver) {
     /// With this build's solver.
@@ -47,7 +47,7 @@ record Heartbeat(
         boolean otherRolesReady,
         LogNode.@Nullable Report log,
         @Nullable ShardReport shard,
-        Purging.Marks marks,
+        Purging.Findings marks,
         String version) {
       this(boot, process, otherRolesReady, log, shard, marks, version, SketchSpec.SOLVER_VERSION);
     }

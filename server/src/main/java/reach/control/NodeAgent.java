@@ -135,7 +135,7 @@ public final class NodeAgent implements AutoCloseable {
         otherRolesReady.getAsBoolean(),
         log.map(LogNode::report).orElse(null),
         replicas,
-        new Purging.Marks(
+        new Purging.Findings(
             shards.map(ShardNode::cleanThrough).orElse(Long.MAX_VALUE),
             log.map(LogNode::oldestBlockMillis).orElse(Long.MAX_VALUE)),
         VERSION);

@@ -14,11 +14,11 @@ final class Purging {
   ///
   /// @param cleanThrough no shard file holds a pair that was erased at or before this snapshot
   /// @param oldestBlockMillis no file is of a block that was born before this catalog time
-  record Marks(long cleanThrough, long oldestBlockMillis) {
-    static final Marks UNKNOWN = new Marks(0, 0);
+  record Findings(long cleanThrough, long oldestBlockMillis) {
+    static final Findings UNKNOWN = new Findings(0, 0);
 
-    Marks least(Marks other) {
-      return new Marks(
+    Findings least(Findings other) {
+      return new Findings(
           Math.min(cleanThrough, other.cleanThrough),
           Math.min(oldestBlockMillis, other.oldestBlockMillis));
     }
@@ -28,7 +28,7 @@ final class Purging {
 
   /// Every node that may hold pairs must have answered, unless it is drained. A block that the log
   /// still names counts too, since a holder that lacks it will copy it.
-  static Marks ofCluster(Observation observation, ClusterStatus status) {
+  static Findings ofCluster(Observation observation, ClusterStatus status) {
     long oldestNamed =
         observation.manifest().log().blocks().stream()
             .filter(Block::addsPairs)
@@ -39,7 +39,10 @@ final class Purging {
         .filter(node -> Stream.of(Role.LOG, Role.SHARD).anyMatch(node.roles()::contains))
         .map(
             node ->
-                observation.report(node.name()).map(Heartbeat.Report::marks).orElse(Marks.UNKNOWN))
-        .reduce(new Marks(Long.MAX_VALUE, oldestNamed), Marks::least);
+                observation
+                    .report(node.name())
+                    .map(Heartbeat.Report::marks)
+                    .orElse(Findings.UNKNOWN))
+        .reduce(new Findings(Long.MAX_VALUE, oldestNamed), Findings::least);
   }
 }

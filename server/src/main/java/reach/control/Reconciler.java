@@ -133,7 +133,7 @@ final class Reconciler {
     if (covered > state.progress().truncated()) {
       commit(new Command.Truncate(state.progress().epoch(), covered));
     }
-    Purging.Marks clean = Purging.ofCluster(observation, status);
+    Purging.Findings clean = Purging.ofCluster(observation, status);
     long purged =
         machine.newlyPurged(
             Math.min(clean.cleanThrough(), state.progress().snapshot()), clean.oldestBlockMillis());

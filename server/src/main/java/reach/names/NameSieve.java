@@ -19,8 +19,8 @@ import reach.runtime.Timing;
 /// Names are remembered by hash. One that is wrongly left out is sent again by its [Interner], and
 /// gets through once the sieve has forgotten the other.
 public final class NameSieve {
-  private static final int NAMES_PER_GENERATION = 3_000_000;
-  private static final Duration GENERATION = Duration.ofSeconds(30);
+  private static final int NAMES_PER_PERIOD = 3_000_000;
+  private static final Duration PERIOD = Duration.ofSeconds(30);
 
   private final Scheduler scheduler;
   private final ToLongBiFunction<byte[], Deadline> append;
@@ -40,7 +40,7 @@ public final class NameSieve {
     this.append = append;
     hasher = Hashing.komihash5_0(scheduler.randomLong());
     entries = new Coalescer<>(scheduler, "the name log", spacing, this::sift);
-    youngUntil = scheduler.after(GENERATION);
+    youngUntil = scheduler.after(PERIOD);
   }
 
   /// Returns a length of the name log that includes the entry's names.
@@ -49,10 +49,10 @@ public final class NameSieve {
   }
 
   private List<Long> sift(List<byte[]> waiting) {
-    if (young.size() >= NAMES_PER_GENERATION || youngUntil.passed()) {
+    if (young.size() >= NAMES_PER_PERIOD || youngUntil.passed()) {
       old = young;
       young = new LongOpenHashSet();
-      youngUntil = scheduler.after(GENERATION);
+      youngUntil = scheduler.after(PERIOD);
     }
     var fresh = new NameList();
     var hashes = new LongOpenHashSet();

@@ -32,7 +32,7 @@ final class PrefixHashes {
         chain = hash(chain, prefixes.word(index, at), Long.BYTES);
       }
       long hash = hash(chain, prefixes.word(index, at), prefixes.length(index) - at);
-      filter[slot(hash)] |= 1L << hash;
+      filter[cell(hash)] |= 1L << hash;
       indexes.put(hash, index);
     }
   }
@@ -49,7 +49,7 @@ final class PrefixHashes {
         word = NameWords.word(name, at);
       }
       long hash = hash(chain, word, lengths[i] - at);
-      int index = (filter[slot(hash)] & 1L << hash) == 0 ? -1 : indexes.get(hash);
+      int index = (filter[cell(hash)] & 1L << hash) == 0 ? -1 : indexes.get(hash);
       if (index >= 0) {
         // If two texts share a hash, a search settles it.
         return prefixes.compare(name, index) == 0 ? index : prefixes.search(name);
@@ -58,7 +58,7 @@ final class PrefixHashes {
     return -1;
   }
 
-  private int slot(long hash) {
+  private int cell(long hash) {
     return (int) (hash >>> Integer.SIZE) & (filter.length - 1);
   }
 

@@ -31,7 +31,7 @@ import reach.runtime.Timing;
 /// The catalog role, which any node may be given while it runs. Its parts start when the node first
 /// has a vote, or files from one, and rest if it loses the vote.
 final class VoterRole implements AutoCloseable {
-  private final Host unfenced;
+  private final Host anyIncarnation;
   private final NodeConfig config;
   private final IncarnationTracker tracker;
   private final ManifestClient manifest;
@@ -40,19 +40,22 @@ final class VoterRole implements AutoCloseable {
   private final Loop watch;
   private volatile Optional<Voter> started = Optional.empty();
 
-  /// @param unfenced with the transport that reaches every node, whatever its incarnation
+  /// @param anyIncarnation with the transport that reaches every node, whatever its incarnation
   VoterRole(
-      Host unfenced, IncarnationTracker tracker, ManifestClient manifest, InstantSource wallClock) {
-    this.unfenced = unfenced;
+      Host anyIncarnation,
+      IncarnationTracker tracker,
+      ManifestClient manifest,
+      InstantSource wallClock) {
+    this.anyIncarnation = anyIncarnation;
     this.tracker = tracker;
     this.manifest = manifest;
     this.wallClock = wallClock;
-    config = unfenced.config();
-    watch = new Loop(unfenced.scheduler(), "voter-role");
+    config = anyIncarnation.config();
+    watch = new Loop(anyIncarnation.scheduler(), "voter-role");
   }
 
   void start() throws IOException {
-    if (unfenced.voters().includesSelf() || Voter.hasFiles(config)) {
+    if (anyIncarnation.voters().includesSelf() || Voter.hasFiles(config)) {
       startParts();
     }
     watch.start(this::startIfGivenAVote);
@@ -60,14 +63,14 @@ final class VoterRole implements AutoCloseable {
 
   /// A voter that is joining or leaving does not keep the node's other roles from serving.
   boolean ready() {
-    VoterSet set = unfenced.voters().get();
-    return !set.includes(unfenced.name())
-        || set.changing().equals(Optional.of(unfenced.name()))
+    VoterSet set = anyIncarnation.voters().get();
+    return !set.includes(anyIncarnation.name())
+        || set.changing().equals(Optional.of(anyIncarnation.name()))
         || started.filter(Voter::ready).isPresent();
   }
 
   private Duration startIfGivenAVote() throws IOException {
-    if (unfenced.voters().includesSelf()) {
+    if (anyIncarnation.voters().includesSelf()) {
       tracker.prepareToVote();
       try {
         if (started.isEmpty()) {
@@ -82,40 +85,42 @@ final class VoterRole implements AutoCloseable {
 
   private void startParts() throws IOException {
     ManifestMachine machine = new ManifestMachine(config);
-    var forks = new PendingForks(unfenced);
-    var losses = new LossRecorder(unfenced, machine);
+    var forks = new PendingForks(anyIncarnation);
+    var losses = new LossRecorder(anyIncarnation, machine);
     Voter voter =
         parts.own(
             new Voter(
                 config,
-                unfenced.voters(),
+                anyIncarnation.voters(),
                 machine,
-                unfenced.transport(),
+                anyIncarnation.transport(),
                 losses.watching(tracker.markReader(() -> machine.layout().view())),
                 forks::endHistory,
                 VoterSettings.DEFAULT));
     var coordinator =
         parts.own(
-            new HistoryCoordinator(unfenced, voter, machine, forks, losses, tracker, manifest));
+            new HistoryCoordinator(
+                anyIncarnation, voter, machine, forks, losses, tracker, manifest));
     Transport clients = coordinator.clientTransport();
     voter.start(clients);
     coordinator.start();
     LatencyMonitor latency =
-        parts.own(LatencyMonitor.start(unfenced, voter, role -> manifest.layout().ring(role)));
+        parts.own(
+            LatencyMonitor.start(anyIncarnation, voter, role -> manifest.layout().ring(role)));
     parts.own(
         Controller.start(
-            unfenced.with(clients), manifest, machine, voter::isLeader, latency::warnings));
+            anyIncarnation.with(clients), manifest, machine, voter::isLeader, latency::warnings));
     Gauge.builder("reach.catalog.leader", () -> voter.isLeader() ? 1 : 0)
         .description("1 while this node leads the catalog")
-        .register(unfenced.meters());
+        .register(anyIncarnation.meters());
 
     parts
-        .own(new Loop(unfenced.scheduler(), "voter-change"))
-        .start(new VoterChanger(unfenced, voter, machine, tracker, manifest));
-    DateVote.serve(unfenced.with(tracker.transport()), wallClock);
+        .own(new Loop(anyIncarnation.scheduler(), "voter-change"))
+        .start(new VoterChanger(anyIncarnation, voter, machine, tracker, manifest));
+    DateVote.serve(anyIncarnation.with(tracker.transport()), wallClock);
     Instant expiry = Credentials.ofNode(config.secrets()).expiry();
     parts
-        .own(new Loop(unfenced.scheduler(), "certificate"))
+        .own(new Loop(anyIncarnation.scheduler(), "certificate"))
         .start(new CertificateWatch(expiry, InstantSource.system()));
     started = Optional.of(voter);
   }

@@ -10,12 +10,12 @@ import java.util.function.LongSupplier;
 final class MinimumRetention {
   static final Duration KEPT = Duration.ofMinutes(1);
 
-  private static final long MARK_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long SAMPLE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private record Mark(long nanos, long applied) {}
+  private record Sample(long nanos, long applied) {}
 
   private final LongSupplier clock;
-  private final Deque<Mark> marks = new ArrayDeque<>();
+  private final Deque<Sample> samples = new ArrayDeque<>();
   private long expired;
 
   MinimumRetention(LongSupplier nanos) {
@@ -25,11 +25,11 @@ final class MinimumRetention {
   /// The log's horizon, or the snapshot that was the newest a minute ago if that is older.
   synchronized long limit(long horizon, long applied) {
     long now = clock.getAsLong();
-    if (marks.isEmpty() || now - marks.getLast().nanos >= MARK_NANOS) {
-      marks.add(new Mark(now, applied));
+    if (samples.isEmpty() || now - samples.getLast().nanos >= SAMPLE_NANOS) {
+      samples.add(new Sample(now, applied));
     }
-    while (now - marks.getFirst().nanos >= KEPT.toNanos()) {
-      expired = marks.removeFirst().applied;
+    while (now - samples.getFirst().nanos >= KEPT.toNanos()) {
+      expired = samples.removeFirst().applied;
     }
     return Math.min(horizon, expired);
   }

@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import reach.runtime.Disk;
 
-/// The folders under `shards`. A replica's is `<group>-<generation>`, and the highest generation
-/// counts. A new one is filled as `incoming`, which is never read after a restart.
+/// The folders under `shards`. A replica's is `<group>-<serial>`, and the highest serial counts. A
+/// new one is filled as `incoming`, which is never read after a restart.
 public final class ReplicaFolders {
   private static final Pattern NAME = Pattern.compile("(\\d{1,5})-(\\d{1,9})");
 
@@ -31,7 +31,7 @@ public final class ReplicaFolders {
   /// The folder that counts, for each group that has one.
   public SortedMap<Integer, Path> current() throws IOException {
     var folders = new TreeMap<Integer, Path>();
-    generations().forEach((group, generation) -> folders.put(group, folder(group, generation)));
+    serials().forEach((group, serial) -> folders.put(group, folder(group, serial)));
     return folders;
   }
 
@@ -74,14 +74,14 @@ public final class ReplicaFolders {
     disk.delete(staging());
   }
 
-  /// Makes the staged files, which must be synced, the group's next generation.
+  /// Makes the staged files, which must be synced, the group's next serial.
   Path install(int group) throws IOException {
     return install(group, staging());
   }
 
-  /// Makes a folder of synced files the group's next generation.
+  /// Makes a folder of synced files the group's next serial.
   Path install(int group, Path filled) throws IOException {
-    Path next = folder(group, generations().getOrDefault(group, 0) + 1);
+    Path next = folder(group, serials().getOrDefault(group, 0) + 1);
     disk.sync(filled);
     disk.rename(filled, next);
     disk.sync(root);
@@ -104,7 +104,7 @@ public final class ReplicaFolders {
     }
   }
 
-  private SortedMap<Integer, Integer> generations() throws IOException {
+  private SortedMap<Integer, Integer> serials() throws IOException {
     var highest = new TreeMap<Integer, Integer>();
     for (String name : disk.list(root)) {
       var parts = NAME.matcher(name);
@@ -115,8 +115,8 @@ public final class ReplicaFolders {
     return highest;
   }
 
-  private Path folder(int group, int generation) {
-    return root.resolve(group + "-" + generation);
+  private Path folder(int group, int serial) {
+    return root.resolve(group + "-" + serial);
   }
 
   private Path staging() {

@@ -14,9 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.archive.Archive;
 import reach.archive.Backup;
+import reach.archive.BackupGeneration;
 import reach.archive.Chunk;
 import reach.archive.ChunkWriter;
-import reach.archive.Generation;
 import reach.archive.Location;
 import reach.archive.SavedStore;
 import reach.base.Clock;
@@ -169,7 +169,7 @@ class RestorePaceTest {
         Store store = new DiskStores().open(folder, "saved")) {
       store.apply(List.<byte[]>of(pairs.slices(ONE_GROUP)[0]));
       store.flush();
-      var writer = new ChunkWriter(archive, Generation.join(archive), List.of());
+      var writer = new ChunkWriter(archive, BackupGeneration.join(archive), List.of());
       try (Store.Checkpoint checkpoint = store.checkpoint()) {
         return SavedStore.send(checkpoint, "saved", writer, () -> {}).save(writer);
       }

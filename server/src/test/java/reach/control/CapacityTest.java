@@ -409,7 +409,8 @@ class CapacityTest {
     var shard =
         new ShardReport(
             claims, List.of(), List.of(), false, 1, null, false, new HeldHouseholds(limit, held));
-    answers.put(node, new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Marks.UNKNOWN, "1"));
+    answers.put(
+        node, new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Findings.UNKNOWN, "1"));
   }
 
   private Capacity.Verdict verdict() {

@@ -61,7 +61,7 @@ class GroupMovesTest {
               false,
               CapacityTest.ROOMY);
       answers.put(
-          node, new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Marks.UNKNOWN, "1"));
+          node, new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Findings.UNKNOWN, "1"));
       boots.put(node, BOOT);
     }
     var placements = Collections.nCopies(GROUPS, Placement.settled(HOLDERS));

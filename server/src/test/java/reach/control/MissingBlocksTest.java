@@ -54,6 +54,6 @@ class MissingBlocksTest {
 
   private static Heartbeat.Report report(int missing, Set<Long> lacking) {
     var log = new LogNode.Report(BOOT, missing, lacking, 0, false);
-    return new Heartbeat.Report(BOOT, 1, true, log, null, Purging.Marks.UNKNOWN, "1");
+    return new Heartbeat.Report(BOOT, 1, true, log, null, Purging.Findings.UNKNOWN, "1");
   }
 }

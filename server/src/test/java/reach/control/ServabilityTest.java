@@ -42,7 +42,7 @@ class ServabilityTest {
     var starting =
         new ShardReport(List.of(), List.of(), List.of(), false, 0, null, true, CapacityTest.ROOMY);
     answers.put(
-        "n2", new Heartbeat.Report(BOOT, 1, true, null, starting, Purging.Marks.UNKNOWN, "1"));
+        "n2", new Heartbeat.Report(BOOT, 1, true, null, starting, Purging.Findings.UNKNOWN, "1"));
     assertThat(obstacle(false).orElseThrow()).endsWith("to start: n2.");
   }
 
@@ -80,7 +80,8 @@ class ServabilityTest {
             CapacityTest.ROOMY,
             List.of(stray),
             List.of());
-    answers.put("n1", new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Marks.UNKNOWN, "1"));
+    answers.put(
+        "n1", new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Findings.UNKNOWN, "1"));
     assertThat(obstacle(false).orElseThrow()).contains("on n1 is ahead of the catalog");
     assertThat(obstacle(true).orElseThrow()).contains("stop n1, move shards/0-1 away");
 
@@ -100,7 +101,8 @@ class ServabilityTest {
         new ShardReport(
             List.of(claim), List.of(0), List.of(), false, 0, null, false, CapacityTest.ROOMY);
     var log = new LogNode.Report(BOOT, missingBlocks, 0, false);
-    answers.put(node, new Heartbeat.Report(BOOT, 1, true, log, shard, Purging.Marks.UNKNOWN, "1"));
+    answers.put(
+        node, new Heartbeat.Report(BOOT, 1, true, log, shard, Purging.Findings.UNKNOWN, "1"));
   }
 
   private Optional<String> obstacle(boolean shownBefore) {

@@ -66,7 +66,7 @@ class SpareFoldersTest {
               claims, List.of(0), List.of(), false, 1L << 40, null, false, CapacityTest.ROOMY);
       var log = new LogNode.Report(BOOT, NEWEST, lacking, 0, false);
       answers.put(
-          node, new Heartbeat.Report(BOOT, 1, true, log, shard, Purging.Marks.UNKNOWN, "1"));
+          node, new Heartbeat.Report(BOOT, 1, true, log, shard, Purging.Findings.UNKNOWN, "1"));
       boots.put(node, BOOT);
     }
     var placements = List.of(Placement.settled(HOLDERS));

@@ -29,7 +29,8 @@ class TruncationTest {
     var shard =
         new ShardReport(
             List.of(claim), List.of(0), List.of(), false, 0, null, false, CapacityTest.ROOMY);
-    answers.put(node, new Heartbeat.Report(boot, 1, true, null, shard, Purging.Marks.UNKNOWN, "1"));
+    answers.put(
+        node, new Heartbeat.Report(boot, 1, true, null, shard, Purging.Findings.UNKNOWN, "1"));
   }
 
   private Observation observation() {
@@ -87,7 +88,7 @@ class TruncationTest {
               false,
               CapacityTest.ROOMY);
       answers.put(
-          node, new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Marks.UNKNOWN, "1"));
+          node, new Heartbeat.Report(BOOT, 1, true, null, shard, Purging.Findings.UNKNOWN, "1"));
     }
     assertThat(Truncation.coveredThrough(observation())).isZero();
     assertThat(applied()).isEqualTo(20);

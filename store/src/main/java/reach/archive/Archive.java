@@ -17,7 +17,7 @@ import reach.base.Refusal;
 ///     backups/.pending-NAME        the same, while it is being finished
 ///     backups/.withdrawn-NAME      says that NAME is of a failed backup
 ///     spares/NAME                  the same again
-///     generations/ID               the open [Generation]
+///     generations/ID               the open [BackupGeneration]
 public final class Archive implements AutoCloseable {
   static final String CHUNKS = "chunks";
   private static final int MAX_LIST_BYTES = 64 << 20;
@@ -56,7 +56,8 @@ public final class Archive implements AutoCloseable {
   ///
   /// @param abandoned from [Succession#abandonedSeries]
   /// @param takeOver whether it may follow a backup that is not [its cluster's][Succession]
-  public ListName finish(Backup backup, Generation generation, long abandoned, boolean takeOver) {
+  public ListName finish(
+      Backup backup, BackupGeneration generation, long abandoned, boolean takeOver) {
     generation.requireOpen(this);
     List<ListName> earlier = lists();
     if (!takeOver) {
@@ -80,7 +81,7 @@ public final class Archive implements AutoCloseable {
       if (!earlier.contains(list)) {
         withdraw(list);
       }
-      throw Generation.ended(this);
+      throw BackupGeneration.ended(this);
     }
     return list;
   }

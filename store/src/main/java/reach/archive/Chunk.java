@@ -9,12 +9,13 @@ import java.util.HexFormat;
 
 /// Some bytes of a backup, known by their checksum.
 ///
-/// @param generation the ID of the [Generation] that saved it; empty if that was in format 1
+/// @param generation the ID of the [BackupGeneration] that saved it; empty if that was in format 1
 public record Chunk(String sha256, int bytes, String generation) {
   public Chunk {
     generation = requireNonNullElse(generation, "");
     require(sha256.matches("[0-9a-f]{64}") && bytes >= 0, "a chunk has a bad checksum or length");
-    require(generation.isEmpty() || generation.matches(Generation.ID), "a chunk has a bad name");
+    require(
+        generation.isEmpty() || generation.matches(BackupGeneration.ID), "a chunk has a bad name");
   }
 
   static String sha256Of(byte[] content) {

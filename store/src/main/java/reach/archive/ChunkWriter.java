@@ -7,13 +7,13 @@ import java.util.Map;
 /// Saves one node's chunks for one backup. Not thread-safe.
 public final class ChunkWriter {
   private final Archive archive;
-  private final Generation generation;
+  private final BackupGeneration generation;
   private final Map<String, Chunk> reusable = new HashMap<>();
   private long sentBytes;
 
   /// @param reusable chunks of the backup that was the newest after the generation was joined. Any
   ///   other chunk of an earlier generation may be about to be deleted.
-  public ChunkWriter(Archive archive, Generation generation, List<Chunk> reusable) {
+  public ChunkWriter(Archive archive, BackupGeneration generation, List<Chunk> reusable) {
     this.archive = archive;
     this.generation = generation;
     reusable.forEach(chunk -> this.reusable.put(chunk.sha256(), chunk));

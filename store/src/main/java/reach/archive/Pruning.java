@@ -30,7 +30,7 @@ import reach.base.Refusal;
 public record Pruning(Archive archive) {
   /// A chunk, or what a crash left of one. Anything else in the place is not ours.
   private static final Pattern OWN =
-      Pattern.compile("[0-9a-f]{64}(\\." + Generation.ID + ")?|[0-9a-f-]{36}\\.tmp");
+      Pattern.compile("[0-9a-f]{64}(\\." + BackupGeneration.ID + ")?|[0-9a-f-]{36}\\.tmp");
 
   private static final Pattern CHUNK_FOLDER = Pattern.compile("[0-9a-f]{2}");
 
@@ -65,7 +65,7 @@ public record Pruning(Archive archive) {
       spares.remove(list);
     }
 
-    Generation.endAll(archive);
+    BackupGeneration.endAll(archive);
     Set<ListName> pending = new HashSet<>();
     Set<ListName> overtaken = new HashSet<>();
     List<ListName> withdrawn = Copy.WITHDRAWN.allIn(archive);

@@ -112,8 +112,8 @@ public record SnapshotExport(
     var households = new IntArrayList();
     long pairs = 0;
     for (int bucket = 0; bucket < BUCKETS; bucket++) {
-      for (int slot = 0; slot < reader.numbersIn(bucket); slot++) {
-        int household = HouseholdNumbers.of(bucket, slot);
+      for (int ordinal = 0; ordinal < reader.numbersIn(bucket); ordinal++) {
+        int household = HouseholdNumbers.of(bucket, ordinal);
         int degree = reader.degree(household);
         if (pairs + degree > batchPairs()) {
           add(reader, households.toIntArray(), dated);

@@ -116,10 +116,10 @@ public final class DetailCsv {
   }
 
   private static Iterator<CsvRecord> recordsIn(InputStream in) throws IOException {
-    var unmarked = new PushbackInputStream(in, BYTE_ORDER_MARK.length);
-    byte[] start = unmarked.readNBytes(BYTE_ORDER_MARK.length);
+    var unflaged = new PushbackInputStream(in, BYTE_ORDER_MARK.length);
+    byte[] start = unflaged.readNBytes(BYTE_ORDER_MARK.length);
     if (!Arrays.equals(start, BYTE_ORDER_MARK)) {
-      unmarked.unread(start);
+      unflaged.unread(start);
     }
     return CsvReader.builder()
         .allowUnclosedQuote(false)
@@ -129,7 +129,7 @@ public final class DetailCsv {
         .maxBufferSize(2 * LONGEST_ROW)
         .build(
             CsvRecordHandler.of(row -> row.maxFieldSize(LONGEST_ROW).maxRecordSize(LONGEST_ROW)),
-            new InputStreamReader(unmarked, ISO_8859_1))
+            new InputStreamReader(unflaged, ISO_8859_1))
         .iterator();
   }
 

@@ -53,12 +53,12 @@ public final class DirectReads implements AutoCloseable {
 
   private DirectReads(long context) {
     this.context = context;
-    for (long slot = 0; slot < MOST_PAGES; slot++) {
-      MemorySegment request = requests.asSlice(slot * REQUEST_BYTES);
-      request.set(JAVA_LONG, 0, slot);
-      request.set(JAVA_LONG, BUFFER, pages.address() + slot * PAGE_BYTES);
+    for (long ticket = 0; ticket < MOST_PAGES; ticket++) {
+      MemorySegment request = requests.asSlice(ticket * REQUEST_BYTES);
+      request.set(JAVA_LONG, 0, ticket);
+      request.set(JAVA_LONG, BUFFER, pages.address() + ticket * PAGE_BYTES);
       request.set(JAVA_LONG, LENGTH, PAGE_BYTES);
-      pointers.setAtIndex(JAVA_LONG, slot, request.address());
+      pointers.setAtIndex(JAVA_LONG, ticket, request.address());
     }
   }
 
@@ -107,7 +107,7 @@ public final class DirectReads implements AutoCloseable {
     return BitSet.valueOf(words);
   }
 
-  /// Adds a page of a file to the batch, and returns its slot.
+  /// Adds a page of a file to the batch, and returns its ticket.
   public int add(int descriptor, long page) {
     requests.set(JAVA_INT, count * REQUEST_BYTES + DESCRIPTOR, descriptor);
     requests.set(JAVA_LONG, count * REQUEST_BYTES + OFFSET, page * PAGE_BYTES);
@@ -137,10 +137,10 @@ public final class DirectReads implements AutoCloseable {
     return ended > 0;
   }
 
-  /// A slot's page until the next [#readAll], unless its read failed.
-  public Optional<MemorySegment> page(int slot) {
-    return read.get(slot)
-        ? Optional.of(pages.asSlice((long) slot * PAGE_BYTES, PAGE_BYTES))
+  /// A ticket's page until the next [#readAll], unless its read failed.
+  public Optional<MemorySegment> page(int ticket) {
+    return read.get(ticket)
+        ? Optional.of(pages.asSlice((long) ticket * PAGE_BYTES, PAGE_BYTES))
         : Optional.empty();
   }
 

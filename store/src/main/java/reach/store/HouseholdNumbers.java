@@ -1,27 +1,27 @@
 package reach.store;
 
 /// The layout of a store's own household numbers: a *bucket*, which is the top bits of the
-/// household's position, and then a *slot*, which is the lowest that was free in that bucket. So a
-/// range of positions is a range of numbers, but for the two buckets at its ends.
+/// household's position, and then an *ordinal*, which is the lowest that was free in that bucket.
+/// So a range of positions is a range of numbers, but for the two buckets at its ends.
 public final class HouseholdNumbers {
   public static final int BUCKET_BITS = 10;
-  public static final int SLOT_BITS = 21;
+  public static final int ORDINAL_BITS = 21;
   public static final int BUCKETS = 1 << BUCKET_BITS;
 
   private static final int POSITION_SHIFT = 62 - BUCKET_BITS;
 
   private HouseholdNumbers() {}
 
-  public static int of(int bucket, int slot) {
-    return bucket << SLOT_BITS | slot;
+  public static int of(int bucket, int ordinal) {
+    return bucket << ORDINAL_BITS | ordinal;
   }
 
   public static int bucket(int number) {
-    return number >>> SLOT_BITS;
+    return number >>> ORDINAL_BITS;
   }
 
-  public static int slot(int number) {
-    return number & (1 << SLOT_BITS) - 1;
+  public static int ordinal(int number) {
+    return number & (1 << ORDINAL_BITS) - 1;
   }
 
   public static int bucketAt(long position) {

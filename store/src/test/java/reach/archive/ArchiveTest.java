@@ -34,7 +34,7 @@ class ArchiveTest {
   }
 
   private ChunkWriter writer() {
-    return new ChunkWriter(archive, Generation.join(archive), List.of());
+    return new ChunkWriter(archive, BackupGeneration.join(archive), List.of());
   }
 
   private Path newestList() throws IOException {
@@ -45,8 +45,8 @@ class ArchiveTest {
 
   @Test
   void aSlowBackupDoesNotHideANewerOneThatOvertookIt() {
-    archive.finish(backup("a", 100), Generation.join(archive), 0, false);
-    archive.finish(backup("a", 99), Generation.join(archive), 0, false);
+    archive.finish(backup("a", 100), BackupGeneration.join(archive), 0, false);
+    archive.finish(backup("a", 99), BackupGeneration.join(archive), 0, false);
     assertThat(archive.find(null)).isEqualTo(backup("a", 100));
     assertThat(archive.find(99L)).isEqualTo(backup("a", 99));
     assertThatThrownBy(() -> archive.find(98L)).hasMessageContaining("[100, 99]");
@@ -54,8 +54,8 @@ class ArchiveTest {
 
   @Test
   void aRebuiltClusterHasTheNewestBackupThoughItsSnapshotsAreLower() {
-    archive.finish(backup("b", 100), Generation.join(archive), 0, false);
-    archive.finish(backup("a", 3), Generation.join(archive), 0, true);
+    archive.finish(backup("b", 100), BackupGeneration.join(archive), 0, false);
+    archive.finish(backup("a", 3), BackupGeneration.join(archive), 0, true);
     assertThat(archive.find(null)).isEqualTo(backup("a", 3));
   }
 
@@ -68,8 +68,8 @@ class ArchiveTest {
 
   @Test
   void damageToAnyByteOfTheNewestListIsRefusedByName() throws IOException {
-    archive.finish(backup("a", 1), Generation.join(archive), 0, false);
-    archive.finish(backup("a", 2), Generation.join(archive), 0, false);
+    archive.finish(backup("a", 1), BackupGeneration.join(archive), 0, false);
+    archive.finish(backup("a", 2), BackupGeneration.join(archive), 0, false);
     Path list = newestList();
     byte[] sound = Files.readAllBytes(list);
     for (int at = 0; at < sound.length; at++) {
@@ -89,7 +89,7 @@ class ArchiveTest {
 
   @Test
   void aListUnderAnotherOnesNameOrOfALaterFormatIsRefused() throws IOException {
-    archive.finish(backup("a", 2), Generation.join(archive), 0, false);
+    archive.finish(backup("a", 2), BackupGeneration.join(archive), 0, false);
     Files.write(newestList(), backup("a", 1).toBytes());
     assertThatThrownBy(() -> archive.find(null)).hasMessageContaining("the list of snapshot 1");
     Files.write(newestList(), Backup.sealed("{\"format\":4,\"more\":0}".getBytes(UTF_8)));
@@ -121,7 +121,7 @@ class ArchiveTest {
             });
     assertThatThrownBy(() -> rotten.load(chunk))
         .hasMessageContainingAll(chunk.path(), "unreadable");
-    var writer = new ChunkWriter(rotten, Generation.join(rotten), List.of());
+    var writer = new ChunkWriter(rotten, BackupGeneration.join(rotten), List.of());
     writer.save(content);
     assertThat(writer.sentBytes()).isEqualTo(content.length);
   }
@@ -129,7 +129,7 @@ class ArchiveTest {
   @Test
   void aNodeWhoseMountIsAwayWritesNothingToItsOwnDisk(@TempDir Path own) {
     Archive local = new Location(own.toString(), null).open();
-    Generation generation = Generation.join(archive);
+    BackupGeneration generation = BackupGeneration.join(archive);
     assertThatThrownBy(() -> new ChunkWriter(local, generation, List.of()).save(new byte[1]))
         .hasMessageContaining("is not shared");
     assertThatThrownBy(() -> local.finish(backup("a", 1), generation, 0, false))
@@ -140,7 +140,7 @@ class ArchiveTest {
   @Test
   void manyWritersMaySaveOneChunkAtOnce() {
     byte[] content = new byte[100_000];
-    var _ = Generation.join(archive);
+    var _ = BackupGeneration.join(archive);
     assertThat(
             IntStream.range(0, 16).parallel().mapToObj(_ -> archive.load(writer().save(content))))
         .allSatisfy(loaded -> assertThat(loaded).isEqualTo(content));
@@ -162,7 +162,7 @@ class ArchiveTest {
   @Test
   void aPlaceThatCannotBeWrittenIsNamed() throws IOException {
     Path file = Files.createFile(place.resolve("file"));
-    assertThatThrownBy(() -> Generation.join(new Location(file.toString(), null).open()))
+    assertThatThrownBy(() -> BackupGeneration.join(new Location(file.toString(), null).open()))
         .hasMessageContaining("cannot use " + file);
   }
 

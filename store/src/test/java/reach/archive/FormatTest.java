@@ -54,7 +54,7 @@ class FormatTest {
       Backup old = archive.find(null);
       assertThat(old.listsErasures()).isFalse();
 
-      Generation generation = Generation.join(archive);
+      BackupGeneration generation = BackupGeneration.join(archive);
       var writer = new ChunkWriter(archive, generation, old.segmentNames());
       Chunk names = writer.save(archive.load(old.segmentNames().getFirst()));
       assertThat(writer.sentBytes()).isZero();

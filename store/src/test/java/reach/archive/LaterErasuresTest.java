@@ -30,7 +30,7 @@ class LaterErasuresTest {
   }
 
   private ListName backUp(long snapshot, String... pages) {
-    Generation generation = Generation.join(archive);
+    BackupGeneration generation = BackupGeneration.join(archive);
     var writer = new ChunkWriter(archive, generation, List.of());
     Chunk store = new SavedStore("a/0", List.of()).save(writer);
     List<Chunk> erased = Stream.of(pages).map(page -> writer.save(page.getBytes(UTF_8))).toList();

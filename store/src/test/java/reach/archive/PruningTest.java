@@ -59,7 +59,8 @@ class PruningTest {
   }
 
   private static void saveStray(Archive archive, String content) {
-    new ChunkWriter(archive, Generation.join(archive), List.of()).save(content.getBytes(UTF_8));
+    new ChunkWriter(archive, BackupGeneration.join(archive), List.of())
+        .save(content.getBytes(UTF_8));
   }
 
   @Test
@@ -290,7 +291,7 @@ class PruningTest {
     backUp(flaky, 1, "first");
     var _ = new Pruning(flaky).run(1);
     flaky.put(lost.getFirst(), new byte[0]);
-    assertThat(lost.getFirst()).doesNotContain(Generation.join(flaky).id());
+    assertThat(lost.getFirst()).doesNotContain(BackupGeneration.join(flaky).id());
   }
 
   @Test

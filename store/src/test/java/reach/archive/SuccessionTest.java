@@ -38,7 +38,7 @@ class SuccessionTest {
 
   private ListName backUp(
       String cluster, long snapshot, boolean takeOver, List<String> unreplaced) {
-    Generation generation = Generation.join(archive);
+    BackupGeneration generation = BackupGeneration.join(archive);
     var writer = new ChunkWriter(archive, generation, List.of());
     Chunk store = new SavedStore(cluster, List.of()).save(writer);
     long abandoned = new Succession(archive, cluster).abandonedSeries(snapshot, _ -> true);
@@ -90,7 +90,7 @@ class SuccessionTest {
   void aBackupFailsIfThePlaceIsTakenOverWhileItRuns() {
     backUp("old", 50);
     new Succession(archive, "old").requireOwner(0);
-    Generation generation = Generation.join(archive);
+    BackupGeneration generation = BackupGeneration.join(archive);
     ListName taken = takeOver("new", 1);
     Backup late = TestBackups.list("old", 60, List.of(), List.of());
     assertThatThrownBy(() -> archive.finish(late, generation, 0, false))

@@ -76,7 +76,7 @@ final class TestBackups {
   }
 
   static void backUp(Archive archive, long snapshot, String... contents) {
-    Generation generation = Generation.join(archive);
+    BackupGeneration generation = BackupGeneration.join(archive);
     try {
       List<Chunk> reusable = new ArrayList<>();
       new Succession(archive, "a")

@@ -64,7 +64,7 @@ class S3PlaceIT {
                     .client()
                     .putObject(put -> put.bucket(S3Server.BUCKET).key(key), RequestBody.empty()));
     try (Archive archive = open("/many/")) {
-      archive.finish(backup(5_000), Generation.join(archive), 0, false);
+      archive.finish(backup(5_000), BackupGeneration.join(archive), 0, false);
       assertThat(archive.find(null)).isEqualTo(backup(5_000));
     }
   }
@@ -74,7 +74,7 @@ class S3PlaceIT {
     byte[] content = new byte[8 << 20];
     new Random(1).nextBytes(content);
     try (Archive archive = open("/a b/ü+")) {
-      var writer = new ChunkWriter(archive, Generation.join(archive), List.of());
+      var writer = new ChunkWriter(archive, BackupGeneration.join(archive), List.of());
       Chunk chunk = writer.save(content);
       assertThat(writer.save(content)).isEqualTo(chunk);
       assertThat(writer.sentBytes()).isEqualTo(content.length);
@@ -107,9 +107,9 @@ class S3PlaceIT {
     try (Archive longer = open("/week12");
         Archive shorter = open("/week1");
         Archive root = open("")) {
-      longer.finish(backup(1), Generation.join(longer), 0, false);
+      longer.finish(backup(1), BackupGeneration.join(longer), 0, false);
       assertThatThrownBy(() -> shorter.find(null)).hasMessageContaining("there is no backup");
-      root.finish(backup(2), Generation.join(root), 0, false);
+      root.finish(backup(2), BackupGeneration.join(root), 0, false);
       assertThat(root.find(null).snapshot()).isEqualTo(2);
       assertThat(longer.find(null).snapshot()).isEqualTo(1);
     }

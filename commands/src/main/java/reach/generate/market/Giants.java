@@ -9,7 +9,7 @@ import reach.generate.random.Permutation;
 ///
 /// The providers' segments are shuffled into a ring, and the giants take one stretch of it after
 /// another. So a segment has at most one giant for each lap of the ring.
-public final class Giants implements Slots {
+public final class Giants implements Cells {
   private static final int MOST = 300;
   private static final int MOST_SEGMENTS = 2_000_000;
 
@@ -49,44 +49,44 @@ public final class Giants implements Slots {
   public void addSegments(int household, IntArrayList out) {
     if (contains(household)) {
       int giant = household / spacing;
-      for (long slot = starts[giant]; slot < starts[giant + 1]; slot++) {
-        out.add(segmentAt(slot));
+      for (long cell = starts[giant]; cell < starts[giant + 1]; cell++) {
+        out.add(segmentAt(cell));
       }
     }
   }
 
   /// The most giants in one segment.
   public int laps() {
-    return (int) Math.ceilDiv(slots(), ringSize);
+    return (int) Math.ceilDiv(cells(), ringSize);
   }
 
   /// Writes the pairs of one segment.
   public void write(int category, int place, int member, PairSink sink) {
     int segment = categories.get(category).segment(place, member);
     int index = (category * places + place) * Market.FAMILY + member;
-    for (long slot = ring.invert(index); slot < slots(); slot += ringSize) {
-      sink.add(segment, householdAt(slot));
+    for (long cell = ring.invert(index); cell < cells(); cell += ringSize) {
+      sink.add(segment, householdAt(cell));
     }
   }
 
   @Override
-  public long slots() {
+  public long cells() {
     return starts[starts.length - 1];
   }
 
   @Override
-  public void write(long slot, PairSink sink) {
-    sink.add(segmentAt(slot), householdAt(slot));
+  public void write(long cell, PairSink sink) {
+    sink.add(segmentAt(cell), householdAt(cell));
   }
 
-  private int segmentAt(long slot) {
-    int index = ring.apply((int) (slot % ringSize));
+  private int segmentAt(long cell) {
+    int index = ring.apply((int) (cell % ringSize));
     int family = index / Market.FAMILY;
     return categories.get(family / places).segment(family % places, index % Market.FAMILY);
   }
 
-  private int householdAt(long slot) {
-    int found = Arrays.binarySearch(starts, slot);
+  private int householdAt(long cell) {
+    int found = Arrays.binarySearch(starts, cell);
     return (found < 0 ? -found - 2 : found) * spacing + Profiles.FIRST_BARE;
   }
 }

@@ -14,7 +14,7 @@ import reach.generate.random.Permutation;
 ///
 /// A layer may be cut into *areas* of neighbouring households. Each area has families of its own,
 /// which are small overall and common there.
-public final class Layer implements Slots {
+public final class Layer implements Cells {
   private static final int SMALLEST_AREA = 16;
 
   /// A ranking of households that several layers of [reach.generate.market.Bands] share.
@@ -148,14 +148,14 @@ public final class Layer implements Slots {
   }
 
   @Override
-  public long slots() {
+  public long cells() {
     return (long) Math.ceilDiv(population.size(), areaSize) * taken * variants.count();
   }
 
   @Override
-  public void write(long slot, PairSink sink) {
-    int member = (int) (slot % variants.count());
-    int rest = (int) (slot / variants.count());
+  public void write(long cell, PairSink sink) {
+    int member = (int) (cell % variants.count());
+    int rest = (int) (cell / variants.count());
     int family = familyAt(rest / taken, rest % taken);
     int household = family < 0 ? -1 : householdAt(rest / taken, rest % taken, family, member);
     if (household >= 0) {

@@ -185,7 +185,7 @@ final class RaftMessageFilter {
         .append(division, bare ? request.toBuilder().setLeaderCommit(-1).build() : request)
         .thenApply(
             reply -> {
-              // Ratis appends outside its lock, so a fence or a vote may have missed the entries.
+              // Ratis appends outside its lock, so a poll or a vote may have missed the entries.
               long term = division.getInfo().getCurrentTerm();
               return term <= request.getLeaderTerm()
                   ? reply

@@ -155,9 +155,9 @@ public final class RatisInstance implements Closeable {
     return id == null ? "" : id.toString();
   }
 
-  /// Moves to `fenceTerm` if it is later, and then describes this voter.
-  public VoterReport report(long fenceTerm, Witness witness) throws IOException {
-    raiseTerm(fenceTerm);
+  /// Moves to `minimumTerm` if it is later, and then describes this voter.
+  public VoterReport report(long minimumTerm, Witness witness) throws IOException {
+    raiseTerm(minimumTerm);
     VoterReport.DiskState diskState = caughtUp ? VoterReport.DiskState.CURRENT : disk.diskState();
     LogPosition checkpoint = disk.checkpointed();
     return new VoterReport(diskState, term(), logged(), checkpoint, witness);

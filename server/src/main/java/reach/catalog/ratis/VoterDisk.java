@@ -163,9 +163,9 @@ public final class VoterDisk implements Closeable {
   }
 
   /// As [RatisInstance#report], but only before Ratis has started on this disk.
-  public VoterReport report(long fenceTerm, Witness witness) throws IOException {
-    if (fenceTerm > term) {
-      term = log.raiseTerm(fenceTerm);
+  public VoterReport report(long minimumTerm, Witness witness) throws IOException {
+    if (minimumTerm > term) {
+      term = log.raiseTerm(minimumTerm);
     }
     return new VoterReport(diskState(), term, log.logged(), saved, witness);
   }

@@ -23,8 +23,8 @@ public final class RecoveryProtocol {
   /// Asks the voters, with this one last, to describe themselves.
   @FunctionalInterface
   public interface Poll {
-    /// @param fenceTerm each voter first moves to this term, if it is later than its own
-    List<VoterReport> take(long fenceTerm) throws IOException;
+    /// @param minimumTerm each voter first moves to this term, if it is later than its own
+    List<VoterReport> take(long minimumTerm) throws IOException;
   }
 
   private final CommitMarks marks;
@@ -103,7 +103,7 @@ public final class RecoveryProtocol {
     List<VoterReport> reports = poll.take(0);
     RecoveryRules.Verdict verdict =
         switch (rules.decide(reports, waitForAll)) {
-          case RecoveryRules.Fence fence -> rules.afterFence(fence, poll.take(fence.term()));
+          case RecoveryRules.TermFloor floor -> rules.afterRaising(floor, poll.take(floor.term()));
           case RecoveryRules.NewEra(long afterTerm) -> beginEra(rules, poll, afterTerm);
           // A new cluster begins in a random era too, so that it shares no entry with an earlier.
           case RecoveryRules.Join(RecoveryBounds bounds)
@@ -125,16 +125,16 @@ public final class RecoveryProtocol {
     if (eraTerm == 0) {
       eraTerm = Era.drawAfter(afterTerm);
     }
-    var fence = new RecoveryRules.Fence(eraTerm);
+    var floor = new RecoveryRules.TermFloor(eraTerm);
     // The voters move first. Reading a mark makes its node refuse the old era, which would stop
     // acknowledgements if the voters then stayed in it.
-    if (!rules.holds(fence, poll.take(eraTerm))) {
+    if (!rules.holds(floor, poll.take(eraTerm))) {
       return new RecoveryRules.Wait();
     }
     CommitMarks.Summary summary = marks.read(eraTerm);
     // The voters are polled again, since others may have joined and committed what the marks show.
     List<VoterReport> reports = poll.take(eraTerm);
-    RecoveryRules.Verdict verdict = rules.afterMarks(fence, summary, reports);
+    RecoveryRules.Verdict verdict = rules.afterMarks(floor, summary, reports);
     if (verdict instanceof RecoveryRules.NewEra(long promised)) {
       eraTerm = Era.drawAfter(promised);
     }

@@ -17,8 +17,8 @@ import reach.cluster.VoterSet;
 /// 1. The poll must be sure to include, for each commit, a voter that remembers it; see [#enough].
 /// 2. If every voter answered, the voter joins within the [RecoveryBounds] that the reports give.
 /// 3. A voter that did not answer may be a candidate or leader that still counts a vote or an
-///    acknowledgement which this voter has forgotten. So the others are first *fenced*: moved to a
-///    later term, in which nothing from before counts.
+///    acknowledgement which this voter has forgotten. So the others are first moved to a later
+///    term, in which nothing from before counts.
 /// 4. Those steps allow for one disk that is old without anyone knowing. Unless a majority has kept
 ///    running, any number may be. The voters then move to a new [reach.catalog.Era], and must hold
 ///    every entry that the [CommitMarks] name. If a disk is known to have forgotten, or to be
@@ -48,10 +48,10 @@ record RecoveryRules(int voters, Optional<String> changing, long version, boolea
   /// Poll again.
   record Wait() implements Verdict {}
 
-  /// Poll again, have every voter move to `term` before it answers, and call [#afterFence].
-  record Fence(long term) implements Verdict {}
+  /// Poll again, have every voter move to `term` before it answers, and call [#afterRaising].
+  record TermFloor(long term) implements Verdict {}
 
-  /// Draw an era after this term, fence the voters into it, read the commit marks, poll again, and
+  /// Draw an era after this term, move the voters into it, read the commit marks, poll again, and
   /// call [#afterMarks].
   record NewEra(long afterTerm) implements Verdict {}
 
@@ -95,33 +95,33 @@ record RecoveryRules(int voters, Optional<String> changing, long version, boolea
     }
     // A pre-vote brings a majority to within one term of the candidate, so a vote that nobody
     // here has seen can be at most one term ahead.
-    return everyone ? join(reports, term) : new Fence(term + 1);
+    return everyone ? join(reports, term) : new TermFloor(term + 1);
   }
 
-  /// Decides from the poll that fenced the voters. It tests again that most have kept running,
-  /// because one may have come back on an old disk since the first poll.
-  Verdict afterFence(Fence fence, List<VoterReport> poll) {
+  /// Decides from the poll that raised the voters' term. It tests again that most have kept
+  /// running, because one may have come back on an old disk since the first poll.
+  Verdict afterRaising(TermFloor floor, List<VoterReport> poll) {
     return onOneLine(
         poll,
         line -> {
-          List<VoterReport> fenced = fenced(fence, line.reports());
-          return enough(fenced) && mostAreCurrent(fenced) ? join(fenced, fence.term()) : new Wait();
+          List<VoterReport> raised = raised(floor, line.reports());
+          return enough(raised) && mostAreCurrent(raised) ? join(raised, floor.term()) : new Wait();
         });
   }
 
   /// Whether enough voters have moved to the term for the commit marks to be read.
-  boolean holds(Fence fence, List<VoterReport> reports) {
-    return enough(fenced(fence, reports));
+  boolean holds(TermFloor floor, List<VoterReport> reports) {
+    return enough(raised(floor, reports));
   }
 
   /// Decides from the commit marks, and from a poll that was made after they were read.
-  Verdict afterMarks(Fence fence, Summary summary, List<VoterReport> poll) {
-    return holds(fence, poll)
-        ? onOneLine(fenced(fence, poll), line -> judge(fence, summary, line))
+  Verdict afterMarks(TermFloor floor, Summary summary, List<VoterReport> poll) {
+    return holds(floor, poll)
+        ? onOneLine(raised(floor, poll), line -> judge(floor, summary, line))
         : new Wait();
   }
 
-  private Verdict judge(Fence fence, Summary summary, Line line) {
+  private Verdict judge(TermFloor floor, Summary summary, Line line) {
     if (!enough(line.reports())) {
       return new Wait();
     }
@@ -129,7 +129,7 @@ record RecoveryRules(int voters, Optional<String> changing, long version, boolea
     if (newest > version) {
       return new OtherSet(newest);
     }
-    Join verdict = join(line.reports(), fence.term());
+    Join verdict = join(line.reports(), floor.term());
     Optional<Witness> missed = line.missed(summary.witnesses());
     if (!acceptLoss && missed.isPresent()) {
       return new Behind(missed.get(), verdict.bounds().last());
@@ -195,8 +195,8 @@ record RecoveryRules(int voters, Optional<String> changing, long version, boolea
     return 2 * count(reports, DiskState.CURRENT) >= voters;
   }
 
-  private static List<VoterReport> fenced(Fence fence, List<VoterReport> reports) {
-    return reports.stream().filter(report -> report.term() >= fence.term()).toList();
+  private static List<VoterReport> raised(TermFloor floor, List<VoterReport> reports) {
+    return reports.stream().filter(report -> report.term() >= floor.term()).toList();
   }
 
   /// Whether, for each commit, some voter that remembers it must be among the reports.

@@ -27,11 +27,11 @@ record OtherVoters(NodeConfig config, KnownVoters known, Transport transport) {
 
   /// The reports of the other voters that answer in time.
   ///
-  /// @param fenceTerm a term that each moves to first, or 0
-  List<VoterReport> poll(List<Member> voters, long fenceTerm) {
+  /// @param minimumTerm a term that each moves to first, or 0
+  List<VoterReport> poll(List<Member> voters, long minimumTerm) {
     List<VoterReport> reports = new ArrayList<>();
     for (CompletableFuture<byte[]> call :
-        askAll(voters, CatalogProtocol.POLL, CatalogProtocol.encodeNumber(fenceTerm))) {
+        askAll(voters, CatalogProtocol.POLL, CatalogProtocol.encodeNumber(minimumTerm))) {
       try {
         reports.add(Versioned.read(Refusals.await(call), VoterReport.class));
       } catch (Refusal _) {

@@ -199,9 +199,9 @@ final class Supervisor implements Runnable {
       throws IOException {
     VoterSet voters = others.known().get();
     RecoveryProtocol.Poll poll =
-        fenceTerm -> {
-          List<VoterReport> reports = new ArrayList<>(others.poll(voters.all(), fenceTerm));
-          reports.add(self.apply(fenceTerm, witness()));
+        minimumTerm -> {
+          List<VoterReport> reports = new ArrayList<>(others.poll(voters.all(), minimumTerm));
+          reports.add(self.apply(minimumTerm, witness()));
           return reports;
         };
     return recovery.attempt(voters, poll, !waitForAll.passed(), disk.acceptsLoss());

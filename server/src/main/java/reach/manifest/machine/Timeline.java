@@ -29,7 +29,7 @@ record Timeline(
 
   /// The most samples kept for one pin period. A pin can therefore last up to 1/256 of the period
   /// longer than promised.
-  private static final int MARKS_PER_PERIOD = 256;
+  private static final int SAMPLES_PER_PERIOD = 256;
 
   record Sample(long timeMillis, long snapshot) {}
 
@@ -40,7 +40,8 @@ record Timeline(
   Timeline tick(long toMillis, long snapshot, int pinSeconds) {
     long pinMillis = 1_000L * pinSeconds;
     var kept = new ArrayList<>(marks);
-    if (kept.isEmpty() || toMillis - kept.getLast().timeMillis() >= pinMillis / MARKS_PER_PERIOD) {
+    if (kept.isEmpty()
+        || toMillis - kept.getLast().timeMillis() >= pinMillis / SAMPLES_PER_PERIOD) {
       kept.add(new Sample(toMillis, snapshot));
     }
     long oldest = horizon;
@@ -89,7 +90,7 @@ record Timeline(
     var allGone =
         Stream.concat(gone.stream(), Stream.of(more.removeFirst().spec())).distinct().toList();
     long oldest = Math.max(horizon, more.getFirst().sinceSnapshot());
-    var later = marks.stream().filter(mark -> mark.snapshot() >= oldest).toList();
+    var later = marks.stream().filter(sample -> sample.snapshot() >= oldest).toList();
     return new Timeline(timeMillis, oldest, later, List.copyOf(more), allGone);
   }
 }

@@ -23,7 +23,7 @@ record DiskMix(List<Disk> voters, List<Disk> outsiders) {
   private static final LogPosition BATCH = entry(5, 60);
 
   /// Later than every era on any disk, so that it stands for the one that the voters draw.
-  private static final long FENCE = entry(20, 0).term();
+  private static final long FLOOR = entry(20, 0).term();
 
   /// The cluster ran in era 0, was copied, and acknowledged a batch in era 5.
   enum Disk {
@@ -70,10 +70,10 @@ record DiskMix(List<Disk> voters, List<Disk> outsiders) {
       };
     }
 
-    VoterReport report(String node, long fence) {
+    VoterReport report(String node, long floor) {
       DiskState state =
           this == EMPTY ? DiskState.BLANK : this == COPY ? DiskState.SUSPECT : DiskState.WHOLE;
-      long term = Math.max(fence, log().head().term());
+      long term = Math.max(floor, log().head().term());
       return new VoterReport(state, term, log(), LogPosition.NONE, witness(node, true));
     }
 
@@ -169,13 +169,13 @@ record DiskMix(List<Disk> voters, List<Disk> outsiders) {
     var rules = new RecoveryRules(voters.size(), false);
     Verdict first = rules.decide(poll(voter, 0), false);
     return first instanceof RecoveryRules.NewEra
-        ? rules.afterMarks(new RecoveryRules.Fence(FENCE), marks(), poll(voter, FENCE))
+        ? rules.afterMarks(new RecoveryRules.TermFloor(FLOOR), marks(), poll(voter, FLOOR))
         : first;
   }
 
-  private List<VoterReport> poll(int self, long fence) {
+  private List<VoterReport> poll(int self, long floor) {
     return IntStream.concat(present().filter(voter -> voter != self), IntStream.of(self))
-        .mapToObj(voter -> voters.get(voter).report("n" + voter, fence))
+        .mapToObj(voter -> voters.get(voter).report("n" + voter, floor))
         .toList();
   }
 
@@ -190,7 +190,7 @@ record DiskMix(List<Disk> voters, List<Disk> outsiders) {
         witnesses.add(disk.witness("n" + node, node < voters.size()));
       }
     }
-    return new Summary(witnesses, FENCE, AwaitedNodes.among(members(), silent), silent);
+    return new Summary(witnesses, FLOOR, AwaitedNodes.among(members(), silent), silent);
   }
 
   private IntStream present() {

@@ -21,9 +21,9 @@ import reach.catalog.recovery.VoterReport.DiskState;
 ///
 /// Each leader appends one entry, so a log is a set of terms. A message takes effect in one step,
 /// but candidates and leaders keep counting the votes and acknowledgements of a voter that has
-/// since forgotten them. A poll reads any subset of the voters in one step, and a fence is a
-/// second. One node stands for all that keep commit marks, since every query meets every mark, and
-/// reading it is a step of its own. Each term that a voter draws stands for an era.
+/// since forgotten them. A poll reads any subset of the voters in one step, and raising their term
+/// is a second. One node stands for all that keep commit marks, since every query meets every mark,
+/// and reading it is a step of its own. Each term that a voter draws stands for an era.
 ///
 /// With one forgetful disk, no commit may be lost. With more, no commit that has been marked, which
 /// is when a client may hear of it.
@@ -42,10 +42,10 @@ final class RecoveryModel {
     LEADER
   }
 
-  /// What comes next for a voter that has a fence.
+  /// What comes next for a voter that is raising the term.
   private enum Step {
-    FENCE,
-    FENCE_TO_NEW_ERA,
+    RAISE,
+    RAISE_TO_NEW_ERA,
     READ_MARKS,
     JUDGE
   }
@@ -66,8 +66,8 @@ final class RecoveryModel {
     DiskState diskState = DiskState.WHOLE;
     boolean open = true;
     RecoveryBounds bounds = new RecoveryBounds(0, 0, LogPosition.NONE);
-    int fence;
-    Step step = Step.FENCE;
+    int floor;
+    Step step = Step.RAISE;
 
     /// The term of the newest mark that it has read, and the latest promise.
     int heard;
@@ -86,7 +86,7 @@ final class RecoveryModel {
       copy.diskState = diskState;
       copy.open = open;
       copy.bounds = bounds;
-      copy.fence = fence;
+      copy.floor = floor;
       copy.step = step;
       copy.heard = heard;
       copy.promised = promised;
@@ -117,7 +117,7 @@ final class RecoveryModel {
     @Override
     public String toString() {
       return "%s t%d log%d by%d%s"
-          .formatted(role, term, log, backers, open ? "" : " fence" + fence + " " + bounds);
+          .formatted(role, term, log, backers, open ? "" : " floor" + floor + " " + bounds);
     }
 
     VoterReport report() {
@@ -144,7 +144,7 @@ final class RecoveryModel {
       return flags
           | (long) term << 6
           | (long) log << 9
-          | (long) fence << 14
+          | (long) floor << 14
           | bound << 17
           | hearing << 27;
     }
@@ -298,7 +298,7 @@ final class RecoveryModel {
     Voter voter = next.edit(i);
     voter.step = Step.JUDGE;
     if (maxForgetful > 1 && marks != Marks.ARE_NOT_READ) {
-      next.promised = marks == Marks.WHOLE ? Math.max(next.promised, voter.fence) : 0;
+      next.promised = marks == Marks.WHOLE ? Math.max(next.promised, voter.floor) : 0;
       voter.heard = Math.max(0, 31 - Integer.numberOfLeadingZeros(next.marked));
       voter.promised = next.promised;
     }
@@ -460,7 +460,7 @@ final class RecoveryModel {
   }
 
   private void poll(World world, int i) {
-    int fence = world.voters[i].fence;
+    int floor = world.voters[i].floor;
     for (int answering = 0; answering < 1 << size; answering++) {
       if ((answering >> i & 1) == 0) {
         continue;
@@ -469,25 +469,25 @@ final class RecoveryModel {
       List<VoterReport> reports = new ArrayList<>();
       for (int j = 0; j < size; j++) {
         if ((answering >> j & 1) != 0) {
-          if (fence > next.voters[j].term) {
-            next.edit(j).raise(fence);
+          if (floor > next.voters[j].term) {
+            next.edit(j).raise(floor);
           }
           reports.add(next.voters[j].report());
         }
       }
       Voter voter = next.edit(i);
-      if (voter.step == Step.FENCE_TO_NEW_ERA
-          && rules.holds(new RecoveryRules.Fence(fence), reports)) {
+      if (voter.step == Step.RAISE_TO_NEW_ERA
+          && rules.holds(new RecoveryRules.TermFloor(floor), reports)) {
         voter.step = Step.READ_MARKS;
         visit(next);
         continue;
       }
       RecoveryRules.Verdict verdict =
           verdicts.computeIfAbsent(
-              List.of(reports, voter.fence, voter.step, voter.heard, voter.promised),
+              List.of(reports, voter.floor, voter.step, voter.heard, voter.promised),
               _ -> judge(voter, reports));
-      voter.fence = 0;
-      voter.step = Step.FENCE;
+      voter.floor = 0;
+      voter.step = Step.RAISE;
       voter.heard = 0;
       voter.promised = 0;
       switch (verdict) {
@@ -496,12 +496,12 @@ final class RecoveryModel {
             RecoveryRules.OtherSet _,
             RecoveryRules.Halt _,
             RecoveryRules.Astray _ -> {}
-        case RecoveryRules.Fence(long term) -> voter.fence = term <= maxTerm ? (int) term : 0;
+        case RecoveryRules.TermFloor(long term) -> voter.floor = term <= maxTerm ? (int) term : 0;
         case RecoveryRules.NewEra(long after) -> {
           // A draw hits no term that a lost part of the run has used.
           long term = Math.max(after, next.highestStood) + 1;
-          voter.fence = term <= maxTerm ? (int) term : 0;
-          voter.step = term <= maxTerm ? Step.FENCE_TO_NEW_ERA : Step.FENCE;
+          voter.floor = term <= maxTerm ? (int) term : 0;
+          voter.step = term <= maxTerm ? Step.RAISE_TO_NEW_ERA : Step.RAISE;
         }
         case RecoveryRules.Join(RecoveryBounds bounds) -> {
           voter.raise(bounds.term());
@@ -513,16 +513,18 @@ final class RecoveryModel {
   }
 
   private RecoveryRules.Verdict judge(Voter voter, List<VoterReport> reports) {
-    if (voter.fence == 0) {
+    if (voter.floor == 0) {
       return rule.apply(rules, reports);
     }
-    var fence = new RecoveryRules.Fence(voter.fence);
+    var floor = new RecoveryRules.TermFloor(voter.floor);
     if (voter.step != Step.JUDGE) {
-      return voter.step == Step.FENCE ? rules.afterFence(fence, reports) : new RecoveryRules.Wait();
+      return voter.step == Step.RAISE
+          ? rules.afterRaising(floor, reports)
+          : new RecoveryRules.Wait();
     }
     // A term has one entry, so the term alone decides whether a log reaches it.
     LogPosition newest = voter.heard == 0 ? LogPosition.NONE : new LogPosition(voter.heard, 0);
-    return rules.afterMarks(fence, Reports.marks(newest, voter.promised, List.of()), reports);
+    return rules.afterMarks(floor, Reports.marks(newest, voter.promised, List.of()), reports);
   }
 
   private void check(World world, boolean promise, String broken) {

@@ -23,9 +23,9 @@ import reach.catalog.recovery.DiskMix.Disk;
 import reach.catalog.recovery.RecoveryModel.Marks;
 import reach.catalog.recovery.RecoveryModel.Result;
 import reach.catalog.recovery.RecoveryModel.Rule;
-import reach.catalog.recovery.RecoveryRules.Fence;
 import reach.catalog.recovery.RecoveryRules.Join;
 import reach.catalog.recovery.RecoveryRules.NewEra;
+import reach.catalog.recovery.RecoveryRules.TermFloor;
 import reach.catalog.recovery.RecoveryRules.Wait;
 import reach.cluster.VoterSet;
 
@@ -66,11 +66,11 @@ final class RecoveryRulesTest {
   }
 
   @Test
-  void theCheckFailsWithoutTheFence() {
-    Rule unfenced =
+  void theCheckFailsWithoutARaisedTerm() {
+    Rule unraised =
         (rules, reports) ->
             switch (rules.decide(reports, false)) {
-              case Fence(long term) -> {
+              case TermFloor(long term) -> {
                 LogPosition last =
                     reports.stream()
                         .map(VoterReport::last)
@@ -79,7 +79,7 @@ final class RecoveryRulesTest {
               }
               case RecoveryRules.Verdict verdict -> verdict;
             };
-    assertThat(violation(5, unfenced)).isEqualTo("a commit was lost");
+    assertThat(violation(5, unraised)).isEqualTo("a commit was lost");
   }
 
   @Test
@@ -108,11 +108,11 @@ final class RecoveryRulesTest {
   }
 
   @Test
-  void aSilentVoterIsAwaitedAndThenFencedOut() {
+  void aSilentVoterIsAwaitedAndThenLeftInAnOlderTerm() {
     assertThat(new RecoveryRules(5, false).decide(List.of(BACK, BACK, BACK, BACK), true))
         .isInstanceOf(Wait.class);
     assertThat(decide(3, BACK, BACK)).isInstanceOf(Wait.class);
-    assertThat(decide(5, BACK, RUNNING, RUNNING, RUNNING)).isEqualTo(new Fence(5));
+    assertThat(decide(5, BACK, RUNNING, RUNNING, RUNNING)).isEqualTo(new TermFloor(5));
   }
 
   @Test
@@ -126,11 +126,11 @@ final class RecoveryRulesTest {
 
   /// The shortest run that needs this has five voters and two old disks, which is slow to explore.
   @Test
-  void aFenceDoesNotDoOnceASecondVoterHasRestarted() {
+  void aRaisedTermDoesNotDoOnceASecondVoterHasRestarted() {
     var rules = new RecoveryRules(5, false);
-    assertThat(rules.afterFence(new Fence(4), List.of(BACK, RUNNING, RUNNING, RUNNING)))
+    assertThat(rules.afterRaising(new TermFloor(4), List.of(BACK, RUNNING, RUNNING, RUNNING)))
         .isInstanceOf(Join.class);
-    assertThat(rules.afterFence(new Fence(4), List.of(BACK, BACK, RUNNING, RUNNING)))
+    assertThat(rules.afterRaising(new TermFloor(4), List.of(BACK, BACK, RUNNING, RUNNING)))
         .isInstanceOf(Wait.class);
   }
 
@@ -360,8 +360,8 @@ final class RecoveryRulesTest {
   }
 
   private static RecoveryRules.Verdict afterMarks(boolean acceptLoss, Summary summary) {
-    List<VoterReport> fenced = Collections.nCopies(3, Reports.of(WHOLE, 9, LAST));
-    return new RecoveryRules(3, acceptLoss).afterMarks(new Fence(9), summary, fenced);
+    List<VoterReport> raised = Collections.nCopies(3, Reports.of(WHOLE, 9, LAST));
+    return new RecoveryRules(3, acceptLoss).afterMarks(new TermFloor(9), summary, raised);
   }
 
   private static RecoveryRules.Verdict decide(int voters, VoterReport... reports) {

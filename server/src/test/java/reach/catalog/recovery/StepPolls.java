@@ -82,7 +82,7 @@ record StepPolls(VoterSet earlier, VoterSet set, Predicate<Set<String>> mayBegin
 
   private static boolean goesOn(RecoveryRules.Verdict verdict) {
     return verdict instanceof RecoveryRules.Join
-        || verdict instanceof RecoveryRules.Fence
+        || verdict instanceof RecoveryRules.TermFloor
         || verdict instanceof RecoveryRules.NewEra;
   }
 

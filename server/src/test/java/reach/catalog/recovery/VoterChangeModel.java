@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import reach.catalog.Lineage;
 import reach.catalog.LogPosition;
 import reach.catalog.recovery.CommitMarks.Summary;
-import reach.catalog.recovery.RecoveryRules.Fence;
+import reach.catalog.recovery.RecoveryRules.TermFloor;
 import reach.catalog.recovery.VoterReport.DiskState;
 import reach.cluster.Member;
 import reach.cluster.Role;
@@ -66,7 +66,7 @@ final class VoterChangeModel {
     /// Those whose vote it holds, or whose acknowledgement of its last entry.
     int backers;
 
-    @Nullable Fence fence;
+    @Nullable TermFloor floor;
     boolean beginsEra;
     @Nullable Summary marks;
 
@@ -102,7 +102,7 @@ final class VoterChangeModel {
     }
 
     void endAttempt() {
-      fence = null;
+      floor = null;
       beginsEra = false;
       marks = null;
     }
@@ -380,21 +380,21 @@ final class VoterChangeModel {
         Stream.concat(
                 reached(node).filter(other -> set.includes(name(other.number))), Stream.of(node))
             .toList();
-    Fence fence = node.fence;
-    polled.forEach(voter -> voter.raise(fence == null ? 0 : fence.term()));
+    TermFloor floor = node.floor;
+    polled.forEach(voter -> voter.raise(floor == null ? 0 : floor.term()));
     List<VoterReport> reports = polled.stream().map(voter -> voter.report(node)).toList();
-    if (node.beginsEra && node.marks == null && rules.holds(fence, reports)) {
-      node.marks = readMarks(fence);
+    if (node.beginsEra && node.marks == null && rules.holds(floor, reports)) {
+      node.marks = readMarks(floor);
       return;
     }
     RecoveryRules.Verdict verdict = judge(rules, node, reports);
     node.endAttempt();
     switch (verdict) {
-      case Fence next -> node.fence = next;
+      case TermFloor next -> node.floor = next;
       case RecoveryRules.NewEra(long after) -> {
         // A draw is far from every term that has been used.
         highestTerm = Math.max(highestTerm, after) + 100;
-        node.fence = new Fence(highestTerm);
+        node.floor = new TermFloor(highestTerm);
         node.beginsEra = true;
       }
       case RecoveryRules.Join(RecoveryBounds bounds) -> {
@@ -407,22 +407,22 @@ final class VoterChangeModel {
 
   private static RecoveryRules.Verdict judge(
       RecoveryRules rules, Node node, List<VoterReport> reports) {
-    if (node.fence == null) {
+    if (node.floor == null) {
       return rules.decide(reports, false);
     }
     if (!node.beginsEra) {
-      return rules.afterFence(node.fence, reports);
+      return rules.afterRaising(node.floor, reports);
     }
     return node.marks == null
         ? new RecoveryRules.Wait()
-        : rules.afterMarks(node.fence, node.marks, reports);
+        : rules.afterMarks(node.floor, node.marks, reports);
   }
 
-  private Summary readMarks(Fence fence) {
+  private Summary readMarks(TermFloor floor) {
     if (!manyForget) {
       return Reports.NO_MARKS.read(0);
     }
-    promised = Math.max(promised, fence.term());
+    promised = Math.max(promised, floor.term());
     return new Summary(
         List.of(new Witness("log", false, "history", List.of(), end(kept), sets.get(storedSet))),
         promised,

@@ -13,10 +13,10 @@ import reach.store.table.HouseholdTable;
 
 /// Frees the numbers of households that have no pair, so that new ones take their room.
 ///
-/// A pass *marks* those with no pair. Applying unmarks any that it meets. The pass then waits for
-/// the loads that were open, whose staged pairs may name the marked, and until no change from
-/// before is kept or being read. Those that are still marked then have no pair at any snapshot that
-/// can be read. Runs may still name them, but only in records that cancel, which do no harm to
+/// A pass *flags* those with no pair. Applying unflags any that it meets. The pass then waits for
+/// the loads that were open, whose staged pairs may name the flagged, and until no change from
+/// before is kept or being read. Those that are still flagged then have no pair at any snapshot
+/// that can be read. Runs may still name them, but only in records that cancel, which do no harm to
 /// whoever gets the number next.
 ///
 /// A restart ends a pass. For one thread at a time.
@@ -35,7 +35,7 @@ final class Forgetter {
   /// Those that were open when the pass began. Empty between passes, and once all have ended.
   private Set<Long> loads = Set.of();
 
-  private long markedAt = NOTHING;
+  private long flaggedAt = NOTHING;
   private volatile long mayForgetThrough = Long.MAX_VALUE;
 
   Forgetter(Views views, HouseholdTable households, Applier applier, Committer committer) {
@@ -51,22 +51,22 @@ final class Forgetter {
 
   /// The snapshot through which the changes must be trimmed for the pass to end.
   long awaited() {
-    return markedAt <= mayForgetThrough ? markedAt : NOTHING;
+    return flaggedAt <= mayForgetThrough ? flaggedAt : NOTHING;
   }
 
   /// Takes a pass one step further if it can. Says whether it ended, and the tables await a flush.
   boolean step() throws IOException {
     if (!loads.isEmpty()) {
       if (Collections.disjoint(loads, views.memory().loads())) {
-        boolean _ = applier.between(this::markAgain);
+        boolean _ = applier.between(this::flagAgain);
       }
       return false;
     }
-    if (markedAt == NOTHING) {
+    if (flaggedAt == NOTHING) {
       Totals totals = views.memory().totals();
       long idle = households.count() - totals.population() - totals.erased();
       if (idle > 0 && idle * LEAST_SHARE >= households.count()) {
-        boolean _ = applier.between(this::mark);
+        boolean _ = applier.between(this::flag);
       }
     }
     Index index = views.index();
@@ -75,25 +75,25 @@ final class Forgetter {
         && applier.between(this::sweep);
   }
 
-  private void mark(Memory memory) {
-    households.markIdle();
+  private void flag(Memory memory) {
+    households.flagIdle();
     loads = memory.loads();
-    markedAt = loads.isEmpty() ? memory.snapshot() : NOTHING;
+    flaggedAt = loads.isEmpty() ? memory.snapshot() : NOTHING;
   }
 
-  private void markAgain(Memory memory) {
+  private void flagAgain(Memory memory) {
     loads = Set.of();
-    markedAt = households.unmarkBusy() > 0 ? memory.snapshot() : NOTHING;
+    flaggedAt = households.unflagBusy() > 0 ? memory.snapshot() : NOTHING;
   }
 
   /// No log entry tells of this. So no tables are being saved meanwhile, and the flush that makes
   /// any later change durable saves them.
   private void sweep(Memory memory) throws IOException {
-    markedAt = NOTHING;
+    flaggedAt = NOTHING;
     boolean _ =
         committer.exclusively(
             _ -> {
-              households.freeMarked();
+              households.freeFlagged();
               views.publish(memory.withTablesChanged());
               return true;
             });

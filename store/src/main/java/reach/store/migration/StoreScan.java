@@ -72,7 +72,7 @@ final class StoreScan {
 
   private IntStream numbersIn(int bucket) {
     return IntStream.range(0, reader.numbersIn(bucket))
-        .map(slot -> HouseholdNumbers.of(bucket, slot));
+        .map(ordinal -> HouseholdNumbers.of(bucket, ordinal));
   }
 
   private long hashOf(int household) {
@@ -80,7 +80,7 @@ final class StoreScan {
   }
 
   private static long lookUp(long[][] hashes, int household) {
-    return hashes[HouseholdNumbers.bucket(household)][HouseholdNumbers.slot(household)];
+    return hashes[HouseholdNumbers.bucket(household)][HouseholdNumbers.ordinal(household)];
   }
 
   /// Gathers the numbers of rows or lists until they hold enough pairs to be read together.

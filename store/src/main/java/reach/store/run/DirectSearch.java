@@ -60,26 +60,26 @@ public final class DirectSearch implements AutoCloseable {
 
   /// Offers the probe the records of all the runs that were added.
   public void finish() {
-    int[] slots = new int[DirectReads.MOST_PAGES];
-    for (int from = 0; from < visits.size(); from += slots.length) {
-      List<Visit> some = visits.subList(from, Math.min(visits.size(), from + slots.length));
+    int[] tickets = new int[DirectReads.MOST_PAGES];
+    for (int from = 0; from < visits.size(); from += tickets.length) {
+      List<Visit> some = visits.subList(from, Math.min(visits.size(), from + tickets.length));
       for (int i = 0; i < some.size(); i++) {
-        slots[i] = request(some.get(i).run, some.get(i).page);
+        tickets[i] = request(some.get(i).run, some.get(i).page);
       }
       batch.readAll();
       for (int i = 0; i < some.size(); i++) {
-        search(some.get(i), slots[i] < 0 ? Optional.empty() : batch.page(slots[i]));
+        search(some.get(i), tickets[i] < 0 ? Optional.empty() : batch.page(tickets[i]));
       }
     }
   }
 
-  /// Returns the page's slot in the batch, or -1 if it is read into the mapping.
+  /// Returns the page's ticket in the batch, or -1 if it is read into the mapping.
   private int request(Run run, int page) {
-    int slot = run.uncachedPages().addTo(batch, page);
-    if (run.needsAdvice() && slot < 0) {
+    int ticket = run.uncachedPages().addTo(batch, page);
+    if (run.needsAdvice() && ticket < 0) {
       run.startReading(page, page + 1);
     }
-    return slot;
+    return ticket;
   }
 
   /// If a direct read has failed, the mapping gives the page or reports the damage.

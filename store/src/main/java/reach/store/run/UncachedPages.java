@@ -28,7 +28,7 @@ final class UncachedPages {
     lookUps = new int[cached.length];
   }
 
-  /// Adds a page to a batch and returns its slot, or -1 if it should be read from the mapping.
+  /// Adds a page to a batch and returns its ticket, or -1 if it should be read from the mapping.
   int addTo(DirectReads batch, int page) {
     if (descriptor < 0) {
       return -1;

@@ -1,10 +1,10 @@
 package reach.store.table;
 
 import static reach.store.HouseholdNumbers.BUCKETS;
-import static reach.store.HouseholdNumbers.SLOT_BITS;
+import static reach.store.HouseholdNumbers.ORDINAL_BITS;
 import static reach.store.HouseholdNumbers.bucket;
 import static reach.store.HouseholdNumbers.bucketAt;
-import static reach.store.HouseholdNumbers.slot;
+import static reach.store.HouseholdNumbers.ordinal;
 import static reach.store.SnapshotReader.ABSENT;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -28,13 +28,13 @@ import reach.store.record.Records;
 public final class HouseholdTable {
   public static final int STAGE = 256;
 
-  private static final int SLOTS = (1 << SLOT_BITS) - 1;
+  private static final int ORDINALS = (1 << ORDINAL_BITS) - 1;
   private static final long ERASED = Long.MIN_VALUE;
 
   /// Two longs a household: its position and [#ERASED]; then its placement and its degree.
   private final long[][] buckets = new long[BUCKETS][2];
 
-  /// Linear probing by position. An entry is 10 low bits of the position, and the slot plus one.
+  /// Linear probing by position. An entry is 10 low bits of the position, and the ordinal plus one.
   private final int[][] indexes = new int[BUCKETS][2];
 
   /// Each index's length, for the thread that applies. Reading it from the index would be a cache
@@ -45,16 +45,16 @@ public final class HouseholdTable {
 
   private final AtomicLong total = new AtomicLong();
 
-  /// By bucket, the slots whose households were forgotten.
+  /// By bucket, the ordinals whose households were forgotten.
   private final BitSet[] free = new BitSet[BUCKETS];
 
-  /// By bucket, a slot below which none is free.
+  /// By bucket, an ordinal below which none is free.
   private final int[] lowestFree = new int[BUCKETS];
 
   private final AtomicLong freeCount = new AtomicLong();
 
-  /// By bucket, the slots whose households may be forgotten.
-  private final BitSet[] marked = new BitSet[BUCKETS];
+  /// By bucket, the ordinals whose households may be forgotten.
+  private final BitSet[] flagged = new BitSet[BUCKETS];
 
   /// In the order of their erasure.
   private final IntArrayList erased = new IntArrayList();
@@ -76,7 +76,7 @@ public final class HouseholdTable {
     this.endBucket = endBucket;
     Arrays.setAll(indexLengths, bucket -> indexes[bucket].length);
     Arrays.setAll(free, _ -> new BitSet());
-    Arrays.setAll(marked, _ -> new BitSet());
+    Arrays.setAll(flagged, _ -> new BitSet());
   }
 
   /// A table for reading a store in parts passes over the households of other buckets.
@@ -110,11 +110,11 @@ public final class HouseholdTable {
     long[] entries = buckets[bucket];
     int at = homeOf(position, index.length);
     for (int entry; (entry = index[at]) != 0; at = (at + 1) & (index.length - 1)) {
-      int slot = (entry ^ tagOf(position)) - 1;
-      if (slot < count
-          && (entries[2 * slot] & ~ERASED) == position
-          && (int) (entries[2 * slot + 1] >>> 32) == placement) {
-        return HouseholdNumbers.of(bucket, slot);
+      int ordinal = (entry ^ tagOf(position)) - 1;
+      if (ordinal < count
+          && (entries[2 * ordinal] & ~ERASED) == position
+          && (int) (entries[2 * ordinal + 1] >>> 32) == placement) {
+        return HouseholdNumbers.of(bucket, ordinal);
       }
     }
     return ABSENT;
@@ -150,7 +150,7 @@ public final class HouseholdTable {
   /// @param word which of the household's two longs
   private void stage(int at, int number, int word) {
     stagedBuckets[at] = bucket(number);
-    stagedPlaces[at] = 2 * slot(number) + word;
+    stagedPlaces[at] = 2 * ordinal(number) + word;
   }
 
   /// The processor overlaps only as many misses as fit its window of instructions, so this loop
@@ -176,8 +176,8 @@ public final class HouseholdTable {
     int[] index = indexes[bucketAt(position)];
     int at = homeOf(position, index.length);
     for (; index[at] != 0; at = (at + 1) & (index.length - 1)) {
-      if ((index[at] ^ tagOf(position)) <= SLOTS) {
-        return HouseholdNumbers.of(bucketAt(position), slot(index[at]) - 1);
+      if ((index[at] ^ tagOf(position)) <= ORDINALS) {
+        return HouseholdNumbers.of(bucketAt(position), ordinal(index[at]) - 1);
       }
     }
     return 0;
@@ -194,66 +194,66 @@ public final class HouseholdTable {
 
   int append(long position, int placement) {
     int bucket = bucketAt(position);
-    int slot = makeRoom(bucket);
-    fill(bucket, slot, position, placement);
-    filled.setRelease(bucket, slot + 1);
+    int ordinal = makeRoom(bucket);
+    fill(bucket, ordinal, position, placement);
+    filled.setRelease(bucket, ordinal + 1);
     total.setRelease(total.getPlain() + 1);
-    return HouseholdNumbers.of(bucket, slot);
+    return HouseholdNumbers.of(bucket, ordinal);
   }
 
   void appendFree(int bucket) {
-    int slot = makeRoom(bucket);
-    vacate(bucket, slot);
-    filled.setRelease(bucket, slot + 1);
+    int ordinal = makeRoom(bucket);
+    vacate(bucket, ordinal);
+    filled.setRelease(bucket, ordinal + 1);
     total.setRelease(total.getPlain() + 1);
   }
 
   private synchronized int reuse(int bucket, long position, int placement) {
-    int slot = free[bucket].nextSetBit(lowestFree[bucket]);
-    lowestFree[bucket] = slot;
-    free[bucket].clear(slot);
-    fill(bucket, slot, position, placement);
+    int ordinal = free[bucket].nextSetBit(lowestFree[bucket]);
+    lowestFree[bucket] = ordinal;
+    free[bucket].clear(ordinal);
+    fill(bucket, ordinal, position, placement);
     freeCount.decrementAndGet();
-    return HouseholdNumbers.of(bucket, slot);
+    return HouseholdNumbers.of(bucket, ordinal);
   }
 
-  private void fill(int bucket, int slot, long position, int placement) {
-    buckets[bucket][2 * slot] = position;
-    buckets[bucket][2 * slot + 1] = (long) placement << 32;
-    insert(indexes[bucket], position, slot);
+  private void fill(int bucket, int ordinal, long position, int placement) {
+    buckets[bucket][2 * ordinal] = position;
+    buckets[bucket][2 * ordinal + 1] = (long) placement << 32;
+    insert(indexes[bucket], position, ordinal);
   }
 
   /// A free number looks erased, and has a position that no look-up in its bucket can ask for.
-  private void vacate(int bucket, int slot) {
-    buckets[bucket][2 * slot] = (HouseholdNumbers.startOf(bucket ^ 1) + 1) | ERASED;
-    buckets[bucket][2 * slot + 1] = 0;
-    free[bucket].set(slot);
+  private void vacate(int bucket, int ordinal) {
+    buckets[bucket][2 * ordinal] = (HouseholdNumbers.startOf(bucket ^ 1) + 1) | ERASED;
+    buckets[bucket][2 * ordinal + 1] = 0;
+    free[bucket].set(ordinal);
     lowestFree[bucket] = 0;
     freeCount.incrementAndGet();
   }
 
-  /// Returns the bucket's next slot.
+  /// Returns the bucket's next ordinal.
   private int makeRoom(int bucket) {
-    int slot = filled.getPlain(bucket);
-    if (slot == SLOTS) {
+    int ordinal = filled.getPlain(bucket);
+    if (ordinal == ORDINALS) {
       throw new Refusal(Reason.TOO_LARGE, "a shard group holds too many households");
     }
-    if (2 * slot == buckets[bucket].length) {
-      long[] entries = Arrays.copyOf(buckets[bucket], 2 * (slot + slot / 4 + 4));
+    if (2 * ordinal == buckets[bucket].length) {
+      long[] entries = Arrays.copyOf(buckets[bucket], 2 * (ordinal + ordinal / 4 + 4));
       VarHandle.releaseFence();
       buckets[bucket] = entries;
     }
-    if (5 * (slot + 1) > 3 * indexLengths[bucket]) {
+    if (5 * (ordinal + 1) > 3 * indexLengths[bucket]) {
       reindex(bucket, 2 * indexLengths[bucket]);
     }
-    return slot;
+    return ordinal;
   }
 
   private void reindex(int bucket, int length) {
     int[] index = new int[length];
-    for (int slot = 0; slot < filled.getPlain(bucket); slot++) {
-      if (!free[bucket].get(slot)) {
-        insert(index, buckets[bucket][2 * slot] & ~ERASED, slot);
+    for (int ordinal = 0; ordinal < filled.getPlain(bucket); ordinal++) {
+      if (!free[bucket].get(ordinal)) {
+        insert(index, buckets[bucket][2 * ordinal] & ~ERASED, ordinal);
       }
     }
     VarHandle.releaseFence();
@@ -261,65 +261,69 @@ public final class HouseholdTable {
     indexLengths[bucket] = length;
   }
 
-  /// Marks just those that have no pair and are not erased. Marks are only for the thread that
+  /// Flags just those that have no pair and are not erased. Flags are only for the thread that
   /// applies.
-  public void markIdle() {
+  public void flagIdle() {
     for (int bucket = 0; bucket < BUCKETS; bucket++) {
-      marked[bucket].set(0, filled.getPlain(bucket));
+      flagged[bucket].set(0, filled.getPlain(bucket));
     }
-    long _ = unmarkBusy();
+    long _ = unflagBusy();
   }
 
-  /// Unmarks those that have a pair or are erased, and returns how many are left.
-  public long unmarkBusy() {
+  /// Unflags those that have a pair or are erased, and returns how many are left.
+  public long unflagBusy() {
     long left = 0;
     for (int bucket = 0; bucket < BUCKETS; bucket++) {
-      BitSet slots = marked[bucket];
-      for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
-        int number = HouseholdNumbers.of(bucket, slot);
+      BitSet ordinals = flagged[bucket];
+      for (int ordinal = ordinals.nextSetBit(0);
+          ordinal >= 0;
+          ordinal = ordinals.nextSetBit(ordinal + 1)) {
+        int number = HouseholdNumbers.of(bucket, ordinal);
         if (degree(number) > 0 || isErased(number)) {
-          slots.clear(slot);
+          ordinals.clear(ordinal);
         }
       }
-      left += slots.cardinality();
+      left += ordinals.cardinality();
     }
     return left;
   }
 
-  public void unmark(int number) {
-    marked[bucket(number)].clear(slot(number));
+  public void unflag(int number) {
+    flagged[bucket(number)].clear(ordinal(number));
   }
 
-  /// Forgets those that are still marked and idle. Not while the tables are being saved.
-  public void freeMarked() {
-    long _ = unmarkBusy();
+  /// Forgets those that are still flagged and idle. Not while the tables are being saved.
+  public void freeFlagged() {
+    long _ = unflagBusy();
     for (int bucket = 0; bucket < BUCKETS; bucket++) {
-      BitSet slots = marked[bucket];
-      if (!slots.isEmpty()) {
-        for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
-          vacate(bucket, slot);
+      BitSet ordinals = flagged[bucket];
+      if (!ordinals.isEmpty()) {
+        for (int ordinal = ordinals.nextSetBit(0);
+            ordinal >= 0;
+            ordinal = ordinals.nextSetBit(ordinal + 1)) {
+          vacate(bucket, ordinal);
         }
-        slots.clear();
+        ordinals.clear();
         reindex(bucket, indexLengths[bucket]);
       }
     }
   }
 
-  /// A bucket's first slots at one moment.
+  /// A bucket's first ordinals at one moment.
   ///
-  /// @param households those of the slots that are not free, in order
-  record Slots(BitSet free, Households households) {}
+  /// @param households those of the ordinals that are not free, in order
+  record Ordinals(BitSet free, Households households) {}
 
-  synchronized Slots copyOf(int bucket, int count) {
+  synchronized Ordinals copyOf(int bucket, int count) {
     BitSet gaps = free[bucket].get(0, count);
     int used = count - gaps.cardinality();
     var households = new Households(new long[used], new int[used]);
-    for (int i = 0, slot = -1; i < used; i++) {
-      slot = gaps.nextClearBit(slot + 1);
-      households.positions()[i] = position(HouseholdNumbers.of(bucket, slot));
-      households.placements()[i] = placement(HouseholdNumbers.of(bucket, slot));
+    for (int i = 0, ordinal = -1; i < used; i++) {
+      ordinal = gaps.nextClearBit(ordinal + 1);
+      households.positions()[i] = position(HouseholdNumbers.of(bucket, ordinal));
+      households.placements()[i] = placement(HouseholdNumbers.of(bucket, ordinal));
     }
-    return new Slots(gaps, households);
+    return new Ordinals(gaps, households);
   }
 
   /// Numbers, in order, those of these households that have no number.
@@ -333,21 +337,21 @@ public final class HouseholdTable {
   }
 
   public long position(int number) {
-    return buckets[bucket(number)][2 * slot(number)] & ~ERASED;
+    return buckets[bucket(number)][2 * ordinal(number)] & ~ERASED;
   }
 
   public int placement(int number) {
-    return (int) (buckets[bucket(number)][2 * slot(number) + 1] >>> 32);
+    return (int) (buckets[bucket(number)][2 * ordinal(number) + 1] >>> 32);
   }
 
   /// The newest degree. Other threads than the one that applies read it through [Tables].
   public int degree(int number) {
-    return (int) buckets[bucket(number)][2 * slot(number) + 1];
+    return (int) buckets[bucket(number)][2 * ordinal(number) + 1];
   }
 
   /// Only for the thread that applies.
   public boolean isErased(int number) {
-    return buckets[bucket(number)][2 * slot(number)] < 0;
+    return buckets[bucket(number)][2 * ordinal(number)] < 0;
   }
 
   /// Drops the records of lists whose households are erased. Only for the thread that applies.
@@ -373,7 +377,7 @@ public final class HouseholdTable {
   public synchronized void markErased(int[] numbers) {
     for (int number : numbers) {
       if (keeps(bucket(number))) {
-        buckets[bucket(number)][2 * slot(number)] |= ERASED;
+        buckets[bucket(number)][2 * ordinal(number)] |= ERASED;
       }
       erased.add(number);
     }
@@ -387,8 +391,8 @@ public final class HouseholdTable {
   /// Adds to a degree, and returns how many more households have a pair.
   int addDegree(int number, int change) {
     long[] entries = buckets[bucket(number)];
-    int before = (int) entries[2 * slot(number) + 1];
-    entries[2 * slot(number) + 1] += change;
+    int before = (int) entries[2 * ordinal(number) + 1];
+    entries[2 * ordinal(number) + 1] += change;
     return Integer.signum(before + change) - Integer.signum(before);
   }
 
@@ -408,12 +412,12 @@ public final class HouseholdTable {
     return gained;
   }
 
-  private static void insert(int[] index, long position, int slot) {
+  private static void insert(int[] index, long position, int ordinal) {
     int at = homeOf(position, index.length);
     while (index[at] != 0) {
       at = (at + 1) & (index.length - 1);
     }
-    index[at] = tagOf(position) | (slot + 1);
+    index[at] = tagOf(position) | (ordinal + 1);
   }
 
   private static int homeOf(long position, int length) {
@@ -421,6 +425,6 @@ public final class HouseholdTable {
   }
 
   private static int tagOf(long position) {
-    return ((int) position & 1023) << SLOT_BITS;
+    return ((int) position & 1023) << ORDINAL_BITS;
   }
 }

@@ -78,20 +78,20 @@ public final class TablesFormat {
     if (count == 0) {
       return;
     }
-    HouseholdTable.Slots slots = table.copyOf(bucket, count);
-    int[] degrees = new int[slots.households().size()];
-    for (int i = 0, slot = -1; i < degrees.length; i++) {
-      slot = slots.free().nextClearBit(slot + 1);
-      degrees[i] = reader.degree(HouseholdNumbers.of(bucket, slot));
+    HouseholdTable.Ordinals ordinals = table.copyOf(bucket, count);
+    int[] degrees = new int[ordinals.households().size()];
+    for (int i = 0, ordinal = -1; i < degrees.length; i++) {
+      ordinal = ordinals.free().nextClearBit(ordinal + 1);
+      degrees[i] = reader.degree(HouseholdNumbers.of(bucket, ordinal));
     }
-    if (slots.free().isEmpty()) {
+    if (ordinals.free().isEmpty()) {
       out.writeVarint(HOUSEHOLDS);
     } else {
       out.writeVarint(HOUSEHOLDS_WITH_GAPS);
       out.writeVarint(bucket);
-      out.writeLongs(slots.free().toLongArray());
+      out.writeLongs(ordinals.free().toLongArray());
     }
-    slots.households().write(out);
+    ordinals.households().write(out);
     out.writePacked(degrees, degrees.length);
     endFrameOver(FRAME_BYTES);
   }
@@ -144,15 +144,15 @@ public final class TablesFormat {
     }
   }
 
-  /// @param bucket matters only if some slots are free
+  /// @param bucket matters only if some ordinals are free
   private static void readBucket(WireReader in, HouseholdTable table, int bucket, BitSet free) {
     Households households = Households.read(in);
     int[] degrees = in.readPacked();
     if (!table.keeps(degrees.length == 0 ? bucket : bucketAt(households.positions()[0]))) {
       return;
     }
-    for (int slot = 0, i = 0; i < degrees.length || slot < free.length(); slot++) {
-      if (free.get(slot)) {
+    for (int ordinal = 0, i = 0; i < degrees.length || ordinal < free.length(); ordinal++) {
+      if (free.get(ordinal)) {
         table.appendFree(bucket);
       } else {
         int number = table.append(households.positions()[i], households.placements()[i]);

@@ -20,8 +20,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reach.archive.Archive;
+import reach.archive.BackupGeneration;
 import reach.archive.ChunkWriter;
-import reach.archive.Generation;
 import reach.archive.Location;
 import reach.archive.SavedErasures;
 import reach.archive.SavedStore;
@@ -63,7 +63,7 @@ class BackupTest {
   @BeforeEach
   void openArchive() {
     archive = new Location(temp.resolve("place").toString(), null).open();
-    writer = new ChunkWriter(archive, Generation.join(archive), List.of());
+    writer = new ChunkWriter(archive, BackupGeneration.join(archive), List.of());
   }
 
   private LsmStore open(String name) throws IOException {

@@ -77,13 +77,13 @@ class HistoryTest {
         Stores.settle(store, 0);
         try (SnapshotReader reader = store.read(random.nextLong(store.applied() + 1))) {
           store.apply(List.of(randomPairs(-snapshot, 500, 20_000, 4, false)));
-          int firstSlot = random.nextInt(4);
+          int firstOrdinal = random.nextInt(4);
           int[] households =
               IntStream.range(100, 100 + random.nextInt(60))
                   .flatMap(
                       bucket ->
-                          IntStream.range(firstSlot, Math.min(15, reader.numbersIn(bucket)))
-                              .map(slot -> HouseholdNumbers.of(bucket, slot)))
+                          IntStream.range(firstOrdinal, Math.min(15, reader.numbersIn(bucket)))
+                              .map(ordinal -> HouseholdNumbers.of(bucket, ordinal)))
                   .filter(_ -> random.nextInt(4) > 0)
                   .toArray();
 

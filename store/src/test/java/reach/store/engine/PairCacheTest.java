@@ -191,7 +191,7 @@ class PairCacheTest {
             .flatMap(
                 bucket ->
                     IntStream.range(0, reader.numbersIn(bucket))
-                        .map(slot -> HouseholdNumbers.of(bucket, slot)))
+                        .map(ordinal -> HouseholdNumbers.of(bucket, ordinal)))
             .toArray();
     reader.readRows(households, buffer);
     plain.clear();

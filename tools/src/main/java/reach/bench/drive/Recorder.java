@@ -62,13 +62,13 @@ final class Recorder {
 
   synchronized void add(Exchange exchange) {
     int index = exchanges.size();
-    int slot = index < withPicks.length ? index : random.nextInt(index + 1);
-    exchanges.add(slot < withPicks.length ? exchange : exchange.withoutPicks());
-    if (slot < withPicks.length) {
+    int drawn = index < withPicks.length ? index : random.nextInt(index + 1);
+    exchanges.add(drawn < withPicks.length ? exchange : exchange.withoutPicks());
+    if (drawn < withPicks.length) {
       if (index >= withPicks.length) {
-        exchanges.set(withPicks[slot], exchanges.get(withPicks[slot]).withoutPicks());
+        exchanges.set(withPicks[drawn], exchanges.get(withPicks[drawn]).withoutPicks());
       }
-      withPicks[slot] = index;
+      withPicks[drawn] = index;
     }
   }
 

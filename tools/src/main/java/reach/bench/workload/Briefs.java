@@ -64,7 +64,7 @@ final class Briefs {
   }
 
   private double mostCost(int segment) {
-    return ((double) GROWTH * data.slots(segment) + GROWTH_BESIDES) * card.price(segment) / 1_000;
+    return ((double) GROWTH * data.cells(segment) + GROWTH_BESIDES) * card.price(segment) / 1_000;
   }
 
   /// About the share of all households that a class's plans can reach.

@@ -54,7 +54,7 @@ public final class RateCard {
 
   /// A cluster passes over the price of a segment that it does not have yet.
   private boolean isLoaded(int segment) {
-    return data.slots(segment) > SURELY_LOADED || data.householdsOf(segment).length > 0;
+    return data.cells(segment) > SURELY_LOADED || data.householdsOf(segment).length > 0;
   }
 
   private Dice levelOf(String name) {

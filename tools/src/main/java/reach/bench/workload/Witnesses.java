@@ -55,7 +55,7 @@ public final class Witnesses {
         shelf,
         _ ->
             IntStream.range(data.firstFrom(shelf), data.endOf(shelf))
-                .filter(segment -> ((LayeredGenerator) data).slots(segment) > 0)
+                .filter(segment -> ((LayeredGenerator) data).cells(segment) > 0)
                 .mapToObj(data::name)
                 .toList());
   }

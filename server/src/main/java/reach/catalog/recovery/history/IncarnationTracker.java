@@ -206,7 +206,7 @@ public final class IncarnationTracker implements AutoCloseable {
   }
 
   Transport transport(Consumer<String> guard) {
-    return new FencedTransport(network, this::history, marks, guard);
+    return new HistoryTransport(network, this::history, marks, guard);
   }
 
   CommitMarkStore marks() {

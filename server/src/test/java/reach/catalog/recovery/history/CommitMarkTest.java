@@ -138,8 +138,8 @@ final class CommitMarkTest {
   void repliesRaiseMarksAndNeverCrossEras() {
     CommitMarkStore server = marks(0);
     CommitMarkStore caller = marks(1);
-    FencedTransport serving = transport(0, server);
-    FencedTransport calling = transport(1, caller);
+    HistoryTransport serving = transport(0, server);
+    HistoryTransport calling = transport(1, caller);
     serving.serve("echo", (request, _) -> request);
     serving.serve(
         "overtaken",
@@ -164,7 +164,7 @@ final class CommitMarkTest {
   void aCallerOfAnotherHistoryOrOfNoneNeverReachesAHandler() {
     transport(0, marks(0)).serve("echo", (request, _) -> request);
     var plain = network.join(members.get(1).rpc());
-    var other = new FencedTransport(plain, () -> Optional.of("other"), marks(1), _ -> {});
+    var other = new HistoryTransport(plain, () -> Optional.of("other"), marks(1), _ -> {});
 
     assertThatThrownBy(() -> call(other, "echo"))
         .hasMessageContaining(
@@ -342,9 +342,9 @@ final class CommitMarkTest {
     return Refusals.await(from.call(members.getFirst().rpc(), method, new byte[] {7}, soon()));
   }
 
-  private FencedTransport transport(int node, CommitMarkStore marks) {
+  private HistoryTransport transport(int node, CommitMarkStore marks) {
     var followed = Optional.of("history");
-    return new FencedTransport(
+    return new HistoryTransport(
         network.join(members.get(node).rpc()), () -> followed, marks, _ -> {});
   }
 

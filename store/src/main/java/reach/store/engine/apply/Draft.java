@@ -165,7 +165,7 @@ final class Draft implements AutoCloseable {
       end = at + Math.min(to - at, partRecords);
       boolean idle = households.degree(number) == 0;
       if (idle) {
-        households.unmark(number);
+        households.unflag(number);
       }
       work.net().offer(number, pairs.entries(), at, end, allNew || idle);
       if (pairs.day() != Days.NONE) {
@@ -308,7 +308,7 @@ final class Draft implements AutoCloseable {
     for (int i = 0; i < pairs.households().size(); i++) {
       int number = numberOf(pairs, i);
       if (number != ABSENT) {
-        households.unmark(number);
+        households.unflag(number);
       }
       for (int at = pairs.starts()[i]; number != ABSENT && at < pairs.starts()[i + 1]; at++) {
         if (!pairs.removes(at)) {

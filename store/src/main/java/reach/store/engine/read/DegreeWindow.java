@@ -2,7 +2,7 @@ package reach.store.engine.read;
 
 import static reach.store.HouseholdNumbers.BUCKETS;
 import static reach.store.HouseholdNumbers.bucket;
-import static reach.store.HouseholdNumbers.slot;
+import static reach.store.HouseholdNumbers.ordinal;
 
 import java.util.Optional;
 import reach.store.record.Records;
@@ -24,17 +24,17 @@ final class DegreeWindow {
 
   private final int lowest;
   private final int highest;
-  private final int firstSlot;
+  private final int firstOrdinal;
 
-  /// A bucket's cells. The last is for all the slots that are not wanted.
+  /// A bucket's cells. The last is for all the ordinals that are not wanted.
   private final int width;
 
   private final int[] sums;
 
-  private DegreeWindow(int lowest, int highest, int firstSlot, int width, int cells) {
+  private DegreeWindow(int lowest, int highest, int firstOrdinal, int width, int cells) {
     this.lowest = lowest;
     this.highest = highest;
-    this.firstSlot = firstSlot;
+    this.firstOrdinal = firstOrdinal;
     this.width = width;
     sums = new int[cells];
   }
@@ -49,21 +49,21 @@ final class DegreeWindow {
     }
     int lowest = Integer.MAX_VALUE;
     int highest = 0;
-    int firstSlot = Integer.MAX_VALUE;
-    int lastSlot = 0;
+    int firstOrdinal = Integer.MAX_VALUE;
+    int lastOrdinal = 0;
     for (int household : households) {
       lowest = Math.min(lowest, household);
       highest = Math.max(highest, household);
-      firstSlot = Math.min(firstSlot, slot(household));
-      lastSlot = Math.max(lastSlot, slot(household));
+      firstOrdinal = Math.min(firstOrdinal, ordinal(household));
+      lastOrdinal = Math.max(lastOrdinal, ordinal(household));
     }
-    int width = lastSlot - firstSlot + 2;
+    int width = lastOrdinal - firstOrdinal + 2;
     long buckets = bucket(highest) - bucket(lowest) + 1L;
     long cells = buckets * width;
     long cost = cells / CELLS_PER_RECORD + records * buckets / BUCKETS;
     return cells <= (long) MOST_WASTE * households.length
             && cost <= (long) RECORDS_PER_SEARCH * arrays * households.length
-        ? Optional.of(new DegreeWindow(lowest, highest, firstSlot, width, (int) cells))
+        ? Optional.of(new DegreeWindow(lowest, highest, firstOrdinal, width, (int) cells))
         : Optional.empty();
   }
 
@@ -82,7 +82,7 @@ final class DegreeWindow {
   }
 
   private int cellOf(int household) {
-    int place = Math.min((slot(household) - firstSlot) & Integer.MAX_VALUE, width - 1);
+    int place = Math.min((ordinal(household) - firstOrdinal) & Integer.MAX_VALUE, width - 1);
     return (bucket(household) - bucket(lowest)) * width + place;
   }
 }

@@ -17,7 +17,7 @@ public record MinorRange(int first, int last) {
         ? WHOLE
         : new MinorRange(
             HouseholdNumbers.of(first, 0),
-            HouseholdNumbers.of(end - 1, HouseholdNumbers.slot(-1) - 1));
+            HouseholdNumbers.of(end - 1, HouseholdNumbers.ordinal(-1) - 1));
   }
 
   /// About what share of a list it holds.

@@ -228,7 +228,7 @@ public final class ViewReader implements SnapshotReader {
   public int find(long position, int placement) {
     int number = tables.households().find(position, placement);
     return number != ABSENT
-            && HouseholdNumbers.slot(number) < numbersIn(HouseholdNumbers.bucket(number))
+            && HouseholdNumbers.ordinal(number) < numbersIn(HouseholdNumbers.bucket(number))
         ? number
         : ABSENT;
   }

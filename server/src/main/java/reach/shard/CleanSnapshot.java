@@ -11,11 +11,11 @@ import reach.store.Store;
 
 /// The snapshot through which no shard file on this node holds an erased pair.
 ///
-/// A store speaks only for its own folder. So the mark is 0 while the node has any other: a damaged
-/// or spare replica, or a copy that is being made. It is also 0 while the node lacks a replica that
-/// it should keep, since the copy may come from a peer that is not clean yet. A copy begins only
-/// after a new boot number or a new layout, so either one voids the mark.
-final class CleanMark {
+/// A store speaks only for its own folder. So this is 0 while the node has any other: a damaged or
+/// spare replica, or a copy that is being made. It is also 0 while the node lacks a replica that it
+/// should keep, since the copy may come from a peer that is not clean yet. A copy begins only after
+/// a new boot number or a new layout, so either one voids it.
+final class CleanSnapshot {
   private static final Duration PERIOD = Duration.ofSeconds(3);
 
   private record Finding(long boot, long viewVersion, long through) {}
@@ -27,7 +27,7 @@ final class CleanMark {
   private volatile Finding finding = new Finding(0, 0, 0);
   private Deadline due;
 
-  CleanMark(ShardContext node, BootNumber boot, Replicas replicas, ReplicaFolders folders) {
+  CleanSnapshot(ShardContext node, BootNumber boot, Replicas replicas, ReplicaFolders folders) {
     this.node = node;
     this.boot = boot;
     this.replicas = replicas;

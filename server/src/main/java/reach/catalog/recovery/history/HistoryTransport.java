@@ -27,7 +27,7 @@ import reach.rpc.Transport;
 ///
 /// @param history the one that the node follows; it never changes once it is present
 /// @param guard may refuse to serve in a history; it runs before and after each handler
-record FencedTransport(
+record HistoryTransport(
     IncarnationTransport network,
     Supplier<Optional<String>> history,
     CommitMarkStore marks,
@@ -77,7 +77,7 @@ record FencedTransport(
 
   /// Returns the newest commit that this node has seen.
   private LogPosition requireSameIncarnation(Incarnation caller) {
-    String followed = history.get().orElseThrow(FencedTransport::noHistory);
+    String followed = history.get().orElseThrow(HistoryTransport::noHistory);
     guard.accept(followed);
     LogPosition seen = marks.mark().seen();
     var own = new Incarnation(followed, seen.era());

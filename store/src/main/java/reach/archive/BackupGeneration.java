@@ -12,7 +12,7 @@ import reach.base.Refusal;
 /// New chunks have the ID in their names, so no name that a prune has chosen to delete is ever used
 /// again, however late that deletion arrives. A node that does not see the object while another
 /// does is looking at some other folder.
-public record Generation(String id) {
+public record BackupGeneration(String id) {
   static final String ID = "[0-9a-f]{16}";
   private static final String FOLDER = "generations";
 
@@ -23,19 +23,19 @@ public record Generation(String id) {
   private static final int ATTEMPTS = 3;
 
   /// Joins the one that is open, so that what a failed backup sent is used, or else begins one.
-  public static Generation join(Archive archive) {
+  public static BackupGeneration join(Archive archive) {
     List<String> names = archive.list(FOLDER);
     return names.stream()
         .filter(name -> name.matches(ID) && names.contains(name + BEGUN))
         .sorted()
         .findFirst()
-        .map(Generation::new)
+        .map(BackupGeneration::new)
         .orElseGet(() -> begin(archive));
   }
 
-  private static Generation begin(Archive archive) {
+  private static BackupGeneration begin(Archive archive) {
     for (int attempt = 1; ; attempt++) {
-      var fresh = new Generation(UUID.randomUUID().toString().replace("-", "").substring(16));
+      var fresh = new BackupGeneration(UUID.randomUUID().toString().replace("-", "").substring(16));
       try {
         archive.putOnce(fresh.path(), new byte[0]);
         archive.put(fresh.path() + BEGUN, new byte[0]);
