@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `SolverTest.soDoesOneWhoseSnapshotOnlyTheShardsHaveForgotten`, whose plan times out without the fix.
+**Test.** `SolverTest.gatewayWhoseSnapshotOnlyTheShardsHaveForgottenRecoversWithoutANewOne`, whose plan times out without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `LoaderTest.soAreImpalasWhateverTheirNumber`, whose three cases load without the fix.
+**Test.** `LoaderTest.transactionsOfAnImpalaTableAreRefusedWhateverTheirNumber`, whose three cases load without the fix.

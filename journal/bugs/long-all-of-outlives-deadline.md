@@ -14,4 +14,4 @@ against many clauses, reading degrees, and summing every segment's size or growt
 
 **Cost.** One reading of the clock for each clause, and for each thousand households.
 
-**Tests.** `AnswersTest.workOnManyClausesCanBeEndedAtEachOne` and `workThatReadsNoPairsCanBeEndedToo`.
+**Tests.** `AnswersTest.workOnManyClausesCanBeEndedAtEachOne` and `workThatReadsNoPairsCanBeEnded`.

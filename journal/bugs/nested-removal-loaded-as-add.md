@@ -11,7 +11,7 @@ in cells that hold JSON as text, and all are covered. `--ignore-column` takes th
 
 **Cost.** Nested values are parsed where they were skipped, and a file with a harmless nested `action` needs `--ignore-column`.
 
-**Tests.** `removalInANestedFieldIsRefused` in `LoaderTest` and `ParquetTest`, and `LoaderTest.nestedRemovalIsRefusedInCsvToo`.
+**Tests.** `removalInANestedFieldIsRefused` in `LoaderTest` and `ParquetTest`, and `LoaderTest.nestedRemovalInCsvIsRefused`.
 
 **Failed try.** An independent test of the fix found that only quoted words were seen, so DuckDB's `{'status': unsubscribed}` and Athena's `{op=remove}` passed in CSV. Bare names and
 words are checked too, but not those inside quoted text. Test: `TextTest.removalWithoutQuotesInANestedCellIsRefused`.

@@ -14,4 +14,4 @@ but those come on the leader's connections.
 
 **Cost.** One ping for each status. Such a gateway is ready about 5 s later than another. While a voter is down and none leads, a failed poll takes up to 1 s longer.
 
-**Tests.** In `LeaderRelayTest`, `aCallThatOnlyTheLeaderAnswersGoesThroughAFollower` and `soDoesTheStatusWhileHeartbeatsStillArrive`. Both were expected to fail, with a refusal.
+**Tests.** In `LeaderRelayTest`, `aCallThatOnlyTheLeaderAnswersGoesThroughAFollower` and `theStatusGoesThroughAFollowerWhileHeartbeatsStillArrive`. Both were expected to fail, with a refusal.

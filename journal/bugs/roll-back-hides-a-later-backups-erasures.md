@@ -12,4 +12,4 @@
 
 **Cost.** Each later backup adds the last page of each group whose erasures changed, of up to 100,000 households. Each later backup of format 1 is fetched whole, but for groups that have not changed. Unreadable erasures in any later backup stop the restore, unless it is told to skip them.
 
-**Test.** `LaterErasuresTest.whatARolledBackClusterForgotIsTakenTooAndEachPageOnce`.
+**Test.** `LaterErasuresTest.erasuresThatARolledBackClusterForgotAreTakenAndEachPageOnce`.

@@ -5,7 +5,7 @@
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | A secret that was given to `token revoke` in place of a name was logged. | The log has each path. | A token's name is logged only if the request succeeded. | `AccessLogTest` |
-| `ca.key` lay in a folder of mode 755. | Only an empty folder was made private. | Any is, and a shared one such as `/tmp` is refused. | `ConfigureTest.aFolderThatHasOtherFilesIsMadePrivateToo` |
+| `ca.key` lay in a folder of mode 755. | Only an empty folder was made private. | Any is, and a shared one such as `/tmp` is refused. | `ConfigureTest.aFolderThatHasOtherFilesIsMadePrivate` |
 | A node with an expired certificate went on answering. | TLS checks it only in the handshake. | A link closes when its peer's certificate expires. A voter also stops, since Ratis keeps its own connections. | `NettyTransportTest.anOpenLinkEndsWhenItsPeersCertificateExpires`, `CertificateWatchTest` |
 | A revoked token read the metrics of a node that had been paused during the revocation, once most voters had stopped. | With most voters stopped, a node goes by the tokens that it last heard of. | It does so only if it was in touch until they stopped, and no voter that runs knows of a later change. | `StoppedVotersTokenTest` |
 

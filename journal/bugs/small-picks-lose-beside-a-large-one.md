@@ -18,7 +18,7 @@ Those come by stretches of households, need no index, and take about 60 ns a pai
 | idea | why not |
 |---|---|
 | Letting 5% of room stand in for the share | It mended 116 picks, but not 126. |
-| Following whenever the small picks have under half of the reach | It mended the tester's cases, but is one more threshold. |
+| Following whenever the small picks have under half of the reach | It mended the cases that were known, but is one more threshold. |
 | The old path for every plan with 5% of room, up to 16M pairs | 2.4 times, and up to 40 rounds. |
 | The new path with no prices | 2.0 times, with smaller bounds than it has now. `k` times the last gain is 10% to 90% of the reach in most plans, so the steps alone bound little. |
 | Prices on the plan's own shortlist | They come within 3% of most plans. But the unlisted segments count with their sizes, which makes that 30% or far more. Reading those on the sample takes 2 to 70 ms. |

@@ -16,7 +16,7 @@ The read now reserves its guess first. `Greedy` can take the rows too, which hal
 | Follow greedy as soon as overfit would grow the sample past an eighth of the target | It answered all 80 on 5M pairs. But 18.6M pairs take over a second however they are read. |
 | Squared differences from the predicted overlaps, on one sample | Not built. By calculation, fixed sizes and uneven households shift that by as much as families do. The product of two halves has no such shift. |
 
-**After.** All 80 were answered in each of the tester's four bursts. On 32 plans over such data the statistic was between -2.3 and 1.6, where 3 counts as structure. Of 480 plans on 1 to 90 models among unrelated
+**After.** All 80 were answered in each of four bursts. On 32 plans over such data the statistic was between -2.3 and 1.6, where 3 counts as structure. Of 480 plans on 1 to 90 models among unrelated
 segments of the bands' size, the worst got 97.0%.
 
 **Cost.** One more read of the sample, and the test. The bursts took 10.5, 19.7, 11.2 and 4.2 s on a very busy machine. Before greedy was bounded they had taken 6.6, 12.4, 9.3 and 3.1 s on a quieter one.

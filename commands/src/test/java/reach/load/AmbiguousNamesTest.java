@@ -71,7 +71,7 @@ class AmbiguousNamesTest {
         "2027/01/07/13",
         "HIVE_UNION_SUBDIR_1"
       })
-  void daysAndOtherPartitionsAreNot(String below) throws IOException {
+  void daysAndOtherPartitionsBelowAPartitionAreNoPartOfItsValue(String below) throws IOException {
     write("source=a/exports/segment=acme/" + below);
     assertThat(Loaded.files(folder).saved()).containsExactly("acme>h1");
   }

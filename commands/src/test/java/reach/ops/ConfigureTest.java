@@ -88,7 +88,7 @@ class ConfigureTest {
   }
 
   @Test
-  void aFolderThatHasOtherFilesIsMadePrivateToo() throws IOException {
+  void aFolderThatHasOtherFilesIsMadePrivate() throws IOException {
     Files.writeString(Files.createDirectory(dir()).resolve("notes.txt"), "");
     Files.setPosixFilePermissions(dir(), PosixFilePermissions.fromString("rwxr-xr-x"));
     configure(HOSTS);

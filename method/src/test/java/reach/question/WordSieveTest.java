@@ -39,7 +39,7 @@ class WordSieveTest {
   }
 
   @Test
-  void itFindsWhatASearchOfEachTextAloneFinds() {
+  void theSieveFindsWhatASearchOfEachTextAloneFinds() {
     var random = new Random(1);
     int[] letters = "abzABZ@[`{/sSßéÉΐ日😀 ".codePoints().toArray();
     BiFunction<Integer, Integer, String> text =

@@ -141,7 +141,7 @@ class BatchesTest extends WithGateway {
   }
 
   @Test
-  void laterGzipMembersMustBeWholeToo() throws IOException {
+  void everyGzipMemberMustBeWhole() throws IOException {
     byte[] first = gzip(HEADER + "a,1\na,2");
     byte[] second = gzip("2\n");
     for (int length = 1; length < second.length; length++) {

@@ -109,7 +109,7 @@ class RoutesTest extends WithGateway {
   }
 
   @Test
-  void badQuestionsDoNot() {
+  void badQuestionsAreRefused() {
     assertThat(problem(server.post("/v1/reach", "{}"), 400)).isEqualTo("segments is required");
     for (String query :
         List.of(

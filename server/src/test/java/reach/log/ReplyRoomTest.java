@@ -22,7 +22,7 @@ class ReplyRoomTest {
   }
 
   @Test
-  void oneThatDoesNotFitIsRefusedAtItsDeadlineAndNoRoomIsLost() {
+  void aReplyThatDoesNotFitIsRefusedAtItsDeadlineAndNoRoomIsLost() {
     assertThatThrownBy(() -> room.make(6, now, () -> room.make(5, now, () -> REPLY)))
         .isInstanceOf(Refusal.class)
         .hasFieldOrPropertyWithValue("reason", Reason.UNAVAILABLE);

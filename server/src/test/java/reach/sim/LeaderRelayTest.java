@@ -59,7 +59,7 @@ class LeaderRelayTest {
   }
 
   @Test
-  void soDoesTheStatusWhileHeartbeatsStillArrive() {
+  void theStatusGoesThroughAFollowerWhileHeartbeatsStillArrive() {
     requireAnswer(
         _ -> {},
         gateway -> gateway.manifest.askStatus(gateway.process.after(Duration.ofSeconds(9))));

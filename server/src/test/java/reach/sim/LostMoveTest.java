@@ -101,7 +101,7 @@ class LostMoveTest {
   }
 
   @Test
-  void itIsServedThoughTheNodesThatItIsPlacedOnAreGone() {
+  void aGroupWhoseMoveWasLostIsServedThoughTheNodesThatItIsPlacedOnAreGone() {
     play(
         cluster -> {
           List<SimNode> finders = loseMoves(cluster);

@@ -23,12 +23,12 @@ class SimulationTest {
   }
 
   @Test
-  void norDoTheyWhenHeartbeatsAndLookUpsGoThroughDeputies() {
+  void randomFaultsBreakNoPromiseWhenHeartbeatsAndLookUpsGoThroughDeputies() {
     runSeeds(new Cluster.Shape(48, 3, 8, 40, 2, 6, 7), Long.getLong("sim.large.seeds", 3));
   }
 
   @Test
-  void norDoTheyWhenErasChangeAndSnapshotNumbersSkip() {
+  void randomFaultsBreakNoPromiseWhenErasChangeAndSnapshotNumbersSkip() {
     runSeeds(Cluster.Shape.SMALL, Long.getLong("sim.skipping.seeds", 15), Nemesis::runWithSkips);
   }
 

@@ -339,7 +339,7 @@ class SolverTest {
 
   /// A mend drops a damaged change log before the catalog's horizon has passed it.
   @Test
-  void soDoesOneWhoseSnapshotOnlyTheShardsHaveForgotten() throws IOException {
+  void gatewayWhoseSnapshotOnlyTheShardsHaveForgottenRecoversWithoutANewOne() throws IOException {
     commit();
     assertThat(solver.plan(plan(1).request()).reach()).isEqualTo(300);
     network.pause(new Address("gateway", 1, "gateway"));

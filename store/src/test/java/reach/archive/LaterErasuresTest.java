@@ -50,7 +50,7 @@ class LaterErasuresTest {
   }
 
   @Test
-  void whatARolledBackClusterForgotIsTakenTooAndEachPageOnce() {
+  void erasuresThatARolledBackClusterForgotAreTakenAndEachPageOnce() {
     backUp(7, "shared", "forgotten");
     backUp(21, "shared", "newest");
     assertThat(pagesOf(new LaterErasures(archive, first, false)))
@@ -58,7 +58,7 @@ class LaterErasuresTest {
   }
 
   @Test
-  void aBackupThatFinishesDuringTheRestoreCountsToo() {
+  void erasuresOfABackupThatFinishesDuringTheRestoreAreTaken() {
     var later = new LaterErasures(archive, first, false);
     later.check(() -> {});
     backUp(2, "erased");

@@ -13,7 +13,7 @@ class OldVolumesIT extends WithRollback {
   }
 
   @Test
-  void soDoVotersOnCopiesFromBeforeTheUpgrade() throws Exception {
+  void votersOnCopiesFromBeforeTheUpgradeWaitForTheNodeThatIsAway() throws Exception {
     saveABatchAfterACopy();
     restore("old", 0, 1, 2);
     for (int voter = 0; voter < 3; voter++) {

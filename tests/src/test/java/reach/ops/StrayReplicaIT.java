@@ -22,7 +22,7 @@ class StrayReplicaIT extends WithRollback {
 
   /// As when a running node's folder is copied, its mark first and its replicas last.
   @Test
-  void oneThatIsNewerThanItsNodesMarkIsFoundAfterTheCatalogHasPassedIt() throws Exception {
+  void aStrayThatIsNewerThanItsNodesMarkIsFoundAfterTheCatalogHasPassedIt() throws Exception {
     When lost = loseABatchAndUseItsNumberAgain();
     SafeFiles.deleteTree(data(1).resolve("shards"));
     Files.move(temp.resolve("ahead1/shards"), data(1).resolve("shards"));
@@ -30,7 +30,7 @@ class StrayReplicaIT extends WithRollback {
   }
 
   @Test
-  void soIsOneOnANodeThatMissedTheRollBackAndLostItsMarks() throws Exception {
+  void aStrayIsFoundOnANodeThatMissedTheRollBackAndLostItsMarks() throws Exception {
     When lost = loseABatchAndUseItsNumberAgain();
     for (String kept : List.of("shards", "history")) {
       SafeFiles.deleteTree(data(1).resolve(kept));

@@ -62,12 +62,12 @@ class CutListTest {
   }
 
   @Test
-  void norDoesALongColumnThatIsIncluded() {
+  void longColumnThatIsIncludedDoesNotKeepTheSampleTooSmall() {
     checkBesideALongColumn(Ask.plan(500).including("s/large"));
   }
 
   @Test
-  void norDoIncludedSegmentsThatAreLongTogether() {
+  void includedSegmentsThatAreLongTogetherDoNotKeepTheSampleTooSmall() {
     checkBesideALongColumn(Ask.plan(500).including("part/0", "part/1", "part/2"));
   }
 

@@ -28,7 +28,7 @@ class JsonRowsTest {
   }
 
   @Test
-  void aNamedListMayBeLeftOutToo() {
+  void aNamedListMayBeLeftOut() {
     assertThat(
             load("{'household': 2} {'household': 1, 'in': ['a']}", "--segment-column=in").saved())
         .containsExactly("a>1");

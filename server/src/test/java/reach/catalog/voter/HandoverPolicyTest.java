@@ -74,7 +74,7 @@ class HandoverPolicyTest {
   }
 
   @Test
-  void aSuccessorThatWasQuickInOfficeMayHandOverToo() {
+  void aSuccessorThatWasQuickInOfficeMayHandOver() {
     assertThat(run(45, voter -> voter == 0 ? SLOW : QUICK)).hasSize(1);
     assertThat(run(10, voter -> voter <= 1 ? SLOW : QUICK)).hasSize(1);
   }

@@ -38,7 +38,7 @@ class RelayedBulletinTest {
   }
 
   @Test
-  void itIsDroppedIfANewEraBeginsWhileItIsFetched() {
+  void aRelayedBulletinIsDroppedIfANewEraBeginsWhileItIsFetched() {
     manifest.hearRelayed(
         () -> {
           manifest.noteNewEra();

@@ -69,7 +69,7 @@ class FencesTest {
   }
 
   @Test
-  void soDoesEveryLaterAttempt() {
+  void aChangeYieldsToOneThatItCouldUndoHoweverOftenItWasOvertaken() {
     for (int overtaken : List.of(1, 4, 5, 1_000)) {
       commit(change(ADDS, null));
       long seen = mark();

@@ -68,7 +68,7 @@ class SnapshotNumbersTest {
   }
 
   @Test
-  void soAreThoseOfALossThatIsOnlyRecorded() {
+  void snapshotNumbersAreSkippedAfterALossThatIsOnlyRecorded() {
     expectSkipAfter(new Command.RecordLoss(5));
   }
 

@@ -91,7 +91,7 @@ class AnswersTest {
   }
 
   @Test
-  void workThatReadsNoPairsCanBeEndedToo() throws IOException {
+  void workThatReadsNoPairsCanBeEnded() throws IOException {
     Segments all = new Segments.All();
     Arc whole = Arc.whole(1);
     for (Question question :
