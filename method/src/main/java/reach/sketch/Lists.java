@@ -70,17 +70,6 @@ public record Lists(int[] starts, int[] entries) {
     return new Lists(starts, entries);
   }
 
-  /// The lists at these places, in that order.
-  public Lists select(int[] places) {
-    int[] lengths = new int[places.length];
-    Arrays.setAll(lengths, i -> length(places[i]));
-    Lists chosen = ofLengths(lengths);
-    for (int i = 0; i < places.length; i++) {
-      System.arraycopy(entries, start(places[i]), chosen.entries, chosen.start(i), lengths[i]);
-    }
-    return chosen;
-  }
-
   private static int[] startsOf(int[] lengths) {
     int[] starts = new int[lengths.length + 1];
     System.arraycopy(lengths, 0, starts, 1, lengths.length);

@@ -18,9 +18,4 @@ public final class PairKeys {
   public static int minor(long key) {
     return (int) key & Integer.MAX_VALUE;
   }
-
-  /// The same pair's key in the other order.
-  public static long swap(long key) {
-    return of(minor(key), major(key));
-  }
 }

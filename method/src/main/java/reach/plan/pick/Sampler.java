@@ -66,10 +66,6 @@ public record Sampler(Context context, int[] fixed, double households) {
     return context.problem.audience().without(fixed);
   }
 
-  int slots() {
-    return context.problem.k() - fixed.length;
-  }
-
   /// The pairs that some segments have among the open households, if each has its fair share.
   public double guessPairs(int[] segments) {
     long sizes = Arrays.stream(segments).mapToLong(s -> (long) context.sizeAtMost(s)).sum();

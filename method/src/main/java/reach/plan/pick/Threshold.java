@@ -6,7 +6,6 @@ import reach.sketch.Arc;
 ///
 /// @param level 0 keeps every household, and each 4 more keep half as many
 record Threshold(int level) {
-  static final Threshold WHOLE = new Threshold(0);
 
   private static final int LEVELS = 160;
 
@@ -18,10 +17,6 @@ record Threshold(int level) {
 
   double rate() {
     return StrictMath.pow(2, -level / 4.0);
-  }
-
-  boolean isWhole() {
-    return level == 0;
   }
 
   Arc on(Arc circle) {

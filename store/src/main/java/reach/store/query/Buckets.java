@@ -55,23 +55,6 @@ final class Buckets {
     return buckets;
   }
 
-  /// The fewest buckets in a row that include these. A list is looked up once for each range.
-  static BitSet spanning(BitSet buckets) {
-    if (buckets.isEmpty()) {
-      return buckets;
-    }
-    int first = buckets.nextSetBit(0);
-    int widestGap = first + BUCKETS - buckets.length();
-    for (int from = buckets.nextClearBit(first), to; (to = buckets.nextSetBit(from)) >= 0; ) {
-      if (to - from > widestGap) {
-        widestGap = to - from;
-        first = to;
-      }
-      from = buckets.nextClearBit(to);
-    }
-    return around(first, BUCKETS - widestGap);
-  }
-
   static void forEachRange(BitSet buckets, RangeVisitor visitor) {
     for (int first = buckets.nextSetBit(0), end; first >= 0; first = buckets.nextSetBit(end)) {
       end = buckets.nextClearBit(first);

@@ -83,8 +83,4 @@ public final class PairIndex {
   public int[] members(int segment) {
     return members[segment];
   }
-
-  public long pairs() {
-    return Arrays.stream(members).mapToLong(households -> households.length).sum();
-  }
 }
