@@ -1,7 +1,6 @@
 package reach.cli;
 
 import static picocli.CommandLine.Help.Visibility.NEVER;
-import static reach.base.Checks.require;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -69,14 +68,7 @@ public final class DeleteCommand implements Callable<Integer> {
   }
 
   private int deleteAndReport() {
-    var all = new Selection(IdLists.decoded(prefixes), segments.ids(!unendedLine));
-    require(
-        !all.segments().isEmpty() || !prefixes.isEmpty(),
-        "name the segments to delete, or give --prefix");
-    require(
-        all.segments().size() <= IdLimits.PER_LIST,
-        "name at most %s segments at once".formatted(Words.grouped(IdLimits.PER_LIST)));
-    require(!prefixes.contains(""), "an empty --prefix would delete every segment");
+    Selection all = segments.selection(prefixes, !unendedLine, "delete");
     try (ReachClient client = connection.open();
         var before = new SnapshotBefore(client::snapshot)) {
       return deleteAndReport(client, all, before);

@@ -1,7 +1,6 @@
 package reach.cli;
 
 import static picocli.CommandLine.Help.Visibility.NEVER;
-import static reach.base.Checks.require;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import reach.api.IdLimits;
 import reach.api.RevertReceipt;
 import reach.api.Selection;
 import reach.base.Reason;
@@ -67,12 +65,7 @@ public final class RevertCommand implements Callable<Integer> {
   }
 
   private int revertAndReport() {
-    var all = new Selection(IdLists.decoded(prefixes), segments.ids(!unendedLine));
-    require(!all.equals(Selection.NONE), "name the segments to revert, or give --prefix");
-    require(
-        all.segments().size() <= IdLimits.PER_LIST,
-        "name at most %s segments at once".formatted(Words.grouped(IdLimits.PER_LIST)));
-    require(!prefixes.contains(""), "an empty --prefix would revert every segment");
+    Selection all = segments.selection(prefixes, !unendedLine, "revert");
     try (ReachClient client = connection.open();
         var before = new SnapshotBefore(client::snapshot)) {
 

@@ -270,7 +270,8 @@ class LoaderTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"base_1000", "base_2027", "base_123456"})
-  void transactionsOfAnImpalaTableAreRefusedWhateverTheirNumber(String transaction) throws IOException {
+  void transactionsOfAnImpalaTableAreRefusedWhateverTheirNumber(String transaction)
+      throws IOException {
     Path inside = Files.createDirectories(folder.resolve(transaction));
     String part = "1a2b3c4d5e6f7a8b-9c0d1e2f00000000_123456789_data.0.txt";
     Files.writeString(inside.resolve(part), HEADER + "a,1\n");

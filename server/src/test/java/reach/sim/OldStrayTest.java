@@ -19,7 +19,8 @@ class OldStrayTest {
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void anOldStrayIsKeptAndItsLossRecordedOnlyIfItHoldsALostBatch(boolean groupMoves, boolean stray) {
+  void anOldStrayIsKeptAndItsLossRecordedOnlyIfItHoldsALostBatch(
+      boolean groupMoves, boolean stray) {
     Cluster.simulate(
         1,
         ONE_SPARE,

@@ -65,7 +65,8 @@ class PairCacheTest {
   /// changes.
   @ParameterizedTest
   @CsvSource({"1, 60000", "2, 8000", "3, 700", "4, 60"})
-  void cachedReadsEqualPlainOnesAcrossReplacementsDeletionsAndErasures(long seed, int memtable) throws IOException {
+  void cachedReadsEqualPlainOnesAcrossReplacementsDeletionsAndErasures(long seed, int memtable)
+      throws IOException {
     var random = new Random(seed);
     try (Store store = open(memtable)) {
       for (int turn = 0; turn < 300; turn++) {
