@@ -1,5 +1,6 @@
 package reach.manifest;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ public record Envelope(
   }
 
   /// Whether release 0.7.0 or a later one sent it.
+  @JsonIgnore
   public boolean isSince070() {
     return rules != null && rules >= 3;
   }
