@@ -76,3 +76,47 @@ The one that counted had a fifth of its core, beside the compilers and the produ
 
 Six nodes were killed and started on three cores of a machine with four times as many threads to run as cores. The first plan took 129 s, and the lead changed about ten times, since voters were kept from running for longer than the election timeout.
 With a core for each node, 147 starts of voters in two fault runs took 5 to 27 s to catch up, with a median of 10. The timeout was left as it is, since a longer one would add to the cost of every leader's failure.
+
+## Plans that wait through a start
+
+Each node had a core: a lone voter that held the log, two gateways and a shard node. All were killed and started under load, with a warm page cache, on a machine that was otherwise busy.
+
+| seconds after the kill, with 30M names | what has ended | a gateway's core-seconds |
+|---|---|---|
+| 6 | Gateways listen, and the catalog answers. | compilers 3, main thread 2.5 |
+| 20 to 25 | The names are read. | names 8 to 10, compilers 2, batches 1, sizes 1 |
+| about 30 | The names are sorted. | 3.5 |
+| 39 to 47 | The 40 or 80 waiting plans are answered. | about 0.3 a plan |
+
+The gateway's core is never idle, so the floor is the sum of that work: about 28 s with 20 planners a gateway. No order of the work gets it well under 30 s. That takes a dictionary, and its order, that outlast a restart, which was not built.
+
+Clients multiply the work. One that waits asks another gateway too, and after 10 s asks again on new connections. So two gateways held up to four copies of each plan and batch. We tried four changes:
+
+| change | reason | kept |
+|---|---|---|
+| A plan that waits for the sizes calls the roll only in its last 2 s. | Each copy called every group until its replicas had opened. | yes |
+| A starting gateway offers a plan to three others, and not to all. | None is ready after an outage, and 24 gateways would all shake hands. | yes |
+| A plan's place in the queue is that of its arrival. | It was taken after the wait for the sizes, so copies could run before first attempts. | yes |
+| Batches wait unread until the plans that came during the start have ended. | Their backlog competes for the cores. | no |
+
+With 60M wide pairs, 16 planners and 166,000 changes a second, and the builds in turn:
+
+| longest wait, s | plans | batches |
+|---|---|---|
+| before | 24.2, 23.3 | 16.0, 12.2 |
+| the first two changes | 19.1, 22.3 | 13.0, 13.8 |
+| those, and held batches | 17.9, 17.3 | 35.6, 32.5 |
+| all four | 15.6, 20.4 | 27.1, 26.9 |
+
+The second change does nothing with two gateways, and the third's gain is within the noise. With 30M names all four gained nothing: 48 s against 47 with 80 planners, and 41 against 39 with 40.
+
+**Holding batches back lost.** It is in `87b79a3f`. It saved plans about 3 s and cost batches about 20. Released together, dozens of copies shared one core with the plans, overfilled their queue, and passed the shorter deadline of an overload.
+Left alone, most are saved while the gateway still waits for the replicas. Releasing them one at a time was not tried.
+
+## A leader that is paused or killed
+
+One run at full load had given waits of over 4 s, but its plans a second also fell to a third and stayed low, while other tenants took the host. We suspected the election, and it is not the cause.
+With five voters on two cores, 15 pauses and kills stopped reads of the catalog for 0.6 to 0.9 s. So its timeout stays.
+
+A pause had a second cost. With one log node and one shard node, plans that came just *after* two of four elections took 1.5 to 2.8 s. By the code, the log node's long poll was still at the paused leader, where silence looks like an idle log.
+It moved on only when word of a new block came, and the new leader's second heartbeat is 1.4 s late, since its first round waits for the paused node.

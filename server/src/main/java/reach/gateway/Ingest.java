@@ -9,7 +9,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
@@ -75,9 +74,6 @@ final class Ingest {
   /// A larger batch is bulk work, and so is every batch of a load.
   private static final int MOST_LIVE_ROWS = 50_000;
 
-  /// Leaves a batch a third of a step's time in which to be saved.
-  private static final Duration LONGEST_WAIT_FOR_QUERIES = Duration.ofSeconds(20);
-
   private final Backend backend;
   private final SendWindow live;
   private final SendWindow bulk;
@@ -131,8 +127,6 @@ final class Ingest {
     long expectedBytes = Batch.FIXED_BYTES + (long) expectedRows * Batch.BYTES_PER_ROW;
     var idempotency = new Idempotency(exchange, backend, PARAMETERS);
     LocalDate day = BatchOptions.day(exchange);
-    // It waits unread, which costs neither memory nor processor time.
-    backend.queries().awaitFirstQueries(exchange.deadline().atMost(LONGEST_WAIT_FOR_QUERIES));
     var rows = new AtomicInteger(UNREAD);
     Sliced sliced;
     try {

@@ -40,9 +40,6 @@ public interface Queries {
   /// Those of some distinct households that had a pair, or were erased, at a committed snapshot.
   Set<Household> known(List<Household> households, long snapshot, Deadline deadline);
 
-  /// Returns once the plans and counts that came during the start have ended, or at the deadline.
-  void awaitFirstQueries(Deadline deadline);
-
   default PlanAnswer plan(PlanRequest request) {
     return plan(request, NO_TOKEN, deadlineOf(request.when()));
   }

@@ -52,23 +52,6 @@ class HeldBatchesTest extends WithGateway {
     await().until(() -> HeapShares.REQUESTS.heldBytes() == 0);
   }
 
-  @Test
-  void aBatchIsNotParsedUntilTheQueriesThatWaitedForTheStartHaveEnded() {
-    var waits = new CompletableFuture<>();
-    var ended = new CompletableFuture<>();
-    server.firstQueries =
-        () -> {
-          waits.complete(true);
-          ended.join();
-        };
-    var batch = CompletableFuture.supplyAsync(() -> server.upload(rows(1, "cars,h%d\n")));
-    CompletableFuture.anyOf(waits, batch).join();
-    assertThat(server.backend.dictionary().names().size()).isZero();
-
-    ended.complete(true);
-    TestGateway.json(batch.join(), 200);
-  }
-
   private static String rows(int count, String format) {
     return IntStream.range(0, count)
         .mapToObj(format::formatted)

@@ -132,7 +132,6 @@ final class TestGateway implements AutoCloseable, Queries {
   volatile Runnable beforeAnswer = () -> {};
   volatile Runnable beforeAppend = () -> {};
   volatile Runnable beforeTotal = () -> {};
-  volatile Runnable firstQueries = () -> {};
   final RoaringBitmap empty = new RoaringBitmap();
 
   private final AtomicLong nonces = new AtomicLong();
@@ -344,11 +343,6 @@ final class TestGateway implements AutoCloseable, Queries {
   public SegmentList search(SearchRequest request, Scope scope, String token, Deadline deadline) {
     record(request, deadline);
     return new SegmentList(7, 1, List.of(new SegmentList.Entry("a", 120)));
-  }
-
-  @Override
-  public void awaitFirstQueries(Deadline deadline) {
-    firstQueries.run();
   }
 
   /// Every segment has [#segmentSize] pairs, unless it is [#empty].

@@ -6,8 +6,8 @@ import java.util.concurrent.Executor;
 import reach.base.Clock;
 import reach.runtime.Scheduler;
 
-/// Has only a clock, which the test, pauses and waits move.
-public final class SteppedTime implements Scheduler {
+/// Has only a clock, which the test and pauses move.
+final class SteppedTime implements Scheduler {
   long nanos;
 
   @Override
@@ -32,10 +32,7 @@ public final class SteppedTime implements Scheduler {
 
   @Override
   public boolean await(CompletableFuture<?> future, Duration timeout) {
-    if (!future.isDone()) {
-      pause(timeout);
-    }
-    return future.isDone();
+    throw new UnsupportedOperationException();
   }
 
   @Override
