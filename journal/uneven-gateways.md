@@ -24,4 +24,29 @@ The builds ran in turn, each from a restart. Only the answers' status and length
 It more than doubled the plans beside a slow gateway. But it did not shorten the p99, and two of three cold starts were worse, which is the case that it was for.
 Equal queues are not equal waits: the slow gateway kept as many plans as the quick one. That was my wrong guess.
 
-The next try should compare how long each queue's oldest plan has waited, and be judged by the fault run itself, which this one was not.
+## The crowded gateway was not the slow one
+
+That was a second wrong guess. These are the plans of the second failed run, by when they were sent. The node was killed at 1,173 s.
+
+| seconds | crowded gateway: plans | median of the unpinned, s | other gateway: plans | median, s |
+|---|---|---|---|---|
+| 1,168 to 1,170 | 27 | 4.2 | 0 | |
+| 1,172 to 1,174 | 44 | 2.8 | 10 | 0.3 |
+| 1,180 to 1,182 | 85 | 1.6 | 43 | 0.3 |
+| 1,188 to 1,190 | 122 | 0.8 | 63 | 0.5 |
+
+The crowded one had listened half a second sooner, so it caught all 80 planners, and each stays for about 40 calls. It then answered most of the plans.
+The queue is long because the whole machine is cold for about 20 s. In a like restart, the compilers took a third of the busy cores, and passing plans to a second cold JVM adds to their work. So comparing the queues' waits was not built.
+
+## A head start for old pins
+
+Unpinned plans took at most 3.5 s in those seconds. Both calls that failed were pinned thousands of snapshots back, and had the whole catalog as their pool. They waited a full turn, and then ran for 2 s more than others.
+The second had to take back 2M new segments. Even on warm nodes such plans had a median of 1.47 s, against 0.72.
+
+| option | verdict |
+|---|---|
+| All pins go first | Not built. A fifth of the plans are pinned, so the others would wait a quarter longer (calculated), and could starve. |
+| Count a pin's sizes while it waits | Not built. A waiting plan would hold a table of sizes with no reservation. |
+| **A pin moves ahead by 1 ms for each later snapshot, up to 1.5 s** | Chosen. Its extra work overlaps the wait that others have. The two numbers come from these two calls, and no others were tried. |
+
+This moves waits and saves no work. A cold cluster still answers about a quarter as many plans as a warm one, so the margin stays under a second.

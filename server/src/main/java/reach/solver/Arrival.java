@@ -1,5 +1,7 @@
 package reach.solver;
 
+import java.time.Duration;
+
 /// What decides a query's place in a queue.
 ///
 /// @param token the name of the caller's token
@@ -7,7 +9,21 @@ package reach.solver;
 ///   copies to other gateways. They come later, so they queue behind first attempts, and most are
 ///   given up before they start.
 record Arrival(String token, long nanos) {
+  private static final Duration HEAD_START_PER_SNAPSHOT = Duration.ofMillis(1);
+
+  /// Keeps old pins from starving other queries.
+  private static final long MOST_HEAD_START_SNAPSHOTS = 1_500;
+
   static Arrival now(String token) {
     return new Arrival(token, System.nanoTime());
+  }
+
+  /// Moves a pinned query forward in the queue. Every change since its snapshot must be undone for
+  /// it, so an old pin that also waited its full turn would be the slowest call by seconds. See
+  /// journal/uneven-gateways.md.
+  Arrival withHeadStart(long snapshotsBehind) {
+    Duration headStart =
+        HEAD_START_PER_SNAPSHOT.multipliedBy(Math.min(snapshotsBehind, MOST_HEAD_START_SNAPSHOTS));
+    return new Arrival(token, nanos - headStart.toNanos());
   }
 }
