@@ -26,9 +26,7 @@ final class Checker {
 
     ChangeChecker changes = new ChangeChecker(events);
     List<Call> everyCall = Stream.concat(calls.stream(), changes.calls()).toList();
-    SnapshotOrder order =
-        new SnapshotOrder(
-            everyCall, only(Event.Upgrade.class, events), only(Event.Roll.class, events));
+    SnapshotOrder order = new SnapshotOrder(everyCall, events);
     for (Call call : calls) {
       order.check(call, verdict);
       checkStatus(call, verdict);

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.Upgrade.class),
   @JsonSubTypes.Type(Event.Roll.class),
+  @JsonSubTypes.Type(Event.Solvers.class),
   @JsonSubTypes.Type(Event.Aged.class),
   @JsonSubTypes.Type(Event.Undone.class),
   @JsonSubTypes.Type(Event.Stuck.class),
@@ -117,6 +118,9 @@ sealed interface Event {
 
   /// Between these times nodes ran two builds, with different solvers.
   record Roll(long start, long end) implements Event {}
+
+  /// The solver version of each gateway from this time on, less one that a [Roll] is restarting.
+  record Solvers(long time, Map<String, Integer> byUrl) implements Event {}
 
   /// An [ExpiryWorkload] lived through this many days.
   ///

@@ -1,8 +1,12 @@
 package reach.faults;
 
+import static java.util.stream.Collectors.toMap;
+import static reach.sketch.SketchSpec.SOLVER_VERSION;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -24,6 +28,7 @@ final class Nemesis {
   private final GreyFaults grey;
   private final List<String> added = new ArrayList<>();
   private final List<String> drained = new ArrayList<>();
+  private final Map<String, Integer> solvers = new HashMap<>();
   private Dice dice;
   private int sleepers;
 
@@ -70,8 +75,25 @@ final class Nemesis {
   void roll(String launcher, List<String> nodes) throws Exception {
     cluster.useBuild(launcher);
     for (String node : nodes) {
-      play("ROLL", true, () -> cluster.kill(dice.victim(node)));
+      recordSolvers(List.of());
+      play(
+          "ROLL",
+          true,
+          () -> {
+            recordSolvers(List.of(node));
+            cluster.kill(dice.victim(node));
+          });
+      solvers.put(node, SOLVER_VERSION + (launcher.equals(LocalCluster.LAUNCHER) ? 0 : 1));
     }
+    recordSolvers(List.of());
+  }
+
+  private void recordSolvers(List<String> restarting) {
+    Map<String, Integer> byUrl =
+        cluster.withRole("gateway").stream()
+            .filter(node -> !restarting.contains(node))
+            .collect(toMap(cluster::url, node -> solvers.getOrDefault(node, SOLVER_VERSION)));
+    workload.history().add(new Event.Solvers(workload.history().now(), byUrl));
   }
 
   /// Moves the cluster to the formats of the build that all its nodes run.

@@ -17,14 +17,12 @@ final class SnapshotOrder {
   private final NavigableMap<Long, Long> oldestByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
   private final List<Event.Roll> rolls;
+  private final RunningSolvers solvers;
 
-  SnapshotOrder(List<Call> calls, List<Upgrade> upgrades) {
-    this(calls, upgrades, List.of());
-  }
-
-  SnapshotOrder(List<Call> calls, List<Upgrade> upgrades, List<Event.Roll> rolls) {
-    this.rolls = rolls;
-    for (Upgrade upgrade : upgrades) {
+  SnapshotOrder(List<Call> calls, List<Event> events) {
+    rolls = Checker.only(Event.Roll.class, events);
+    solvers = new RunningSolvers(events);
+    for (Upgrade upgrade : Checker.only(Upgrade.class, events)) {
       calls.stream()
           .filter(call -> call.start() > upgrade.time())
           .filter(call -> call.question() != null && call.reply().ok())
@@ -55,6 +53,7 @@ final class SnapshotOrder {
   /// An exact count needs no solver, and a snapshot from after a roll has the one that runs.
   private boolean mayLackItsSolver(Call call, long pinned) {
     return (call.question().k() != null || !call.question().exact())
+        && solvers.explain(call)
         && rolls.stream()
             .anyMatch(
                 roll ->
