@@ -517,3 +517,12 @@ In the next run that pause cost 3.5 s. The call that failed was again a pinned p
 Other work also ran the machine out of memory for 95 s, but that was a quarter of an hour earlier.
 
 Five minutes of `network_outage`, `dropped_packets` and `lossy_network` ran with 6 planners on shared cores. They **broke `SHORT_WAIT` once,** by a call that lasted through those same 95 s, and kept every other promise.
+
+### With a head start for old pins
+
+[The cause of both failures](uneven-gateways.md#a-head-start-for-old-pins) was an old pin's own work, after a full wait on a cold cluster. Seed 301 has still not been run.
+
+| commit | run | outcome |
+|---|---|---|
+| `6408511c`, without the change | seed 124, 9 minutes of `skew`, `kill_all` and `pause_one`, to profile it | Passed, with 8 nodes and younger pins. An earlier start lacked `skew`, and was stopped before any load. |
+| `87b79a3f` and `cf9c1f52`, with it | seed 124, standard, once each | Neither build could found a cluster, so there was no load. `8a320fbf` mended that. |

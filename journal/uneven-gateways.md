@@ -50,3 +50,20 @@ The second had to take back 2M new segments. Even on warm nodes such plans had a
 | **A pin moves ahead by 1 ms for each later snapshot, up to 1.5 s** | Chosen. Its extra work overlaps the wait that others have. The two numbers come from these two calls, and no others were tried. |
 
 This moves waits and saves no work. A cold cluster still answers about a quarter as many plans as a warm one, so the margin stays under a second.
+
+## Ten times the planners
+
+On 24 nodes, 800 planners waited up to 41 s, with 445 refusals. We suspected uneven queues, or the rule that shortens deadlines in a flood.
+But that cluster was no longer answering its 115 plans a second. With 80 planners it gave 34 to 58 in the three steps before, and with 64 it gave 31 in the step after, while other tenants took the host's cores.
+The crowd got 24 a second, at which 800 planners must wait 34 s in any order. A long queue refuses a plan after 20 s, and the client then asks again.
+
+These are single runs in turn, on seven nodes with 10M wide pairs and no ingest. Other work shared their four cores.
+
+| planners | plans a second | median, s | longest, s | refusals |
+|---|---|---|---|---|
+| 20 | 9.1 | 1.4 | 12 | 0 |
+| 200 | 12.4 | 13 | 24 | 0 |
+| 20 | 5.7 | 2.7 | 15 | 0 |
+| 800 | 9.4 | 52 | 89 | 1,540 |
+
+So a crowd did not lower the rate here, within much noise, and nothing was changed. **That does not show that 24 nodes meet the goal,** which needs a run on a quiet machine.
