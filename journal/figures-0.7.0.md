@@ -64,3 +64,26 @@ The builds ran in turn on wide data with seed 9355. The host was busy during the
 | `0066a55a` | 1.20, 1.19, 1.08 | 115, 117, 127 | 216, 213, 197 |
 
 **That is no measurable gain.** `d29ef929` had given 1.5 s on another host and seed, so the manual's figure fell mostly by chance.
+
+## The hard shapes, features and more failures
+
+[The manual](../docs/performance.md) has these runs' main figures. Each ran once.
+
+- **Small data at 2B pairs came within 0.3 s of the limit of 30 s** at `6408511c`. The slowest hundredth took 23.5 s: 9.1 in the queue, 5.4 at the shards and 8.2 solving, in 11 rounds.
+  Ingest fell to 1.78M changes a second, and acknowledgements had a p99 of 5.1 s. The machine's cores waited 233 s for the host's, against 5 s for flat data and 4 for gentle. That may not be the whole cause, since `e7e2ac81` took 26 s.
+- The runs of features, voters and the bulk load also waited 220 to 245 s each for the host.
+- The sweep's progress was read from an exact breakdown of the 1,000 largest segments. Their due pairs fell from 22.44M to 21.35M in 43 s, and to 20.13M in 87 s.
+- The nine plans, their breakdowns and their plans with a budget took, in ms: 82, 44, 757; 64, 57, 188; 67, 32, 96; 93, 24, 241; 50, 64, 121; 67, 28, 181; 56, 36, 298; 78, 52, 182; 56, 27, 173.
+- At 200M pairs exact greedy took 142 core-ms on wide data and 517 on deep. Theta sketches took 182 and 1,901.
+
+Two attempts gave no figures. A rolling restart of 24 nodes under full load had not ended when the run's limit of 400 s, which it shared with the bulk load, stopped it.
+All six shapes at 200M pairs and a crowd of 800 were run on `cf9c1f52`, which could not found a cluster. `8a320fbf` mended that. Starting one small cluster first would have shown it.
+
+## Against the baseline
+
+[The baseline](00-baseline.md) was not run again. Its figures are of the easier classic workload, on the same kind of machine, with the same nodes, planners and ingest.
+
+| 200M wide pairs, three runs | p99, s | plans/s | acknowledgement p99, s |
+|---|---|---|---|
+| baseline | 19 to 28 | 4 to 11 | 1.8 to 2.8 |
+| `0066a55a` | 1.1 to 1.2 | 115 to 127 | 0.21 at most |
