@@ -120,3 +120,5 @@ With five voters on two cores, 15 pauses and kills stopped reads of the catalog 
 
 A pause had a second cost. With one log node and one shard node, plans that came just *after* two of four elections took 1.5 to 2.8 s. By the code, the log node's long poll was still at the paused leader, where silence looks like an idle log.
 It moved on only when word of a new block came, and the new leader's second heartbeat is 1.4 s late, since its first round waits for the paused node.
+
+Starting that poll again at the new leader's first heartbeat was built, and not merged. In the simulation a batch then reached the replicas within 0.2 s after the first two pauses, but not after the third. Leaving out the deposed leader did not make the test pass either, and the cause was not found.
