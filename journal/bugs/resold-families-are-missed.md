@@ -1,12 +1,14 @@
-# Families that several providers sell were missed
+# Small, faint and resold families were missed
 
 **Found by** an independent test on about 1,000 random catalogs of bands, tiers, regions and look-alikes, with up to 32 picks. Unproved plans had 88% to 95% of exact greedy's reach.
 Every such plan had a target, which hides the sizes that decide greedy's ties. Their floors were true.
 
+## The first fix
+
 **Causes.** Peeling and thinning keep the segments that overlap the rest least, and a resold member overlaps its copies wholly.
 Also, a crowd had only segments of 70% of the picks' size. Where the picks lose a third of their households to each other, a family's later members can be smaller than that.
 
-**Fix.** A crowd is searched again without its copies, and its least size falls as the picks' loss grows.
+**Fix.** A crowd was searched again without its copies (`145dfc09`, since removed), and its least size falls as the picks' loss grows.
 
 | plans under 95% | resold tiers, of 12 seeds | the 22 worst random catalogs, of 264 plans |
 |---|---|---|
@@ -18,9 +20,56 @@ Also, a crowd had only segments of 70% of the picks' size. Where the picks lose 
 - **Copies that share two thirds** missed two providers who know the same half of each band. With 40%, that catalog went from 7 seeds of 40 under 95% to 1.
 - **A least size of 85% of the median pick's gain** left 8 of the 264, and is the table's third row. It cost wide data 19% more pairs and deep data 59%, against 1% and 6% now.
 
-**Still open.** The seven have 94.0% to 95.0%, on catalogs with families of four to seven members in each of a few regions. Their cause was not traced.
-Of 1,970 plans on new catalogs after the fix, two were under 95%, both of that kind. The worse had 93.4%.
-Bands that overlap by three quarters of what chance gives are missed for about one seed in 30, at 94.6%. `prove` always gives 95%.
+That left 2 of 1,970 plans on new catalogs under 95%, the worse at 93.4%.
 
-**Tests.** `HardCatalog.RESOLD_TIERS_IN_A_FEW_REGIONS`, and in `HardCatalogTest`, `faintFamiliesAreFoundForNearlyEverySeed`.
-`faintFamiliesAreFoundForAnUnluckySeed` and `shrinkingTiersThatFillHalfOfEachRegionAreFoundForEverySeed` are expected to fail.
+## The causes that remained
+
+**I took it for a fault of plans with few picks, but the trial had asked for no more than 32.** With up to 20 regions and 200 picks, 11 of 1,350 plans were under 95%, and seven of those had 40 picks or more. Traces showed four causes.
+
+| cause | fix |
+|---|---|
+| The whole family was on the list, and peeling did not find it. Peeling and thinning compare a segment with the whole crowd, where a member of a family of seven lacks only six overlaps. | `Regrowth` compares segments two by two, from every seed. Copies do not mislead it, so the second search is gone. |
+| The draft's picks are the look-alikes that chance made longest, which hides a family's lead on the same sample. With columns of 300, regrowth gained 7% on the sample and nothing on the count. | Columns of up to 1,200, and `Sizing`, which shrinks their lengths towards the segments' sizes. |
+| A larger sample kept only the last draft's contenders. When it turned to a family, the other members had been dropped. The crowd lacked them too, as probes inside members do not show other members. | Dropped segments come back if they beat the new picks. The crowd also has all that sizes name. |
+| A search that found nothing counted as evidence, even where following greedy costs as little. | With 4% at stake, a plan is raced if a round reads at most 3M pairs. |
+
+Each row adds a change, with cheap races off, as they are on large data. A column is one set of plans, on the worst catalogs of earlier trials. Cells count the plans under 95% and under 97.5%.
+
+| | 180 plans | 72 plans | 1,200 plans on new catalogs each time |
+|---|---|---|---|
+| before | 14, 72 | | 11, 93 of 1,350 |
+| regrowth | 3, 16 | | |
+| no second search | 3, 16 | | |
+| longer columns | 0, 2 | | 2, 15 |
+| dropped segments, and the crowd by sizes | | 1, 6 | |
+| sizing | | 0, 2 | 0, 3 |
+
+One of the 72 lost 4.6% with 4.5% at stake, so the dearer checks now start at 4%, not 5%.
+
+FRESH
+
+## What it costs
+
+These are 200 standard questions on 100M pairs with bands, in one process on a busy machine, before that last change. Cells have the mean M pairs and the mean ms of CPU, in single runs.
+
+| | wide | gentle | flat |
+|---|---|---|---|
+| none of the changes, and no second search | 1.51, 47 | 3.75, 78 | 2.91, 61 |
+| all but cheap races | 1.69, 58 | 4.03, 88 | 3.18, 83 |
+| with cheap races too | 1.74, 59 | 4.05, 89 | 3.18, 84 |
+
+Regrowth itself takes 6 to 11 ms, and its bounds do not grow with the data. Four of the 600 plans got a cheap race, and none a dear one.
+
+## What lost
+
+- **Racing every plan with 3% at stake** needs no search. But a third of wide plans have that much, and they then read 53M pairs each, which grows with the data.
+- **Racing those with up to 32 picks** leaves the larger failures. On flat data 6% of plans would read 5M to 100M of its 100M pairs.
+- **Weighing dropped segments beside all the new picks** saw 0.1% to 0.5% where 5% was lost. The look-alikes that took their slots had covered too much of them. They are now tested at each step.
+
+## A screen that missed more than it thought
+
+One gentle plan had 97.4%. Over 16 seeds it stopped eight times with a doubt of 1.4% to 1.6%, having lost 2.5% to 2.8%. Its sample was the whole target, so the screen's estimate had the noise's part of the tolerance too.
+That estimate may now have only 70% of it. The worst of 200 gentle plans went to 98.1%. That is 7% of gentle data's pairs above and 4% of flat's, and the dearest gentle plan went from 25M pairs to 57M.
+
+**Tests.** In `HardCatalogTest`: `faintFamiliesAreFoundForEverySeed`, `shrinkingTiersThatFillHalfOfEachRegionAreFoundForEverySeed` and `familiesOfThreeAreFoundWhereNoRaceIsCheap`.
+No test fails for want of only the sizing, the dropped segments or the 70%.

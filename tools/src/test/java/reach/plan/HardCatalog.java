@@ -350,6 +350,27 @@ enum HardCatalog {
     return from(28).noneOf("bought");
   }
 
+  /// Eight regions, each with one model's tiers among unrelated segments. The pairs are too many
+  /// for a cheap race.
+  ///
+  /// @param known the share of each tier that the model has right
+  static void addSmallFamilies(SetSystem data, int[] sizes, double known) {
+    Random random = new Random(19);
+    for (int region = 0; region < 8; region++) {
+      int[] homes = data.fresh(60_000);
+      for (int tier = 0, start = 0; tier < sizes.length; start += sizes[tier++]) {
+        int[] right = Arrays.copyOfRange(homes, start, start + (int) (known * sizes[tier]));
+        data.add("m/%d/tier/%d".formatted(region, tier), filled(right, sizes[tier], homes, random));
+      }
+      for (int other = 0; other < 70; other++) {
+        data.add(
+            "m/%d/other/%d".formatted(region, other),
+            filled(new int[0], sizes[0] - 1, homes, random));
+      }
+    }
+    data.add("bought", data.fresh(50));
+  }
+
   /// The known households, and others of `homes` at random, up to exactly `size`.
   private static int[] filled(int[] known, int size, int[] homes, Random random) {
     IntStream drawn = random.ints(0, homes.length).map(place -> homes[place]);

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.PlanRequest;
 import reach.study.Lab;
 
@@ -86,21 +85,16 @@ class HardCatalogTest {
 
   /// A crowd that is thinned on only a part of the held sample loses these for one seed in five.
   @Test
-  void faintFamiliesAreFoundForNearlyEverySeed() throws IOException {
+  void faintFamiliesAreFoundForEverySeed() throws IOException {
     PlanRequest request = HardCatalog.addFaintFamilies(data).request();
     try (Lab lab = new Lab(data.source(), dir)) {
-      assertThat(
-              IntStream.range(0, 24)
-                  .mapToDouble(seed -> lab.score(request, Ask.seeded(seed)).quality()))
-          .filteredOn(quality -> quality < 0.95)
-          .hasSizeLessThanOrEqualTo(2);
+      for (long seed = 0; seed < 24; seed++) {
+        expectThePromise(lab, request, seed);
+      }
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no list of the challenge has enough of a family",
-      withExceptions = AssertionError.class)
   void faintFamiliesAreFoundForAnUnluckySeed() throws IOException {
     PlanRequest request = HardCatalog.addFaintFamilies(data).request();
     try (Lab lab = new Lab(data.source(), dir)) {
@@ -109,15 +103,23 @@ class HardCatalogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the challenge finds no lead for some seeds",
-      withExceptions = AssertionError.class)
   void shrinkingTiersThatFillHalfOfEachRegionAreFoundForEverySeed() throws IOException {
     int[] sizes = {5_356, 5_071, 4_748, 4_437, 4_437, 4_437, 4_437};
     HardCatalog.addResoldTiers(data, 75_000, sizes, /* models= */ 1, /* others= */ 42);
     try (Lab lab = new Lab(data.source(), dir)) {
       for (long seed = 0; seed < 60; seed++) {
         expectThePromise(lab, HardCatalog.from(26).noneOf("bought").request(), seed);
+      }
+    }
+  }
+
+  /// Each member lacks only two of its overlaps with the crowd, which is too few for peeling.
+  @Test
+  void familiesOfThreeAreFoundWhereNoRaceIsCheap() throws IOException {
+    HardCatalog.addSmallFamilies(data, new int[] {10_000, 9_500, 9_000}, 0.8);
+    try (Lab lab = new Lab(data.source(), dir)) {
+      for (long seed = 0; seed < 10; seed++) {
+        expectThePromise(lab, HardCatalog.from(24).noneOf("bought").request(), seed);
       }
     }
   }

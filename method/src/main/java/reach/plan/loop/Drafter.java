@@ -71,6 +71,10 @@ final class Drafter {
   /// a first sample of rows, the sample falls to this part of the usual one.
   private static final double DEAR_SAMPLE = 0.7;
 
+  /// A dropped segment comes back if it beats a new pick by this many deviations of a gain. Both
+  /// gains have noise, so that is two of their difference.
+  private static final double AHEAD = 3;
+
   private final Context context;
   private final Problem problem;
   private final Candidates pool;
@@ -174,14 +178,23 @@ final class Drafter {
     }
     int[] list = SegmentLists.join(picks, blocks.contenders(context, Widener.CLOSE).best(room));
     int[] all = draft.list().segments;
-    return last.field() instanceof Field.Largest
-            && sketcher.sizes(list) > NEARLY_ALL * sketcher.sizes(all)
-        ? sketcher.columns(sampler, all, rate, last.field())
-        : sketcher.columns(
-            sampler,
-            list,
-            rate,
-            new Field.Settled(doubt.outside(), blocks.leastGains(Widener.CLOSE)));
+    if (last.field() instanceof Field.Largest
+        && sketcher.sizes(list) > NEARLY_ALL * sketcher.sizes(all)) {
+      return sketcher.columns(sampler, all, rate, last.field());
+    }
+    Field field = new Field.Settled(doubt.outside(), blocks.leastGains(Widener.CLOSE));
+    // The others lost to the last picks, which says nothing of new ones. A draft that turns to a
+    // family needs the members that the last one had no use for.
+    while (true) {
+      Turn next = sketcher.columns(sampler, list, rate, field);
+      Blocks retraced = Blocks.of(draft.list().followSegments(next.draft().picks()));
+      int[] ahead = next.draft().list().unlisted(retraced.contenders(context, -AHEAD).all());
+      if (ahead.length == 0 || next.draft().sample().cutShort()) {
+        return next;
+      }
+      int[] close = retraced.contenders(context, Widener.CLOSE).best(all.length);
+      list = SegmentLists.join(list, close);
+    }
   }
 
   /// The columns of the segments that came close on a sample of rows, or more rows if those are far

@@ -93,6 +93,11 @@ public final class Shortlist {
         keptWeights);
   }
 
+  /// The same columns, whose households count for this much each.
+  public Shortlist withWeights(float[] each) {
+    return new Shortlist(context, sample, segments, columns, each);
+  }
+
   /// A segment's place, or -1.
   public int placeOf(int segment) {
     if (places.isEmpty()) {

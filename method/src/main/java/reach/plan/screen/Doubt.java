@@ -21,8 +21,8 @@ public record Doubt(double noise, double outside, double tolerance) {
   private static final double MOST_TOLERANCE = 0.018;
   private static final double MANY = 100;
 
-  /// With this part of the tolerance outside, a larger sample of the same segments can make up the
-  /// rest.
+  /// At most this part of the tolerance may be outside, since a screen can miss twice what it is
+  /// thought to. A larger sample of the same segments can then make up the rest.
   private static final double SETTLED = 0.7;
 
   /// The overfit is two or three times the noise, so a draft with more would often fail its count.
@@ -97,7 +97,7 @@ public record Doubt(double noise, double outside, double tolerance) {
   }
 
   public boolean isSmall() {
-    return noise + outside <= tolerance && noise <= MOST_NOISE;
+    return isSettled() && noise + outside <= tolerance && noise <= MOST_NOISE;
   }
 
   public boolean isSettled() {
