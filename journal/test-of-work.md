@@ -53,4 +53,4 @@ These are the rises of over 5%. [The one loop](one-loop.md#old-against-new) has 
 | `10d46b23` | Wide data's p99 of bytes, by 9%. Gentle data's mean pairs, by 5%. Classic wide data's p99 of pairs, by 7%. | [Deep screens](asking-for-less.md#screens) send more rows, and screens replace some long lists. The three were not traced one by one. |
 | `5967d024` | All six of classic wide data: 2.35 to 2.78 rounds, and 22% more pairs. Wide data's p99 of pairs, by 8%. | A draft with spare slots has its first steps screened again, as [one had fallen to 97.4%](asking-for-less.md#screens). Undoing that and the second list of likes gave the old figures, and the two were not tried apart. |
 | Search a crowd again without its copies | Classic deep data's mean pairs, by 36%, and their p99, by 33%. Deep data's, by 6% and 13%. Mean pairs for new targets, by 6% on wide data and 13% on gentle. | Where ties cost the picks much, the crowd has smaller segments too, as [plans had fallen to 88%](bugs/resold-families-are-missed.md). The rises were not traced one by one. |
-| Find small families by regrowing the picks | RISES | Crowds have longer columns, cheap races run, and a screen may leave less doubt, as [plans had fallen to 93%](bugs/resold-families-are-missed.md#what-it-costs). The rises were not traced one by one. |
+| Find small families by regrowing the picks | Mean pairs: 15% on wide data, 6% on deep and 7% on flat, and up to 12% for new targets. The p99 of pairs: 21% on wide data and 44% on deep. The dearest new target: 64% on flat data, with twice the bytes, and 82% on banded sparse data. Two p99s of rounds, by one. | Crowds have longer columns, and a screen may leave less doubt, as [plans had fallen to 93%](bugs/resold-families-are-missed.md#what-it-costs). The rises were not traced one by one. |

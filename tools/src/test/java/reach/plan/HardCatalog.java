@@ -350,8 +350,7 @@ enum HardCatalog {
     return from(28).noneOf("bought");
   }
 
-  /// Eight regions, each with one model's tiers among unrelated segments. The pairs are too many
-  /// for a cheap race.
+  /// Eight regions, each with one model's tiers among unrelated segments.
   ///
   /// @param known the share of each tier that the model has right
   static void addSmallFamilies(SetSystem data, int[] sizes, double known) {

@@ -115,7 +115,7 @@ class HardCatalogTest {
 
   /// Each member lacks only two of its overlaps with the crowd, which is too few for peeling.
   @Test
-  void familiesOfThreeAreFoundWhereNoRaceIsCheap() throws IOException {
+  void familiesOfThreeAreFoundForEverySeed() throws IOException {
     HardCatalog.addSmallFamilies(data, new int[] {10_000, 9_500, 9_000}, 0.8);
     try (Lab lab = new Lab(data.source(), dir)) {
       for (long seed = 0; seed < 10; seed++) {
@@ -124,20 +124,32 @@ class HardCatalogTest {
     }
   }
 
+  @Test
+  void familyInACrowdTooLargeToReadIsFoundFromItsProbes() throws IOException {
+    PlanRequest request = addHiddenFamily(/* graded= */ 20);
+    try (Lab lab = new Lab(data.source(), dir)) {
+      expectThePromise(lab, request, 0);
+    }
+  }
+
   /// The manual's limit: no pick need be in the family, and its crowd is too large to read.
   @Test
   void familyThatNoSampleShowsIsLeftUnprovedUnlessAProofIsAskedFor() throws IOException {
-    int[] homes = HardCatalog.addUnrelated(data, 60_000, 10_000, 500);
-    HardCatalog.addFamily(data, homes, 500, 20, 60);
-    IntStream.range(0, 6).forEach(i -> data.add("m/decoy/" + i, data.fresh(5_000 + 90 * i)));
-    data.add("bought", data.fresh(50));
-    PlanRequest request = HardCatalog.from(66).noneOf("bought").request();
+    PlanRequest request = addHiddenFamily(/* graded= */ 30);
     try (Lab lab = new Lab(data.source(), dir)) {
       Lab.Score usual = lab.score(request, Ask.seeded(0));
       assertThat(usual.answer().qualityFloor()).isLessThanOrEqualTo(usual.quality());
       assertThat(usual.answer().proved()).isFalse();
       expectThePromise(lab, request.withProof(), 0);
     }
+  }
+
+  private PlanRequest addHiddenFamily(int graded) {
+    int[] homes = HardCatalog.addUnrelated(data, 60_000, 10_000, 500);
+    HardCatalog.addFamily(data, homes, 500, graded, 60);
+    IntStream.range(0, 6).forEach(i -> data.add("m/decoy/" + i, data.fresh(5_000 + 90 * i)));
+    data.add("bought", data.fresh(50));
+    return HardCatalog.from(66).noneOf("bought").request();
   }
 
   private static void expectThePromise(Lab lab, PlanRequest request, long seed) {

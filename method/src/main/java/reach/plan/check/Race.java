@@ -55,9 +55,6 @@ public final class Race {
 
   private static final double QUALIFYING_RATE = 1 / 24.0;
 
-  /// A heat of up to this many times [Budgets#cheapPairs] costs about as much as an ordinary plan.
-  private static final double CHEAP_HEAT = 5;
-
   /// Looking up a list in every group costs about as much as this many pairs.
   private static final double LIST_COST = 300;
 
@@ -113,14 +110,6 @@ public final class Race {
   /// Whether each round against a plan would cost more than ten ordinary plans do.
   boolean isDear(Outcome plan) {
     return isDear(cost(contenders.upTo(Entry.above(lowGain(plan) - 1), MAX_RACERS)));
-  }
-
-  /// Whether each round against a plan would cost no more than a search of its crowd may.
-  boolean isCheap(Outcome plan) {
-    long least = lowGain(plan);
-    double census = restGain() >= least ? costOfCensus() : 0;
-    return cost(contenders.upTo(Entry.above(least - 1), MAX_RACERS)) + census
-        <= CHEAP_HEAT * context.budgets.cheapPairs();
   }
 
   private boolean isDear(double cost) {
