@@ -34,6 +34,7 @@ final class Merger implements StepSource {
   private final int turn;
   private final Runnable onReady;
   private final List<Part> parts;
+  private final long replyBytes;
 
   /// One section's reply makes the others' due.
   private final Watermark newest;
@@ -58,6 +59,7 @@ final class Merger implements StepSource {
     newest = new Watermark(after);
     restEnds = routes.scheduler().after(Duration.ZERO);
     parts = sections.stream().map(section -> new Part(section, after)).toList();
+    replyBytes = parts.stream().mapToLong(Part::replyBytes).sum();
   }
 
   List<Groups> sections() {
@@ -68,10 +70,15 @@ final class Merger implements StepSource {
   public List<Step> take() {
     parts.forEach(Part::readLocal);
     parts.forEach(Part::receive);
-    int ready = parts.stream().mapToInt(part -> part.steps.size()).min().orElseThrow();
     List<Step> taken = new ArrayList<>();
-    for (int i = 0; i < ready; i++) {
+    long bytes = 0;
+    while (parts.stream().allMatch(Part::findsStep)) {
+      if (bytes > replyBytes) {
+        onReady.run();
+        break;
+      }
       taken.add(Step.merge(parts.stream().map(part -> part.steps.remove()).toList()));
+      bytes += taken.getLast().bytes();
     }
     awaitLocalParts();
     pollLowParts();
@@ -150,6 +157,18 @@ final class Merger implements StepSource {
       return section.size() == 1 && local.has(section.first());
     }
 
+    int replyBytes() {
+      return Shares.of(section, routes.groups()).replyBytes();
+    }
+
+    /// Whether it has its next step, after reading on in this node's replica if need be.
+    boolean findsStep() {
+      if (mayHaveMore) {
+        readLocal();
+      }
+      return !steps.isEmpty();
+    }
+
     void readLocal() {
       if (!steps.isEmpty()) {
         return;
@@ -176,7 +195,7 @@ final class Merger implements StepSource {
         changed = local.nextChange(section.first());
         isWatched = false;
       }
-      return local.steps(section.first(), after, Shares.of(section, routes.groups()).replyBytes());
+      return local.steps(section.first(), after, replyBytes());
     }
 
     void watch() {

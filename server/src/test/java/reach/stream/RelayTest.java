@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import reach.base.Deadline;
@@ -59,6 +60,44 @@ class RelayTest implements ManifestReader {
     assertThat(StepReply.read(reply, all, 0))
         .extracting(step -> step.sums().total())
         .containsExactly((1L << GROUPS) - 1);
+  }
+
+  /// A reader that got one step for each round trip would never catch up on a busy machine.
+  @Test
+  void aReaderThatIsBehindGetsAllTheStepsThatFitOneReply() {
+    HOLDERS.forEach(holder -> servers.add(StepServer.start(routesOf(holder), new Backlogs())));
+    StreamRoutes routes = routesOf(GATEWAY);
+    Groups all = routes.sections().getFirst();
+
+    byte[] reply = routes.poll(all, 0, 0, new Watermark(1)).join();
+
+    assertThat(StepReply.read(reply, all, 0)).hasSize(Backlogs.STEPS);
+  }
+
+  /// Replicas with many steps, of which each group reads another number at a time.
+  private static final class Backlogs implements LocalReplicas {
+    static final int STEPS = 200;
+
+    @Override
+    public boolean has(int group) {
+      return true;
+    }
+
+    @Override
+    public List<Step> steps(int group, long after, int maxBytes) {
+      return IntStream.rangeClosed(1, 4 + group)
+          .filter(i -> after + i <= STEPS)
+          .mapToObj(i -> new Step(after + i, Tally.EMPTY))
+          .toList();
+    }
+
+    @Override
+    public CompletableFuture<?> nextChange(int group) {
+      return new CompletableFuture<Void>();
+    }
+
+    @Override
+    public void want(long snapshot) {}
   }
 
   private record Replicas(int failing, Fault fault) implements LocalReplicas {
