@@ -6,7 +6,7 @@ then. [The manual](../README.md#documentation) describes it as it is. [Bugs](#bu
 | topic | entries |
 |---|---|
 | Picking segments | [screening](screening.md), [greedy](greedy.md), [shortlists](shortlists.md), [the challenge](challenge.md), [the floor and the proof](proof.md), [the review that screening replaced](accuracy.md), [budgets](budgets.md), [breakdowns](breakdowns.md) |
-| A plan's cost | [plan cost](plan-cost.md), [dear plans](dear-plans.md), [narrow targets](narrow-targets.md), [plans at once](plans-at-once.md), [the path through the shards](shard-path.md), [reads under ingest](live-reads.md), [deep data](deep-data.md), [fan-out](fan-out.md), [standing sizes](standing-sizes.md), [the stream](stream.md), [standing sketch](standing-sketch.md), [admission](admission.md), [one order of arrival](one-order-of-arrival.md), [cold JVMs](cold-jvms.md), [runs on a cluster](cluster-runs.md), [one loop](one-loop.md), [old pins](old-pins.md), [what reads cost](read-cost.md), [cheaper sketches](cheaper-sketches.md), [tokens take turns](tokens-take-turns.md), [asking for less](asking-for-less.md), [many groups](many-groups.md), [uneven gateways](uneven-gateways.md), [a hundred machines](hundred-machines.md) |
+| A plan's cost | [plan cost](plan-cost.md), [dear plans](dear-plans.md), [narrow targets](narrow-targets.md), [plans at once](plans-at-once.md), [the path through the shards](shard-path.md), [reads under ingest](live-reads.md), [deep data](deep-data.md), [fan-out](fan-out.md), [standing sizes](standing-sizes.md), [the stream](stream.md), [standing sketch](standing-sketch.md), [admission](admission.md), [one order of arrival](one-order-of-arrival.md), [cold JVMs](cold-jvms.md), [runs on a cluster](cluster-runs.md), [one loop](one-loop.md), [old pins](old-pins.md), [what reads cost](read-cost.md), [cheaper sketches](cheaper-sketches.md), [tokens take turns](tokens-take-turns.md), [asking for less](asking-for-less.md), [many groups](many-groups.md), [uneven gateways](uneven-gateways.md), [a hundred machines](hundred-machines.md), [a thousand](thousand-machines.md) |
 | The store | [any order of arrival](store.md), [what a change costs](change-cost.md), 0.3.0's [layout](storage-layout.md) and [merging](merging.md), [production's density](production-density.md), [memory limit](memory-limit.md), [replicas that outgrow memory](dense-replicas.md), [opening what 0.3.0 stored](migration.md), [dividing the look-ups](look-up-once.md), [names and prices](details.md), [cold replicas](cold-replicas.md), [direct look-ups](direct-look-ups.md), [the fixed costs of ingest](fixed-costs-of-ingest.md) |
 | The log and repairs | [log fan-out](log-fan-out.md), [truncation](truncation.md), [the tail of acknowledgements](ack-tail.md), [the cost of ingest](ingest-cost.md), [repair without room](repair-without-room.md), [evening out](evening-out.md), [hedging](hedging.md), [one hedger](one-hedger.md), [replicas that cannot serve](replicas-that-cannot-serve.md), [nodes that lag](lag.md), [holding producers back](backpressure.md), [shared entries](shared-entries.md), [after an outage](outage.md) |
 | Changing data | [retries and corrections](idempotency.md), [replacing a long list](corrections.md), [backup and restore](backup.md), [a backup place's owner](backup-place-owner.md), [guards](guards.md), [digests](digests.md), [expiry](expiry.md), [reverts](reverts.md) |
@@ -14,7 +14,7 @@ then. [The manual](../README.md#documentation) describes it as it is. [Bugs](#bu
 | Interfaces | [loading](loading.md), [stray lines](stray-lines.md), [folders and formats](folders-and-formats.md), [the Kafka consumer](kafka-consumer.md), [reading batches](csv-parsing.md), [unmatched names](unmatched-and-cluster-names.md), [running nodes](running-nodes.md), [loading from S3](loading-from-s3.md), [tokens for teams](team-tokens.md), [Kubernetes](kubernetes.md) |
 | Testing | [fault tests](fault-tests.md), [simulation](simulation.md), [the workload](workload.md), [the test of work](test-of-work.md), [bands](bands-in-the-benchmark.md) |
 | The code | [the server's size](server-size.md) |
-| Past figures | [the baseline](00-baseline.md), [going up in size](scale.md), [0.3.0](figures-0.3.0.md), [0.5.0 and 0.6.0](figures-0.5.0-and-0.6.0.md), [on the way to 0.7.0](figures-0.7.0.md), [many machines, up to 0.5.0](figures-on-many-machines-0.5.0.md) |
+| Past figures | [the baseline](00-baseline.md), [going up in size](scale.md), [0.3.0](figures-0.3.0.md), [0.5.0 and 0.6.0](figures-0.5.0-and-0.6.0.md), [on the way to 0.7.0](figures-0.7.0.md), [one dense replica](figures-of-one-dense-replica.md), [many machines, up to 0.5.0](figures-on-many-machines-0.5.0.md) |
 
 Older entries use words that the code has since dropped:
 
@@ -78,7 +78,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [Slight overlaps with its neighbours hide a small family](bugs/neighbours-hide-a-small-family.md)
 - [A challenger's reach was 1.8% too high, and its floor was false](bugs/challenger-counted-on-its-own-choosers.md)
 - [Many regions with their own families got 81% to 90% of greedy](bugs/many-regions-outlast-the-guard.md)
-- [Families that several providers sell were missed](bugs/resold-families-are-missed.md)
+- [Small, faint and resold families were missed](bugs/resold-families-are-missed.md)
 
 ### Segment names
 

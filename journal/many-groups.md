@@ -98,6 +98,14 @@ None gains a tenth, so none was kept. The last adds 15% more calls, which nodes 
 996 machines had 124 gateways. Each followed every change, and got half a plan a second, while [its first 500 plans](cold-jvms.md) are slow. `configure` now stops at 24, which 80 planners warm in a minute or two.
 By calculation, 24 one-core gateways answer 290 wide or 170 deep plans a second, and 600 replicas about 500. So gateways are then the limit, and `--gateways` sets another number. A dozen would leave 80 planners seven to a core.
 
+## A relay that falls behind
+
+With 200 groups on 24 local nodes, plans [waited 5.5 s](figures-0.7.0.md) for their gateway's sizes. A relay read a few steps from each of its 40 replicas, and gave only those that all had.
+The reads end at different snapshots, so a reader that was behind got one step for each round trip. `RelayTest` shows that, and the relay now reads on until its reply is full.
+
+**Its gain on a cluster is not measured,** so this may not be the whole cause. Before the change, 100 groups on six cores waited only 0.3 s for sizes, and 200 groups 1.1 s with 40 planners.
+Those six cores were far too few: the second run had a p99 of 46 s and five refusals, and one with 80 planners did not end in 400 s. The run with the change was lost to a build that could not found a cluster.
+
 ## Not built
 
 - **One call for all of a node's groups.** It would take up to 50 of the 263 ms on local nodes. But `configure` gives a node one replica, so a real cluster has nothing to join.
