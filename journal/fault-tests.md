@@ -526,3 +526,4 @@ Five minutes of `network_outage`, `dropped_packets` and `lossy_network` ran with
 |---|---|---|
 | `6408511c`, without the change | seed 124, 9 minutes of `skew`, `kill_all` and `pause_one`, to profile it | Passed, with 8 nodes and younger pins. An earlier start lacked `skew`, and was stopped before any load. |
 | `87b79a3f` and `cf9c1f52`, with it | seed 124, standard, once each | Neither build could found a cluster, so there was no load. `8a320fbf` mended that. |
+| `8a320fbf`, with it | seed 124, standard | Passed. |
