@@ -16,11 +16,14 @@ public final class FormatLevel {
   /// That of release 0.7.0. Earlier releases had none, and run beside no other.
   public static final int FIRST = 7;
 
+  /// That of release 0.8.0.
+  public static final int SECOND = 8;
+
   /// The lowest that this build can write.
   public static final int OLDEST = 7;
 
   /// The highest that this build can read and write.
-  public static final int NEWEST = 7;
+  public static final int NEWEST = 8;
 
   private static final AtomicInteger COMMITTED = new AtomicInteger();
 
