@@ -20,7 +20,7 @@ import reach.wire.FormatLevel;
 
 /// The bytes on a link, below TLS.
 class LinkTest {
-  private static final byte[] HELLO = bytes(new Frame(Kind.HELLO, FormatLevel.NEWEST, 0, 0, "c"));
+  private static final byte[] HELLO = bytes(new Frame(Kind.HELLO, FormatLevel.OLDEST, 0, 0, "c"));
 
   /// A request of 3 bytes for a method that nobody serves, in two frames.
   private static final byte[] REQUEST =
