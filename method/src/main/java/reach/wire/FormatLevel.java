@@ -16,7 +16,7 @@ public final class FormatLevel {
   /// That of release 0.7.0. Earlier releases had none, and run beside no other.
   public static final int FIRST = 7;
 
-  /// That of release 0.8.0.
+  /// That of release 0.8.0. What it changed is written only from this level on.
   public static final int SECOND = 8;
 
   /// The lowest that this build can write.
