@@ -12,6 +12,8 @@ record Lanes(int count, boolean serial, Chooser chooser) {
   /// In place of a lane: the pair is not sent.
   static final int NONE = -1;
 
+  private static final byte CASE_BIT = 'a' - 'A';
+
   @FunctionalInterface
   interface Chooser {
     /// Takes the IDs as CSV cells. Several threads may call it.
@@ -20,6 +22,16 @@ record Lanes(int count, boolean serial, Chooser chooser) {
 
   /// Keeps the order of each household's rows, and so of each pair's.
   static Lanes byHousehold(int count) {
-    return new Lanes(count, true, (_, household) -> Math.floorMod(Checksum.of(household), count));
+    return new Lanes(
+        count, true, (_, household) -> Math.floorMod(Checksum.of(caseless(household)), count));
+  }
+
+  /// The same bytes for all spellings that a cluster may fold into one household.
+  private static byte[] caseless(byte[] id) {
+    byte[] bytes = id.clone();
+    for (int at = 0; at < bytes.length; at++) {
+      bytes[at] |= CASE_BIT;
+    }
+    return bytes;
   }
 }

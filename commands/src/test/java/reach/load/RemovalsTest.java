@@ -1,5 +1,9 @@
 package reach.load;
 
+import java.util.UUID;
+import java.util.Locale;
+import java.util.concurrent.ConcurrentHashMap;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -93,6 +97,35 @@ class RemovalsTest {
 
     assertThat(report.errors()).isEmpty();
     assertThat(saved).isEqualTo(expected);
+  }
+
+  @Test
+  void allSpellingsOfADigestStayInOneLaneAndSoInOrder() {
+    var random = new Random(3);
+    var csv = new StringBuilder("segment,household,op\n");
+    for (int household = 0; household < 200; household++) {
+      String id = new UUID(random.nextLong(), random.nextLong()).toString();
+      csv.append("s,%s,add\ns,%s,remove\n".formatted(id, id.toUpperCase(Locale.ROOT)));
+    }
+    var input = new ByteArrayInputStream(csv.toString().getBytes(StandardCharsets.UTF_8));
+    Set<String> leftBySomeLane = ConcurrentHashMap.newKeySet();
+
+    LoadReport report =
+        new Loader(List.of(Path.of("-")), input, Loaded.options("--op-column", "op"))
+            .load(
+                batch -> {
+                  List<String> rows = new ArrayList<>();
+                  Loaded.save(batch, rows);
+                  Set<String> left = new HashSet<>();
+                  rows.forEach(row -> apply(row.toLowerCase(Locale.ROOT), left));
+                  leftBySomeLane.addAll(left);
+                  return 1;
+                },
+                8,
+                Progress.NONE);
+
+    assertThat(report.pairs()).isEqualTo(400);
+    assertThat(leftBySomeLane).isEmpty();
   }
 
   @Test
