@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import reach.client.FileErrors;
 import reach.load.input.Input;
 import reach.load.input.ReadOptions;
 
@@ -125,13 +128,14 @@ final class Folder {
     // The folder may be one partition of a table.
     Path at = folder.toRealPath();
     for (; name(at).contains("="); at = Objects.requireNonNull(at.getParent())) {
-      Stream.of("_delta_log", ".hoodie", "_spark_metadata")
-          .map(at::resolveSibling)
-          .filter(Files::exists)
-          .forEach(suspects::add);
+      for (String log : List.of("_delta_log", ".hoodie", "_spark_metadata")) {
+        if (isFolder(at.resolveSibling(log))) {
+          suspects.add(at.resolveSibling(log));
+        }
+      }
     }
     // Iceberg keeps its log beside its folder of data.
-    if (name(at).equals("data") && Files.isDirectory(at.resolveSibling("metadata"))) {
+    if (name(at).equals("data") && isFolder(at.resolveSibling("metadata"))) {
       try (Stream<Path> log = Files.list(at.resolveSibling("metadata"))) {
         log.forEach(suspects::add);
       }
@@ -149,6 +153,20 @@ final class Folder {
             entry
                 + " shows an export that has not finished; wait for it, or name the files to load");
       }
+    }
+  }
+
+  /// Unlike [Files#isDirectory], it does not take a failure for a no.
+  private static boolean isFolder(Path log) {
+    try {
+      return Files.readAttributes(log, BasicFileAttributes.class).isDirectory();
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException failure) {
+      throw Inputs.refusal(
+          FileErrors.cannotRead(log.toString(), failure).detail()
+              + ". It would show a table whose files also hold deleted rows; let the command look"
+              + " there, or name the files to load");
     }
   }
 

@@ -17,10 +17,10 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
-import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /// A bucket's keys as a tree of folders. A folder's key has no `/` at its end, and the root's is
@@ -29,7 +29,7 @@ final class BucketListing {
   /// The empty objects by which tools mark a folder.
   private static final Pattern FOLDER_MARK = Pattern.compile("(?s)(.*)(/|_\\$folder\\$)");
 
-  private final S3Client client;
+  private final RangeFetcher fetcher;
   private final String bucket;
   private final NavigableMap<String, S3Entry> entries = new TreeMap<>();
 
@@ -39,8 +39,8 @@ final class BucketListing {
   /// The folders whose names are all known.
   private final Set<String> listed = new HashSet<>();
 
-  BucketListing(S3Client client, String bucket) {
-    this.client = client;
+  BucketListing(RangeFetcher fetcher, String bucket) {
+    this.fetcher = fetcher;
     this.bucket = bucket;
     entries.put("", folder(""));
   }
@@ -51,7 +51,7 @@ final class BucketListing {
 
   /// Finds the object with a key, or else everything in that folder.
   synchronized void discover(String key, boolean mayBeObject) throws IOException {
-    Optional<S3Entry> object = mayBeObject ? head(key) : Optional.empty();
+    Optional<S3Entry> object = mayBeObject ? fetcher.find(bucket, key) : Optional.empty();
     if (object.isEmpty() || object.get().size() == 0) {
       list(key, null);
       names.keySet().stream()
@@ -95,42 +95,36 @@ final class BucketListing {
     return next;
   }
 
-  /// Keys that may not list a bucket get 403 for an object that is missing. The listing that
-  /// follows then says what is wrong.
-  private Optional<S3Entry> head(String key) throws IOException {
-    try {
-      var head = client.headObject(request -> request.bucket(bucket).key(key));
-      return Optional.of(
-          new S3Entry(bucket, key, head.contentLength(), requireNonNullElse(head.eTag(), "")));
-    } catch (S3Exception _) {
-      return Optional.empty();
-    } catch (SdkException e) {
-      throw S3Errors.of(e);
-    }
-  }
-
   /// @param delimiter null to list the folders below it too
   private void list(String folder, @Nullable String delimiter) throws IOException {
-    try {
-      for (var page :
-          client.listObjectsV2Paginator(
-              request -> request.bucket(bucket).prefix(prefixOf(folder)).delimiter(delimiter))) {
-        for (S3Object object : page.contents()) {
-          Matcher mark = FOLDER_MARK.matcher(object.key());
-          add(
-              object.size() == 0 && mark.matches()
-                  ? folder(mark.group(1))
-                  : new S3Entry(
-                      bucket, object.key(), object.size(), requireNonNullElse(object.eTag(), "")));
-        }
-        for (CommonPrefix below : page.commonPrefixes()) {
-          add(folder(parentOf(below.prefix())));
-        }
-      }
-    } catch (SdkException e) {
-      throw S3Errors.of(e);
-    }
+    // XML cannot hold every character of a key.
+    var request =
+        ListObjectsV2Request.builder()
+            .bucket(bucket)
+            .prefix(prefixOf(folder))
+            .delimiter(delimiter)
+            .encodingType(EncodingType.URL);
+    ListObjectsV2Response page;
+    do {
+      page = fetcher.patience().ask(() -> fetcher.client().listObjectsV2(request.build()));
+      addAll(page);
+      request.continuationToken(page.nextContinuationToken());
+    } while (!Boolean.FALSE.equals(page.isTruncated()));
     listed.add(folder);
+  }
+
+  private void addAll(ListObjectsV2Response page) throws IOException {
+    for (S3Object object : page.contents()) {
+      Matcher mark = FOLDER_MARK.matcher(object.key());
+      add(
+          object.size() == 0 && mark.matches()
+              ? folder(mark.group(1))
+              : new S3Entry(
+                  bucket, object.key(), object.size(), requireNonNullElse(object.eTag(), "")));
+    }
+    for (CommonPrefix below : page.commonPrefixes()) {
+      add(folder(parentOf(below.prefix())));
+    }
   }
 
   private void add(S3Entry entry) throws IOException {

@@ -23,6 +23,10 @@ public final class S3Clients {
   private S3Clients() {}
 
   public static S3Client open(S3Access access) {
+    return open(access, ATTEMPTS);
+  }
+
+  static S3Client open(S3Access access, int attempts) {
     S3ClientBuilder builder =
         S3Client.builder()
             .defaultsMode(DefaultsMode.STANDARD)
@@ -40,8 +44,9 @@ public final class S3Clients {
                 settings ->
                     settings
                         .defaultProfileFile(ProfileFile.aggregator().build())
+                        .addExecutionInterceptor(new WholeListings())
                         .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
-                        .retryStrategy(retries -> retries.maxAttempts(ATTEMPTS)));
+                        .retryStrategy(retries -> retries.maxAttempts(attempts)));
     // Always given, or the library would take one from this machine's variables or profile.
     if (access.endpoint().isEmpty()) {
       var region = S3EndpointParams.builder().region(Region.of(access.region())).build();

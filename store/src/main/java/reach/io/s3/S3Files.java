@@ -8,22 +8,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import software.amazon.awssdk.services.s3.S3Client;
 
 /// Opens addresses in S3 as paths that [java.nio.file.Files] can list and read.
 public final class S3Files implements AutoCloseable {
   static final String SCHEME = "s3://";
   private static final Pattern ADDRESS = Pattern.compile("(?s)s3://([\\w.-]+)(?:/(.*?))?/*");
 
-  private final S3Client client;
+  private final RangeFetcher fetcher;
   private final BlockCache blocks;
 
   /// @param patience how long to keep trying a read that gets no further
   public S3Files(S3Access access, Duration patience) {
     // The JDK would keep five connections open, and shake hands anew for most requests.
     System.getProperties().putIfAbsent("http.maxConnections", "" + BlockCache.REQUESTS_AT_ONCE);
-    client = S3Clients.open(access);
-    blocks = new BlockCache(new RangeFetcher(client, patience));
+    fetcher = new RangeFetcher(S3Clients.open(access, /* attempts= */ 1), new Patience(patience));
+    blocks = new BlockCache(fetcher);
   }
 
   public static boolean isAddress(String text) {
@@ -36,7 +35,7 @@ public final class S3Files implements AutoCloseable {
     Matcher parts = ADDRESS.matcher(address);
     require(parts.matches(), "an address in S3 looks like s3://bucket/prefix, not " + address);
     String key = requireNonNullElse(parts.group(2), "");
-    var listing = new BucketListing(client, parts.group(1));
+    var listing = new BucketListing(fetcher, parts.group(1));
     listing.discover(key, /* mayBeObject= */ !key.isEmpty() && !address.endsWith("/"));
     return new BucketFileSystem(listing, blocks).root().resolve(key);
   }
@@ -44,6 +43,6 @@ public final class S3Files implements AutoCloseable {
   @Override
   public void close() {
     blocks.close();
-    client.close();
+    fetcher.client().close();
   }
 }
