@@ -1,10 +1,12 @@
 package reach.catalog.ratis;
 
 import java.io.IOException;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftPeer;
@@ -13,14 +15,13 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.ProtoUtils;
 import reach.cluster.NodeConfig;
 
-/// Keeps a voter from standing for election under any voters but the last that its own log names.
+/// Keeps a voter from standing or leading under any voters but the last that its own log names.
 /// Ratis can have others in two ways.
 ///
 /// - It neither votes nor changes its term if it starts outside its configuration, as a new voter
 ///   does, whose vote may be needed before any leader calls. So it is given a *stand-in* with
 ///   itself in it, just past the log's end, which the first entry that it receives replaces.
-/// - With a fetched checkpoint it takes the leader's newest voters, and may later drop those for
-///   some from before the checkpoint. Only a new start puts that right.
+/// - It does not read the voters from a fetched checkpoint, so it is told them.
 final class ConfigurationGuard {
   private static final long NO_STAND_IN = Long.MIN_VALUE;
 
@@ -53,14 +54,28 @@ final class ConfigurationGuard {
             ? NO_STAND_IN
             : log.logged().head().index() + 1;
     if (standIn != NO_STAND_IN) {
-      log.seedConfiguration(
-          LogEntryProto.newBuilder()
-              .setIndex(standIn)
-              .setConfigurationEntry(
-                  RaftConfigurationProto.newBuilder()
-                      .addAllPeers(ProtoUtils.toRaftPeerProtos(voters)))
-              .build());
+      log.seedConfiguration(entry(standIn, voters));
     }
+  }
+
+  /// Gives Ratis the voters of the checkpoint that it has just installed. Only a notice can carry
+  /// them, so the last is repeated in a form that begins no fetch.
+  void followCheckpoint(RaftServer server, InstallSnapshotRequestProto notice) throws IOException {
+    RatisStateMachine.Configured installed = state.configured();
+    server.installSnapshot(
+        notice.toBuilder()
+            .setNotification(InstallSnapshotRequestProto.NotificationProto.getDefaultInstance())
+            .setLastRaftConfigurationLogEntryProto(
+                entry(installed.at().index(), RaftPeers.stored(installed.voters(), config)))
+            .build());
+  }
+
+  private static LogEntryProto entry(long index, Collection<RaftPeer> voters) {
+    return LogEntryProto.newBuilder()
+        .setIndex(index)
+        .setConfigurationEntry(
+            RaftConfigurationProto.newBuilder().addAllPeers(ProtoUtils.toRaftPeerProtos(voters)))
+        .build();
   }
 
   /// What Ratis goes by where the log names no voters: the checkpoint's, and this one, on which it

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.apache.commons.io.function.IOConsumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -117,6 +118,11 @@ final class RaftMessageFilter {
     mayStand = condition;
   }
 
+  /// See [AppendSerializer#onInstalled].
+  void onInstalled(IOConsumer<InstallSnapshotRequestProto> action) {
+    appends.onInstalled(action);
+  }
+
   /// Throws unless this voter may ask for a vote now.
   void checkCandidacy(RequestVoteRequestProto request) throws IOException {
     if (!mayStand.getAsBoolean()) {
@@ -199,6 +205,7 @@ final class RaftMessageFilter {
   InstallSnapshotReplyProto installSnapshot(RaftServer server, InstallSnapshotRequestProto request)
       throws IOException {
     joined();
+    checkAddressee(server, request.getServerRequest());
     // A leader repeats its notice without a pause for as long as a checkpoint is being fetched.
     LockSupport.parkNanos(Retry.SOON.toNanos());
     return appends.install(server, request);

@@ -101,7 +101,7 @@ public final class RatisInstance implements Closeable {
     this.disk = disk;
     group = RatisSettings.groupId(config.clusterId());
     filter = new RaftMessageFilter(group);
-    state = new RatisStateMachine(machine, disk, this::fetchFrom, this::fail);
+    state = new RatisStateMachine(machine, disk, this::fetchFromLeader, this::fail);
     state.load(disk.checkpoint().orElse(new Checkpoint(Lineage.START, 0, initial)));
     configuration = new ConfigurationGuard(config, disk.log(), state);
     server =
@@ -122,6 +122,7 @@ public final class RatisInstance implements Closeable {
       throw e;
     }
     filter.standOnlyIf(() -> !reconfiguring && configuration.mayStand(division));
+    filter.onInstalled(notice -> configuration.followCheckpoint(server, notice));
   }
 
   public VoterDisk disk() {
@@ -142,6 +143,11 @@ public final class RatisInstance implements Closeable {
 
   public boolean isLeader() {
     return hasBounds() && info().isLeaderReady();
+  }
+
+  /// A majority of other voters than its log names would prove nothing.
+  private boolean leadsItsOwnVoters() {
+    return isLeader() && !configuration.needsNewStart(division);
   }
 
   /// Whether it has caught up, and has applied an entry of the present leader.
@@ -256,7 +262,7 @@ public final class RatisInstance implements Closeable {
   /// Commits an encoded [CatalogProtocol.Entry] if this voter leads, and otherwise names the
   /// leader.
   public CommitReply commit(byte[] entry, Deadline deadline) throws InterruptedException {
-    if (!isLeader()) {
+    if (!leadsItsOwnVoters()) {
       return CommitReply.redirect(leader());
     }
     RaftClientRequest request =
@@ -290,7 +296,7 @@ public final class RatisInstance implements Closeable {
       List<byte[]> reads, BiPredicate<Set<String>, Long> majorityIsIn) {
     long term = info().getCurrentTerm();
     // A leader knows of every earlier commit only once it has applied an entry of its own.
-    if (!isLeader() || state.applied().term() != term) {
+    if (!leadsItsOwnVoters() || state.applied().term() != term) {
       return Optional.empty();
     }
     long committed = division.getRaftLog().getLastCommittedIndex();
@@ -445,7 +451,7 @@ public final class RatisInstance implements Closeable {
     if (cause != null) {
       throw new IOException(cause.toString(), cause);
     }
-    if (leader().isEmpty() && configuration.needsNewStart(division)) {
+    if ((leader().isEmpty() || isLeader()) && configuration.needsNewStart(division)) {
       throw new IOException("Ratis goes by other voters than its log names");
     }
     if (!info().isAlive() || server.getLifeCycleState().isClosingOrClosed()) {
@@ -470,7 +476,8 @@ public final class RatisInstance implements Closeable {
     return division.getInfo();
   }
 
-  private CompletableFuture<Optional<Checkpoint>> fetchFrom(String voter) {
+  private CompletableFuture<Optional<Checkpoint>> fetchFromLeader() {
+    String voter = leader();
     CompletableFuture<Optional<Checkpoint>> done = new CompletableFuture<>();
     Thread.startVirtualThread(
         () -> {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.commons.io.function.Uncheck;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -50,7 +49,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private final StateMachine machine;
   private final VoterDisk disk;
-  private final Function<String, CompletableFuture<Optional<Checkpoint>>> fetchFrom;
+  private final Supplier<CompletableFuture<Optional<Checkpoint>>> fetch;
   private final Consumer<Throwable> onFailure;
 
   /// Updated before the machine is. So a thread that reads the machine and then this finds every
@@ -79,15 +78,15 @@ final class RatisStateMachine extends BaseStateMachine {
   /// counts only if its entry is the next to be applied.
   private Configured told = new Configured(LogPosition.NONE, List.of());
 
-  /// @param fetchFrom durably copies a checkpoint and its names from the named voter
+  /// @param fetch durably copies a checkpoint and its names from the leader
   RatisStateMachine(
       StateMachine machine,
       VoterDisk disk,
-      Function<String, CompletableFuture<Optional<Checkpoint>>> fetchFrom,
+      Supplier<CompletableFuture<Optional<Checkpoint>>> fetch,
       Consumer<Throwable> onFailure) {
     this.machine = machine;
     this.disk = disk;
-    this.fetchFrom = fetchFrom;
+    this.fetch = fetch;
     this.onFailure = onFailure;
   }
 
@@ -243,8 +242,7 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<@Nullable TermIndex> notifyInstallSnapshotFromLeader(
       RoleInfoProto role, TermIndex firstInLeadersLog) {
-    String leader = role.getFollowerInfo().getLeaderInfo().getId().getId().toStringUtf8();
-    return fetchFrom.apply(leader).thenApply(copy -> copy.map(this::stage).orElse(null));
+    return fetch.get().thenApply(copy -> copy.map(this::stage).orElse(null));
   }
 
   /// Ratis calls this just before it drops its log for the fetched checkpoint.

@@ -88,7 +88,9 @@ final class AppendOrderTest {
     LogPosition last = stallWriter(term, disk);
     var dropped = append(term, last);
 
-    filter.installSnapshot(installing(), InstallSnapshotRequestProto.getDefaultInstance());
+    filter.installSnapshot(
+        installing(),
+        InstallSnapshotRequestProto.newBuilder().setServerRequest(callFrom(term)).build());
     disk.complete(null);
 
     // The leader's stream takes its replies in order, so each of them must end, well or badly.
@@ -154,7 +156,10 @@ final class AppendOrderTest {
   private RaftServer installing() {
     long applied = follower.getInfo().getLastAppliedIndex();
     InvocationHandler install =
-        (_, _, _) -> {
+        (_, method, _) -> {
+          if (method.getName().equals("getId")) {
+            return follower.getId();
+          }
           var _ = follower.getRaftLog().onSnapshotInstalled(applied);
           return InstallSnapshotReplyProto.newBuilder()
               .setResult(InstallSnapshotResult.SNAPSHOT_INSTALLED)

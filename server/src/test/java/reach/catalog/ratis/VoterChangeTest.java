@@ -37,6 +37,25 @@ class VoterChangeTest {
     }
   }
 
+  @Test
+  void aVoterThatMissedAChangeGoesByTheVotersOfTheCheckpointThatItFetches() throws IOException {
+    try (var voters = new Voters(root, 6, 5, Voters.BRISK, "127.0.0.1")) {
+      voters.write(5);
+      voters.assertRepaired(0, 1, 2, 3, 4);
+      voters.stop(1);
+      voters.replace(0, 5);
+      purge(voters);
+
+      voters.start(1);
+      voters.write(5);
+      voters.assertRepaired(1);
+
+      var inForce = voters.server(1).ratis().orElseThrow().division().getRaftConf();
+      assertThat(inForce.getCurrentPeers())
+          .containsExactlyInAnyOrderElementsOf(RaftPeers.of(voters.members.subList(1, 6)));
+    }
+  }
+
   /// Only the new voter has the last commits, and it needs votes from logs that do not name it.
   @Test
   void votersOnDisksFromBeforeAChangeElectTheVoterThatJoined() throws IOException {
