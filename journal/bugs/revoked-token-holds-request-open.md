@@ -12,7 +12,7 @@ A new token would outlive its maker, so for that one request the catalog decides
 
 **Option that lost.** Checking at the end of the read, where a query's own `timeout_ms` is not yet known. A query could then have waited longer than it asked to.
 
-**What remains by design.** A request that had wholly arrived while its token was valid runs to its end.
+**What remains by design.** A request that had wholly arrived while its token was valid runs to its end. That was [a mistake](revoked-tokens-requests-go-on.md).
 
 **Cost.** A second look-up of the token. After an upload of over a second, a read of the catalog that requests share.
 

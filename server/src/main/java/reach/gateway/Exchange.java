@@ -68,7 +68,10 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   private boolean reading;
   private boolean answered;
   private Consumer<Supplier<Deadline>> tokenCheck = _ -> {};
-  private @Nullable Caller caller;
+  private volatile @Nullable Caller caller;
+
+  /// Why the token no longer counted when a wait asked after the sender.
+  private volatile @Nullable Refusal tokenRefusal;
 
   /// A client can take any time over its body, so its token is checked again before the next step.
   private boolean readSinceTokenCheck;
@@ -204,14 +207,17 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   /// For a step of a request that has no `timeout_ms`. In an overload all its steps and waits share
   /// one limit, from which only the upload is exempt.
   Deadline deadline() {
-    long limitNanos = arrivalNanos + lag.totalNanos() + LIMIT_IN_OVERLOAD.toNanos();
-    long endNanos = System.nanoTime() + Timing.STEP_TIMEOUT.toNanos();
-    return withTokenChecked(
-        new RequestClock(this::metOverload, cutOff, endNanos, limitNanos).deadline());
+    return withTokenChecked(stepDeadline());
   }
 
-  /// Runs a query until its timeout has passed or its client has gone. The body must have been
-  /// read.
+  private Deadline stepDeadline() {
+    long limitNanos = arrivalNanos + lag.totalNanos() + LIMIT_IN_OVERLOAD.toNanos();
+    long endNanos = System.nanoTime() + Timing.STEP_TIMEOUT.toNanos();
+    return new RequestClock(this::metOverload, cutOff, endNanos, limitNanos).deadline();
+  }
+
+  /// Runs a query until its timeout has passed, its client has gone or its token has ended. The
+  /// body must have been read.
   <A> A solve(When when, Function<Deadline, A> query) {
     long timeoutNanos = Duration.ofMillis(when.timeoutMs()).toNanos();
     var clock =
@@ -222,7 +228,7 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
             arrivalNanos + timeoutNanos / 3);
     try {
       withTokenChecked(clock.deadline()).check("room in the gateway");
-      return QueryWatchdog.run(clock, this::clientHasGone, query);
+      return QueryWatchdog.run(clock, this::clientHasGone, this::checkToken, query);
     } catch (Refusal refusal) {
       throw refusal.reason() == Reason.UNAVAILABLE && clock.isShortened()
           ? new Refusal(Reason.OVERLOADED, "this gateway is overloaded: " + refusal.detail())
@@ -295,8 +301,26 @@ final class Exchange implements AdmissionQueue.Request, AutoCloseable {
   }
 
   /// Whether nobody waits for the answer to a change. Its sender may have made later ones, which it
-  /// must not undo. Any thread may ask, once the body has been read.
-  synchronized boolean senderHasGone() {
+  /// must not undo. A sender whose token has ended counts as gone, and finding that out may take a
+  /// read of the catalog. Any thread may ask, once the body has been read.
+  boolean senderHasGone() {
+    try {
+      checkToken(stepDeadline());
+    } catch (Refusal refusal) {
+      tokenRefusal = refusal;
+      return true;
+    }
+    return nobodyWaits();
+  }
+
+  /// What to tell the client in place of a refusal that may have come of [#senderHasGone].
+  Refusal causeOf(Refusal refusal) {
+    return refusal.reason().retryable()
+        ? Objects.requireNonNullElse(tokenRefusal, refusal)
+        : refusal;
+  }
+
+  private synchronized boolean nobodyWaits() {
     return answered || clientHasGone();
   }
 

@@ -128,7 +128,7 @@ final class Idempotency {
 
   /// Call it, and all that follows, once the whole body has been read.
   ChangeRequest request(ChangeRequest.@Nullable Effect effect, ChangeRequest.Kind... kinds) {
-    return new ChangeRequest(key(), effect, List.of(kinds), fence, null);
+    return exchange.caller().sending(new ChangeRequest(key(), effect, List.of(kinds), fence, null));
   }
 
   /// One of the steps that prepare this request's change, and that no answer shows. Its key is the
@@ -146,7 +146,7 @@ final class Idempotency {
     var key =
         new IdempotencyKey(
             hash.getMostSignificantBits(), hash.getLeastSignificantBits(), own.digest());
-    return new ChangeRequest(key, effect, List.of(), null, null);
+    return exchange.caller().sending(new ChangeRequest(key, effect, List.of(), null, null));
   }
 
   /// Makes this request stand for an earlier one under its key, and returns that with this fence.
@@ -157,7 +157,7 @@ final class Idempotency {
         fence != null && own != null && its != null && own.name().equals(its.name()),
         "a kept batch is repeated with its own Idempotency-Key and a new fence");
     repeated = its;
-    return first.behind(fence);
+    return exchange.caller().sending(first.behind(fence));
   }
 
   /// Has the catalog judge the request. It remembers only the reason of an earlier refusal, so the
@@ -188,13 +188,17 @@ final class Idempotency {
 
   /// What changes a setting for this request, on the same terms.
   Administration administration() {
+    return administration(new TurnTaking(backend.manifest(), exchange));
+  }
+
+  Administration administration(TurnTaking turns) {
     return new Administration(
         backend.manifest(),
         new Administration.Sender(
             request(null, ChangeRequest.Kind.SETS),
             String.valueOf(exchange.context().header("Authorization")),
             exchange::senderHasGone,
-            new TurnTaking(backend.manifest(), exchange)::commit));
+            turns::commit));
   }
 
   /// Makes the change. If that is refused, the catalog has the last word.

@@ -6,6 +6,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import reach.admission.Offload;
 import reach.base.Deadline;
@@ -19,7 +20,12 @@ final class QueryWatchdog {
 
   private QueryWatchdog() {}
 
-  static <A> A run(RequestClock clock, BooleanSupplier clientHasGone, Function<Deadline, A> query) {
+  /// @param checkToken refuses once the query's token is revoked or has expired
+  static <A> A run(
+      RequestClock clock,
+      BooleanSupplier clientHasGone,
+      Consumer<Deadline> checkToken,
+      Function<Deadline, A> query) {
     Deadline deadline = clock.deadline();
     var answer = new FutureTask<>(() -> query.apply(deadline));
     Thread.startVirtualThread(answer);
@@ -28,11 +34,14 @@ final class QueryWatchdog {
         late = deadline.passed();
         try {
           Duration wait = late ? GRACE : deadline.nextCheck();
-          return answer.get(wait.toNanos(), TimeUnit.NANOSECONDS);
+          A found = answer.get(wait.toNanos(), TimeUnit.NANOSECONDS);
+          checkToken.accept(deadline);
+          return found;
         } catch (TimeoutException _) {
           if (clientHasGone.getAsBoolean()) {
             throw new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
           }
+          stopIfRevoked(checkToken, deadline);
         }
       }
       throw new Refusal(Reason.UNAVAILABLE, "timed out waiting for the query to end");
@@ -44,6 +53,17 @@ final class QueryWatchdog {
     } finally {
       clock.cancel();
       answer.cancel(true);
+    }
+  }
+
+  /// While the catalog is silent the work goes on, since its answer is checked in any case.
+  private static void stopIfRevoked(Consumer<Deadline> checkToken, Deadline deadline) {
+    try {
+      checkToken.accept(deadline.atMost(Duration.ZERO));
+    } catch (Refusal refusal) {
+      if (!refusal.reason().retryable()) {
+        throw refusal;
+      }
     }
   }
 }

@@ -146,7 +146,7 @@ final class Router {
       return action.answer(exchange);
     } catch (Refusal refusal) {
       if (refusal.segments().isEmpty() && refusal.badRows().isEmpty()) {
-        throw refusal;
+        throw exchange.causeOf(refusal);
       }
       // A list of segments or of bad rows can be long, so it is sent within the reservation.
       return counted(refusal);

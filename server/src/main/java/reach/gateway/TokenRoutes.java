@@ -60,7 +60,9 @@ record TokenRoutes(Backend backend) {
     String name = exchange.context().pathParam("name");
     var idempotency = new Idempotency(exchange, backend);
     idempotency.skipBody();
-    Administration admin = idempotency.administration();
+    // The turn may be that of the very token.
+    Administration admin =
+        idempotency.administration(TurnTaking.urgent(backend.manifest(), exchange));
     Saved saved = new Saved(0, false);
     try {
       admin.revokeToken(name, exchange.deadline());

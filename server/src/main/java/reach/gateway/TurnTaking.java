@@ -14,10 +14,21 @@ import reach.manifest.client.ManifestClient;
 final class TurnTaking {
   private final ManifestClient manifest;
   private final Exchange exchange;
+  private final boolean waits;
 
   TurnTaking(ManifestClient manifest, Exchange exchange) {
+    this(manifest, exchange, true);
+  }
+
+  private TurnTaking(ManifestClient manifest, Exchange exchange, boolean waits) {
     this.manifest = manifest;
     this.exchange = exchange;
+    this.waits = waits;
+  }
+
+  /// For a change that ends any turn in its way, as if it had waited that out.
+  static TurnTaking urgent(ManifestClient manifest, Exchange exchange) {
+    return new TurnTaking(manifest, exchange, false);
   }
 
   <T> T commit(ChangeRequest request, Function<ChangeRequest, T> attempt, Deadline deadline) {
@@ -41,7 +52,8 @@ final class TurnTaking {
       if (exchange.senderHasGone()) {
         throw new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
       }
-      var waiter = new Command.Waiter(next, tookMillis, millisSince(startNanos));
+      long waitedMillis = waits ? millisSince(startNanos) : Integer.MAX_VALUE;
+      var waiter = new Command.Waiter(next, tookMillis, waitedMillis);
       ManifestClient.Queued queued = manifest.queue(waiter, deadline);
       next = next.waitedAt() == null ? next.waitingSince(queued.mark()) : next;
       if (queued.verdict().refused() != Reason.STALE) {

@@ -20,6 +20,8 @@ import reach.base.DigestCases;
 /// @param digests what release 0.6.0 stored in place of `digestUse`
 /// @param digestUse absent if none of its households is a digest or UUID
 /// @param expiry absent if the rules of expiry have no bearing on it
+/// @param bearer the [Token#sha256] of an issued token that sent it, which must not be revoked by
+///   its commit. Absent below format level 8.
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ChangeRequest(
     @Nullable IdempotencyKey key,
@@ -30,7 +32,8 @@ public record ChangeRequest(
     @Nullable Long waitedAt,
     @Nullable Digests digests,
     @Nullable DigestUse digestUse,
-    Expiry.@Nullable Terms expiry) {
+    Expiry.@Nullable Terms expiry,
+    @Nullable String bearer) {
   /// A request with no key that changes only pairs.
   public static final ChangeRequest PLAIN = new ChangeRequest(null, null);
 
@@ -45,7 +48,7 @@ public record ChangeRequest(
       @Nullable List<Kind> kinds,
       @Nullable Fence fence,
       @Nullable Long noAddsSince) {
-    this(key, effect, kinds, fence, noAddsSince, null, null, null, null);
+    this(key, effect, kinds, fence, noAddsSince, null, null, null, null, null);
   }
 
   /// The cases of a change's digests and UUIDs, for the [reach.manifest.machine.CaseTable].
@@ -74,17 +77,23 @@ public record ChangeRequest(
   }
 
   public ChangeRequest unlessAddedSince(long mark) {
-    return new ChangeRequest(key, effect, kinds, fence, mark, waitedAt, digests, digestUse, expiry);
+    return new ChangeRequest(
+        key, effect, kinds, fence, mark, waitedAt, digests, digestUse, expiry, bearer);
   }
 
   public ChangeRequest behind(@Nullable Fence renewed) {
     return new ChangeRequest(
-        key, effect, kinds, renewed, noAddsSince, waitedAt, digests, digestUse, expiry);
+        key, effect, kinds, renewed, noAddsSince, waitedAt, digests, digestUse, expiry, bearer);
+  }
+
+  public ChangeRequest sentWith(@Nullable String token) {
+    return new ChangeRequest(
+        key, effect, kinds, fence, noAddsSince, waitedAt, digests, digestUse, expiry, token);
   }
 
   public ChangeRequest waitingSince(long mark) {
     return new ChangeRequest(
-        key, effect, kinds, fence, noAddsSince, mark, digests, digestUse, expiry);
+        key, effect, kinds, fence, noAddsSince, mark, digests, digestUse, expiry, bearer);
   }
 
   /// With these terms. A load does not count the rows that they drop.
@@ -95,13 +104,14 @@ public record ChangeRequest(
             ? new Stage(load, batch.without(expired))
             : effect;
     return new ChangeRequest(
-        key, net, kinds, fence, noAddsSince, waitedAt, digests, digestUse, terms);
+        key, net, kinds, fence, noAddsSince, waitedAt, digests, digestUse, terms, bearer);
   }
 
   public ChangeRequest with(DigestUse use) {
     return use.equals(DigestUse.NONE)
         ? this
-        : new ChangeRequest(key, effect, kinds, fence, noAddsSince, waitedAt, digests, use, expiry);
+        : new ChangeRequest(
+            key, effect, kinds, fence, noAddsSince, waitedAt, digests, use, expiry, bearer);
   }
 
   /// What a request changes in the manifest.

@@ -12,10 +12,14 @@ import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import reach.base.Deadline;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.manifest.Token;
@@ -78,6 +82,68 @@ class RevocationTest extends WithGateway {
     var again = BodyPublishers.ofString("{\"name\": \"again\", \"role\": \"operator\"}");
     problem(server.send(asLeaver("/v1/tokens").POST(again)), 401);
     assertThat(server.machine.layout().view().tokens()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          /v1/batches    | segment,household\\nlate,h1
+          /v1/deletions  | {"prefixes": ["a"]}
+          /v1/erasures   | {"households": ["h1"]}
+          /v1/details    | segment,name\\na,Late
+          /v1/pin-period | {"pin_seconds": 600}
+          """)
+  void aChangeThatWaitsUntilAfterTheRevocationIsRefused(String path, String text) {
+    json(server.upload("segment,household\na,h1"), 200);
+    server.beforeAppend = this::revokeEverywhere;
+
+    problem(
+        server.send(asLeaver(path).POST(BodyPublishers.ofString(text.translateEscapes()))), 401);
+
+    assertThat(server.blocks).hasSize(1);
+  }
+
+  @Test
+  void aQueryThatEndsAfterTheRevocationIsNotAnswered() {
+    server.beforeAnswer = this::revokeEverywhere;
+    problem(server.send(asLeaver("/v1/segments")), 401);
+  }
+
+  @Test
+  void aQueryIsStoppedByTheRevocation() {
+    server.beforeAnswer =
+        () -> {
+          revoke();
+          while (!Thread.currentThread().isInterrupted()) {
+            LockSupport.park();
+          }
+        };
+    problem(server.send(asLeaver("/v1/segments")), 401);
+  }
+
+  /// The catalog's time stands still here, so only the revocation can have ended the turn.
+  @Test
+  void aRevocationWaitsForNoTurn() {
+    json(server.post("/v1/pin-period", "{\"pin_seconds\": 600}"), 200);
+    var late =
+        asLeaver("/v1/pin-period")
+            .header("Idempotency-Key", "k")
+            .header("Reach-Fence", "seen=0, began=0, overtaken=4")
+            .POST(BodyPublishers.ofString("{\"pin_seconds\": 900}"));
+    problem(server.send(late), 412);
+    var asks = new AtomicInteger();
+    server.beforeQueue = asks::incrementAndGet;
+
+    json(server.send(server.request("/v1/tokens/leaver").DELETE()), 200);
+
+    assertThat(asks).hasValue(1);
+  }
+
+  private void revokeEverywhere() {
+    revoke();
+    server.backend.manifest().head(Deadline.after(Duration.ofMinutes(1)));
   }
 
   private HttpRequest.Builder asLeaver(String path) {

@@ -279,6 +279,7 @@ public final class ManifestMachine implements StateMachine {
     if (requests.judge(List.of(asked), timeline.timeMillis(), true).getFirst().orRefuse() > 0) {
       throw new Refusal(Reason.CONFLICT, "this request has taken effect already");
     }
+    var _ = judgeBearer(asked).orRefuse();
     Result result = applyAlone(envelope);
     requests.addSetting(asked, (int) number, log.snapshot(), timeline.timeMillis());
     return result;
@@ -501,6 +502,9 @@ public final class ManifestMachine implements StateMachine {
       if (verdicts.get(i).equals(Verdict.NEW)) {
         verdicts.set(i, expiry.judge(asked.get(i), requests.loads()::rowsOf));
       }
+      if (verdicts.get(i).equals(Verdict.NEW)) {
+        verdicts.set(i, judgeBearer(asked.get(i)));
+      }
     }
     if (earlier.isPresent() || misplaced || !verdicts.stream().allMatch(Verdict.NEW::equals)) {
       log.reject(block);
@@ -517,6 +521,15 @@ public final class ManifestMachine implements StateMachine {
     }
     describedAt = asked.stream().anyMatch(ChangeRequest::changesDetails) ? snapshot : describedAt;
     return Result.of(snapshot);
+  }
+
+  /// A gateway's own check may be long past, if it was paused or its command was held up.
+  private Verdict judgeBearer(ChangeRequest request) {
+    String bearer = request.bearer();
+    return bearer == null
+            || layout.view().tokens().stream().map(Token::sha256).anyMatch(bearer::equals)
+        ? Verdict.NEW
+        : Verdict.refuse(Reason.UNAUTHENTICATED, "the token is revoked");
   }
 
   private Result judge(ChangeRequest request) {

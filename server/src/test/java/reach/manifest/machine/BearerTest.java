@@ -1,0 +1,72 @@
+package reach.manifest.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import reach.base.Reason;
+import reach.manifest.Block;
+import reach.manifest.BlockId;
+import reach.manifest.ChangeRequest;
+import reach.manifest.Command;
+import reach.manifest.Configs;
+import reach.manifest.Envelope;
+import reach.manifest.Outcome;
+import reach.manifest.Token;
+import reach.manifest.Verdict;
+import reach.runtime.Versioned;
+
+/// A command that a gateway sent for a valid token reaches the catalog after its revocation.
+class BearerTest {
+  private static final Token TOKEN = new Token("ann", Token.Role.OPERATOR, "01");
+  private static final ChangeRequest ANNS = ChangeRequest.PLAIN.sentWith(TOKEN.sha256());
+
+  private final ManifestMachine machine = new ManifestMachine(Configs.of(4, 4, 2));
+  private final Command commit =
+      new Command.Commit(
+          new Block(new BlockId(0, 1), 1, 100, List.of("n0")), List.of(ChangeRequest.PLAIN, ANNS));
+
+  @BeforeEach
+  void issue() {
+    apply(new Command.AddToken(machine.layout().view().version(), TOKEN));
+  }
+
+  @Test
+  void itsBlockIsRejectedOnAccountOfThatRequestAlone() {
+    apply(new Command.RevokeToken(TOKEN));
+
+    assertThat(apply(commit).verdicts())
+        .extracting(Verdict::refused)
+        .containsExactly(null, Reason.UNAUTHENTICATED);
+    assertThat(machine.progress().snapshot()).isZero();
+  }
+
+  @Test
+  void aRepeatOfAnEarlierCommitStillGetsItsSnapshot() {
+    long snapshot = apply(commit).number();
+    apply(new Command.RevokeToken(TOKEN));
+
+    assertThat(apply(commit).number()).isPositive().isEqualTo(snapshot);
+  }
+
+  @Test
+  void itsSettingIsRefused() {
+    var other = new Token("bob", Token.Role.OPERATOR, "02");
+    apply(new Command.AddToken(machine.layout().view().version(), other));
+    apply(new Command.RevokeToken(TOKEN));
+
+    Outcome outcome = apply(new Envelope(0, new Command.RevokeToken(other)).serving(ANNS, 1));
+
+    assertThat(outcome.refused()).isEqualTo(Reason.UNAUTHENTICATED);
+    assertThat(machine.layout().view().tokens()).containsExactly(other);
+  }
+
+  private Outcome apply(Command command) {
+    return apply(new Envelope(0, command));
+  }
+
+  private Outcome apply(Envelope envelope) {
+    return Versioned.read(machine.apply(Versioned.write(envelope)), Outcome.class);
+  }
+}
