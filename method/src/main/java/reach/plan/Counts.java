@@ -98,6 +98,14 @@ public record Counts(long[] known, long[] sampled, double rate) {
     return (long) Math.sqrt((double) gain);
   }
 
+  /// With only some of its labels.
+  Counts only(int[] labels) {
+    return new Counts(
+        Arrays.stream(labels).mapToLong(label -> known[label]).toArray(),
+        Arrays.stream(labels).mapToLong(label -> sampled[label]).toArray(),
+        rate);
+  }
+
   /// With more labels, whose households are all known.
   public Counts followedBy(long[] exact) {
     return new Counts(

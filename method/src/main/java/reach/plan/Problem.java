@@ -13,6 +13,7 @@ import reach.question.Audience;
 /// @param targetBound the most households that the audience can have
 /// @param targetGuess how many it would have if its segments were unrelated
 /// @param byName the order that breaks ties
+/// @param mindsPrices whether a needless pick may cost money
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
 public record Problem(
     int k,
@@ -23,7 +24,8 @@ public record Problem(
     long population,
     double targetBound,
     double targetGuess,
-    IntComparator byName) {
+    IntComparator byName,
+    boolean mindsPrices) {
 
   /// How many segments are left to pick.
   public int slots() {
@@ -48,7 +50,16 @@ public record Problem(
 
   public Problem withPool(Candidates other) {
     return new Problem(
-        k, include, includeSizes, other, audience, population, targetBound, targetGuess, byName);
+        k,
+        include,
+        includeSizes,
+        other,
+        audience,
+        population,
+        targetBound,
+        targetGuess,
+        byName,
+        mindsPrices);
   }
 
   /// The same, among only the households of the included segments.
@@ -56,6 +67,15 @@ public record Problem(
     List<int[]> clauses = Stream.concat(audience.anyOf().stream(), Stream.of(include)).toList();
     Audience within = new Audience(audience.allOf(), clauses, audience.noneOf());
     return new Problem(
-        k, include, includeSizes, pool, within, population, targetBound, targetGuess, byName);
+        k,
+        include,
+        includeSizes,
+        pool,
+        within,
+        population,
+        targetBound,
+        targetGuess,
+        byName,
+        mindsPrices);
   }
 }

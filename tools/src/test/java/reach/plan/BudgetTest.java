@@ -85,6 +85,32 @@ class BudgetTest {
         });
   }
 
+  /// The six largest are the copies, which are level with the plan in reach.
+  @Test
+  void aPricedPlanBuysNoDearCopyThatAddsNobody() throws IOException {
+    int[] all = data.fresh(301_000);
+    for (int price : List.of(500, 1_500, 5_000)) {
+      data.add("owners@" + price, Arrays.copyOf(all, 180_000));
+      data.add("renters@" + price, Arrays.copyOfRange(all, 180_000, 300_000));
+    }
+    var random = new SplittableRandom(3);
+    for (int i = 0; i < 40; i++) {
+      data.add(i + "@500", SetSystem.some(all, 10_000, random));
+    }
+    inLab(
+        lab -> {
+          for (Pricing pricing :
+              List.of(
+                  PRICED,
+                  Pricing.NONE.withMaxCpm(BigDecimal.TEN),
+                  PRICED.withBudget(BigDecimal.valueOf(2_000_000)))) {
+            assertThat(ids(lab.plan(plan(6).request().withPricing(pricing))))
+                .startsWith("owners@500", "renters@500")
+                .allMatch(id -> id.endsWith("@500"));
+          }
+        });
+  }
+
   @Test
   void includeMustHaveAPriceAndMayCostExactlyTheBudget() throws IOException {
     data.add("giant@1000", data.fresh(600_000)).add("unpriced", data.fresh(9));

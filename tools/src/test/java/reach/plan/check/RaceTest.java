@@ -273,7 +273,8 @@ class RaceTest {
               sizes.population(),
               target.maxHouseholds(sizes),
               target.guessHouseholds(sizes),
-              names::compare);
+              names::compare,
+              /* mindsPrices= */ false);
       return setting -> run(problem, setting);
     }
 
