@@ -48,13 +48,16 @@ public record Dating(ExpiryClient expiry, Dictionary dictionary, int groups) {
       return new DatedParts(parts, state.terms());
     }
     state = expires ? expiry.dated(deadline) : state;
-    // Older days are all due under any rule, and a store keeps a tree for each day of a load.
-    int oldest = Math.max(Days.NONE + 1, state.today() - ExpiryRule.MAX_DAYS);
-    int day = named == null ? state.today() : Math.max(Days.of(named), oldest);
+    // A store keeps a tree for each day of a load.
+    int day = named == null ? state.today() : Math.max(Days.of(named), dueUnderAnyRule(state));
     var dated = new DatedSlices(coverageOf(state), day, state.today());
     byte[][] written = slices.stream().map(dated::write).toArray(byte[][]::new);
     Expiry.Terms terms = expires ? state.datedTerms() : state.terms();
     return new DatedParts(new BlockParts(parts.shared(), written), terms.dropping(dated.expired()));
+  }
+
+  private static int dueUnderAnyRule(Expiry state) {
+    return Math.max(Days.NONE + 1, state.today() - ExpiryRule.MAX_DAYS);
   }
 
   private static Change.Pairs pairsIn(byte[] slice) {
@@ -97,7 +100,8 @@ public record Dating(ExpiryClient expiry, Dictionary dictionary, int groups) {
       byDays.computeIfAbsent(coverage.daysOf(segment), _ -> new RoaringBitmap()).add(segment);
     }
     if (resetsDays) {
-      changes.add(new Change.Redate(Days.NONE, segments));
+      // The load's days raise this one. Over no day at all, a replica of 0.7.0 would lose them.
+      changes.add(new Change.Redate(dueUnderAnyRule(state), segments));
     }
     int today = state.today();
     changes.add(new Change.Commit(load, today, segments));

@@ -123,6 +123,32 @@ public abstract class DaySource extends RecordSource {
     };
   }
 
+  /// Records with the same effect, provided that none are older. Nothing is left to clear then. A
+  /// raise counts only over a record that sets, so those whose header goes become sets.
+  public final DaySource asOldest() {
+    DaySource all = this;
+    return new DaySource() {
+      private int clearedSegment = -1;
+
+      @Override
+      protected boolean produce() {
+        boolean more = all.has(1);
+        for (; all.at < all.end && end < BUFFER; all.at++) {
+          long key = all.records[all.at];
+          int update = all.updates[all.at];
+          if (update != DayRecords.CLEAR) {
+            boolean cleared = Records.major(key) == clearedSegment;
+            records[end] = key;
+            updates[end++] = cleared ? DayRecords.then(DayRecords.CLEAR, update) : update;
+          } else if (DayRecords.isHeader(key)) {
+            clearedSegment = Records.major(key);
+          }
+        }
+        return more;
+      }
+    };
+  }
+
   private static final class Merged extends DaySource {
     private final DaySource older;
     private final DaySource newer;

@@ -5,12 +5,14 @@ import static reach.store.HouseholdNumbers.BUCKETS;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -47,6 +49,17 @@ public final class DatedHistory {
   private long load = 1;
 
   public DatedHistory(long seed, int households, int segments, int batchRows, int days) {
+    this(seed, households, segments, batchRows, days, false);
+  }
+
+  /// One that also has reverts and abandoned loads.
+  public static DatedHistory withReverts(
+      long seed, int households, int segments, int batchRows, int days) {
+    return new DatedHistory(seed, households, segments, batchRows, days, true);
+  }
+
+  private DatedHistory(
+      long seed, int households, int segments, int batchRows, int days, boolean reverts) {
     random = new Random(seed * 7919);
     this.households = households;
     this.batchRows = batchRows;
@@ -54,6 +67,9 @@ public final class DatedHistory {
     for (int end = today + days; today < end; today++) {
       for (int left = 1 + random.nextInt(4); left > 0; left--) {
         change();
+        if (reverts && random.nextInt(5) == 0) {
+          revert(random.nextInt(segments));
+        }
       }
       // A sweep may be late.
       add(segments(true).filter(_ -> random.nextInt(4) > 0).mapToObj(this::expire).toList());
@@ -77,6 +93,33 @@ public final class DatedHistory {
       }
       case 7, 8 -> changeRule(segment);
       default -> add(Stream.of(true, false, true, true).flatMap(this::batch).toList());
+    }
+  }
+
+  private void revert(int segment) {
+    long own = Long.MAX_VALUE - snapshots();
+    Map<Integer, PairBatch> byDay = new TreeMap<>();
+    states.get(Math.max(0, snapshots() - random.nextInt(6))).entrySet().stream()
+        .filter(dated -> dated.getKey().segment() == segment)
+        .sorted(Comparator.comparingLong(dated -> dated.getKey().household().position()))
+        .forEach(
+            dated ->
+                byDay
+                    .computeIfAbsent(dated.getValue(), _ -> new PairBatch())
+                    .add(dated.getKey().household(), segment));
+    List<Change> page = new ArrayList<>(List.of(new Change.Declare(own, new int[] {segment})));
+    byDay.forEach(
+        (day, batch) -> page.addAll(SliceFormat.read(batch.slices(ONE_GROUP, own, day)[0])));
+    add(page);
+    var reverted = RoaringBitmap.bitmapOf(segment);
+    if (random.nextInt(5) == 0) {
+      add(List.of(new Change.Abandon(own)));
+    } else if (rules[segment] == 0) {
+      add(List.of(new Change.Commit(own)));
+    } else {
+      // A gateway of 0.7.0 takes the days away, and a later one gives a day that is long past.
+      var reset = new Change.Redate(random.nextBoolean() ? Days.NONE : today - 180, reverted);
+      add(List.of(reset, new Change.Commit(own, today, reverted), expire(segment)));
     }
   }
 

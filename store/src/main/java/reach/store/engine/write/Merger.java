@@ -102,14 +102,11 @@ public record Merger(
   }
 
   private static DaySource daysWithout(IntSet erased, Job job) {
-    // Once the oldest run is in, nothing is left to clear.
     boolean oldest = job.claim.whole() && job.claim.tree().equals(TreeName.DAYS);
-    return DayScan.of(job.inputs.runs())
-        .keeping(
-            (key, update) ->
-                !(oldest && update == DayRecords.CLEAR)
-                    && !erased.contains(DayRecords.householdOf(key)))
-        .voiding(oldest ? _ -> 0 : job.index.tree(TreeName.DAYS)::recordsOf);
+    DaySource kept =
+        DayScan.of(job.inputs.runs())
+            .keeping((key, _) -> !erased.contains(DayRecords.householdOf(key)));
+    return oldest ? kept.asOldest() : kept.voiding(job.index.tree(TreeName.DAYS)::recordsOf);
   }
 
   private boolean commit(Index index, Claims.Claim claim, List<Run> outputs, NewFiles created)
