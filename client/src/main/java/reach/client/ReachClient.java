@@ -376,7 +376,11 @@ public final class ReachClient implements AutoCloseable {
 
   /// Issues a token, and returns its secret, which cannot be had again.
   public String createToken(TokenRequest request) {
-    return Objects.requireNonNull(post("/v1/tokens", request, IssuedToken.class).token());
+    // The secret follows from the key, of which the catalog stores a 128-bit hash.
+    String key = UUID.randomUUID() + "-" + UUID.randomUUID();
+    var call = new Call("POST", "/v1/tokens", Call.JSON, WireForm.write(request), USUAL_TIMEOUT);
+    return Objects.requireNonNull(
+        WireForm.read(failover.change(call.withKey(key), false), IssuedToken.class).token());
   }
 
   /// The issued tokens that have not expired, without their secrets.

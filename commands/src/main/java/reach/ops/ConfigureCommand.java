@@ -223,6 +223,8 @@ public final class ConfigureCommand implements Callable<Integer> {
     } else if (newAuthority) {
       out.println(
           "Stop every other node, give each the new files of its secrets/, and start them. Users need the new ca.pem.");
+      out.println(
+          "Issued tokens whose secrets do not begin with reach_ then end. Revoke them, and issue new ones.");
     } else if (reissueDays != null) {
       out.println(
           "Give every other node just its new secrets/node.pem and node.key, and restart them one at a time.");

@@ -16,6 +16,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -48,6 +49,8 @@ public final class Authority {
   /// Certificates are backdated, so that a machine with a slow clock accepts them.
   private static final Duration CLOCK_SKEW = Duration.ofDays(30);
 
+  private static final String REPLACEMENT = "Reach replacement ";
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final X509CertificateHolder certificate;
@@ -62,8 +65,26 @@ public final class Authority {
 
   /// Makes a new authority, in memory only.
   public static Authority create(String clusterId) throws IOException {
+    return named(commonName("Reach cluster " + clusterId));
+  }
+
+  /// The same for one that takes another's place after a leak.
+  public static Authority replacement(String clusterId) throws IOException {
+    return named(commonName(REPLACEMENT + clusterId));
+  }
+
+  /// Tells the authority that a node trusts from those before it. It is empty for a cluster's
+  /// first, and for any that a release before 0.8.0 made.
+  public static String generation(Path secrets) throws IOException {
+    return Credentials.authorities(secrets).stream()
+        .filter(trusted -> trusted.getSubjectX500Principal().getName().contains(REPLACEMENT))
+        .map(trusted -> HexFormat.of().toHexDigits(trusted.getSerialNumber().longValue()) + "_")
+        .findFirst()
+        .orElse("");
+  }
+
+  private static Authority named(X500Name name) throws IOException {
     KeyPair keys = newKeys();
-    X500Name name = commonName("Reach cluster " + clusterId);
     X509v3CertificateBuilder draft =
         draft(name, keys.getPublic(), name, LIFETIME)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))

@@ -11,13 +11,14 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.FoundingToken;
+import reach.cluster.IssuedSecrets;
 import reach.manifest.Token;
 import reach.manifest.client.Authenticator;
 import reach.runtime.Timing;
 
 /// Checks bearer tokens, and decides which routes each may use and which segments it sees. The
 /// founding token and the metrics token work even without the catalog.
-record Access(FoundingToken foundingToken, Authenticator tokens) {
+record Access(FoundingToken foundingToken, IssuedSecrets tags, Authenticator tokens) {
 
   /// A healthy catalog answers within this, so most requests never have their body read early.
   private static final Duration FIRST_TRY = Duration.ofMillis(100);
@@ -105,6 +106,11 @@ record Access(FoundingToken foundingToken, Authenticator tokens) {
                     new Refusal(
                         Reason.UNAUTHENTICATED, "the token is wrong or revoked, or has expired"));
     onName.accept(token.name());
+    if (tags.hasEnded(secret)) {
+      throw new Refusal(
+          Reason.UNAUTHENTICATED,
+          "the token ended when the cluster's authority was replaced; an operator must revoke it and issue another");
+    }
     if (!right.heldBy(token)) {
       throw new Refusal(Reason.FORBIDDEN, "a " + token.role().label() + " token may not do this");
     }

@@ -33,6 +33,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Credentials;
 import reach.cluster.FoundingToken;
+import reach.cluster.IssuedSecrets;
 import reach.cluster.NodeConfig;
 import reach.manifest.client.Authenticator;
 import reach.names.Dictionary;
@@ -59,7 +60,10 @@ public final class Gateway implements AutoCloseable {
     this.meters = meters;
     this.queues = queues;
     access =
-        new Access(FoundingToken.read(config.secrets()), new Authenticator(backend.manifest()));
+        new Access(
+            FoundingToken.read(config.secrets()),
+            IssuedSecrets.read(config.secrets()),
+            new Authenticator(backend.manifest()));
     SSLContext tls = config.https() ? Credentials.forHttps(config.secrets()).serverContext() : null;
     Reply description = description();
     queues.report(meters);
@@ -161,7 +165,7 @@ public final class Gateway implements AutoCloseable {
     router.add(POST, "/v1/sketch-specs", OPERATE, queue, control::changeSpec);
     router.add(POST, "/v1/upgrade", OPERATE, queue, control::upgrade);
     router.add(GET, "/v1/status", STATUS, queue, control::status);
-    var tokens = new TokenRoutes(backend);
+    var tokens = new TokenRoutes(backend, access.tags());
     router.add(GET, "/v1/tokens", OPERATE, queue, tokens::list);
     router.add(POST, "/v1/tokens", OPERATE, queue, tokens::issue);
     router.add(DELETE, "/v1/tokens/{name}", OPERATE, queue, tokens::revoke);

@@ -195,10 +195,7 @@ final class Idempotency {
     return new Administration(
         backend.manifest(),
         new Administration.Sender(
-            request(null, ChangeRequest.Kind.SETS),
-            String.valueOf(exchange.context().header("Authorization")),
-            exchange::senderHasGone,
-            turns::commit));
+            request(null, ChangeRequest.Kind.SETS), exchange::senderHasGone, turns::commit));
   }
 
   /// Makes the change. If that is refused, the catalog has the last word.

@@ -8,21 +8,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import reach.api.Bearer;
 import reach.api.IssuedToken;
 import reach.api.When;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.cluster.IssuedSecrets;
 import reach.gateway.JsonBody.Fields;
 import reach.gateway.JsonBody.Ids;
 import reach.gateway.JsonBody.Text;
 import reach.gateway.JsonBody.Whole;
 import reach.log.Saved;
+import reach.manifest.IdempotencyKey;
 import reach.manifest.Token;
 import reach.manifest.client.Administration;
 
 /// Serves `/v1/tokens`.
-record TokenRoutes(Backend backend) {
+record TokenRoutes(Backend backend, IssuedSecrets tags) {
   static final Fields TOKEN =
       new Fields(
           Map.of(
@@ -46,12 +49,23 @@ record TokenRoutes(Backend backend) {
     Token wanted = tokenIn(idempotency.readJson(TOKEN));
     Deadline deadline = exchange.deadline();
     Administration admin = idempotency.administration();
+    Runnable checkIssuer = () -> exchange.checkToken(deadline);
+    IdempotencyKey key = idempotency.request(null).key();
+    if (key == null) {
+      return Reply.json(201, shown(wanted, admin.createToken(wanted, checkIssuer, deadline)));
+    }
+    String authorization = String.valueOf(exchange.context().header("Authorization"));
+    boolean issuerIsSafe =
+        exchange.caller().bearer() != null
+            && IssuedSecrets.isLasting(Bearer.tokenIn(authorization));
+    var keyed = new KeyedSecret(tags, authorization, issuerIsSafe, idempotency.keyOrUnique(), key);
     try {
-      String secret = admin.createToken(wanted, () -> exchange.checkToken(deadline), deadline);
+      String secret = admin.createToken(wanted, keyed::at, checkIssuer, deadline);
       return Reply.json(201, shown(wanted, secret));
     } catch (Refusal refusal) {
       Saved first = idempotency.settle(refusal);
-      Administration.Recalled made = admin.recallToken(first.snapshot());
+      // The key is kept with one more than the view that its first copy named.
+      Administration.Recalled made = admin.recallToken(keyed.candidates(first.snapshot() - 1));
       return Idempotency.reply(first, 201, shown(made.token(), made.secret()));
     }
   }

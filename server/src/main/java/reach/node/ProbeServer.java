@@ -19,6 +19,7 @@ import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.cluster.Credentials;
 import reach.cluster.FoundingToken;
+import reach.cluster.IssuedSecrets;
 import reach.cluster.NodeConfig;
 import reach.manifest.client.Authenticator;
 import reach.manifest.client.ManifestClient;
@@ -77,12 +78,14 @@ final class ProbeServer implements AutoCloseable {
       PrometheusMeterRegistry meters)
       throws IOException {
     FoundingToken founding = FoundingToken.read(config.secrets());
+    IssuedSecrets tags = IssuedSecrets.read(config.secrets());
     Predicate<String> validToken =
         token ->
             founding.is(token)
                 || founding.isMetricsToken(token)
                 || new Authenticator(manifest)
                     .authenticate(token, Deadline.after(Timing.ATTEMPT_TIMEOUT))
+                    .filter(_ -> !tags.hasEnded(token))
                     .isPresent();
     return new ProbeServer(config, validToken, unready, obstacle, meters);
   }

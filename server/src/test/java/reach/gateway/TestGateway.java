@@ -146,7 +146,6 @@ final class TestGateway implements AutoCloseable, Queries {
 
   /// Leaves its authority's certificate in `dir`, as `ca.pem`.
   static TestGateway overHttps(Path dir) throws IOException {
-    Authority.create("test").issue("n0", "127.0.0.1", dir);
     return new TestGateway(dir, Queues.forHeap(HEAP_BYTES), true);
   }
 
@@ -156,6 +155,9 @@ final class TestGateway implements AutoCloseable, Queries {
 
   TestGateway(Path dir, Queues queues, boolean https) throws IOException {
     this.queues = queues;
+    if (Files.notExists(dir.resolve("ca.pem"))) {
+      Authority.create("test").issue("n0", "127.0.0.1", dir);
+    }
     Files.writeString(dir.resolve("token"), TOKEN + "\n");
     List<Member> members = new ArrayList<>();
     members.add(new Member("n0", List.of(Role.values()), "n0", "127.0.0.1", 0));

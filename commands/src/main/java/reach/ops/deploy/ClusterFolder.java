@@ -125,7 +125,7 @@ public final class ClusterFolder {
 
   /// Replaces every secret, so that none of the earlier ones is accepted. Safe to repeat.
   public void replaceAuthority(Blueprint blueprint) throws IOException {
-    Authority authority = Authority.create(blueprint.clusterId());
+    Authority authority = Authority.replacement(blueprint.clusterId());
     authority.save(dir);
     for (Member member : blueprint.members()) {
       authority.issue(member.name(), member.host(), node(member).resolve(SECRETS));

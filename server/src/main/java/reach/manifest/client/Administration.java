@@ -1,11 +1,15 @@
 package reach.manifest.client;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +21,12 @@ import reach.base.Deadline;
 import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.cluster.IssuedSecrets;
 import reach.cluster.Secrets;
 import reach.cluster.VoterSet;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ClusterStatus;
 import reach.manifest.Command;
-import reach.manifest.IdempotencyKey;
 import reach.manifest.Layout;
 import reach.manifest.ManifestReader.ActiveSpec;
 import reach.manifest.Outcome;
@@ -44,10 +48,7 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
   private static final int MAX_TOKEN_BYTES = 2 << 20;
 
   /// The client for whom a setting is changed.
-  ///
-  /// @param credential what it proved its right with
-  public record Sender(
-      ChangeRequest request, String credential, BooleanSupplier hasGone, Turns turns) {}
+  public record Sender(ChangeRequest request, BooleanSupplier hasGone, Turns turns) {}
 
   /// Repeats a sender's attempt after others' [reach.manifest.machine.Turn], and gets it one if it
   /// is overtaken.
@@ -104,18 +105,26 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
     return manifest.layout().view().tokens();
   }
 
-  /// Returns the new token's secret, which cannot be had again.
-  ///
-  /// @param wanted the token, but for its secret
-  /// @param checkIssuer refuses if the caller's own token is revoked. It runs after the view is
-  ///   read, and a revocation changes the view, so no token is made after its maker's revocation.
+  /// Makes a token with a random secret.
   public String createToken(Token wanted, Runnable checkIssuer, Deadline deadline) {
-    // A token that cannot be confirmed would take its name, and its secret might be lost.
-    mark("no token was made. Ask again", deadline);
     var random = ByteBuffer.allocate(32);
     while (random.hasRemaining()) {
       random.putLong(manifest.scheduler().randomLong());
     }
+    String secret = IssuedSecrets.lasting(Secrets.encode(random.array()));
+    return createToken(wanted, _ -> secret, checkIssuer, deadline);
+  }
+
+  /// Returns the new token's secret, which cannot be had again.
+  ///
+  /// @param wanted the token, but for its secret
+  /// @param secretAt gives that from the version of the view that the token is added to
+  /// @param checkIssuer refuses if the caller's own token is revoked. It runs after the view is
+  ///   read, and a revocation changes the view, so no token is made after its maker's revocation.
+  public String createToken(
+      Token wanted, LongFunction<String> secretAt, Runnable checkIssuer, Deadline deadline) {
+    // A token that cannot be confirmed would take its name, and its secret might be lost.
+    mark("no token was made. Ask again", deadline);
     String made =
         manifest.retrying(
             deadline,
@@ -123,8 +132,7 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
             () -> {
               long decidedOn = withRoomFor(wanted, deadline).version();
               checkIssuer.run();
-              String secret =
-                  keyedSecret(decidedOn).orElseGet(() -> Secrets.encode(random.array()));
+              String secret = secretAt.apply(decidedOn);
               var token = wanted.withSecret(secret);
               submitAndMark(new Command.AddToken(decidedOn, token), deadline);
               return secret;
@@ -159,31 +167,19 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
 
   /// The token that another copy of this request made.
   ///
-  /// @param first that copy's [reach.manifest.Verdict#firstSnapshot], which is one more than the
-  ///   view it named
-  public Recalled recallToken(long first) {
-    String secret = keyedSecret(first - 1).orElseThrow();
-    String digest = Token.digest(secret);
+  /// @param secrets those that it may have been given
+  public Recalled recallToken(List<String> secrets) {
+    Map<String, String> byDigest =
+        secrets.stream().collect(Collectors.toMap(Token::digest, secret -> secret));
     return manifest.layout().view().tokens().stream()
-        .filter(token -> token.sha256().equals(digest) && !token.hasExpired())
-        .map(token -> new Recalled(token, secret))
+        .filter(token -> byDigest.containsKey(token.sha256()) && !token.hasExpired())
+        .map(token -> new Recalled(token, requireNonNull(byDigest.get(token.sha256()))))
         .findAny()
         .orElseThrow(
             () ->
                 new Refusal(
                     Reason.CONFLICT,
                     "this request has made a token, which is revoked by now or has expired, or was another operator's"));
-  }
-
-  /// Secrets are stored nowhere, so a keyed request derives its own from its sender's credential,
-  /// and any copy can derive it again. The view makes it differ once the key is used anew.
-  private Optional<String> keyedSecret(long viewVersion) {
-    IdempotencyKey key = sender == null ? null : sender.request().key();
-    if (sender == null || key == null) {
-      return Optional.empty();
-    }
-    String request = key.name() + " " + key.digest() + " " + viewVersion;
-    return Optional.of(Secrets.derive(sender.credential(), request));
   }
 
   /// Every node refuses the token within a second of the commit; see [Authenticator].

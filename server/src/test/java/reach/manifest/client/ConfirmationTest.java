@@ -66,10 +66,7 @@ class ConfirmationTest {
         new Administration(
             manifest,
             new Administration.Sender(
-                ChangeRequest.PLAIN,
-                "",
-                () -> false,
-                (request, attempt, _) -> attempt.apply(request)));
+                ChangeRequest.PLAIN, () -> false, (request, attempt, _) -> attempt.apply(request)));
     logsAreDown.set(true);
     for (int attempt = 0; attempt < 2; attempt++) {
       assertThatThrownBy(() -> sent.changeSpec(_ -> spec, soon())).hasMessageContaining("in force");
