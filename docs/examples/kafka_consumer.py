@@ -5,22 +5,32 @@ be the household, so that each pair's changes stay in order in one partition.
 """
 
 import argparse
+import collections
 import contextlib
 import datetime
+import itertools
 import json
+import pathlib
 import re
 import signal
+import sqlite3
 import sys
 import time
+import urllib.parse
+import zlib
 
 import confluent_kafka as kafka
-from confluent_kafka.admin import AdminClient, ConfigResource
+from confluent_kafka.admin import AdminClient, ConfigResource, OffsetSpec
 
 from reach_client import Reach, Refused
 
 FIELDS = ("segment", "household", "op")
 DIGEST = re.compile("[0-9A-Fa-f-]{32,}")
-REMEMBERED_PAIRS = 500_000
+POLL_MESSAGES = 50_000
+OLDEST_SECONDS = 366 * 86_400  # Twice the longest rule of expiry. All older messages share one day.
+BAD_MESSAGE = (ValueError, KeyError, TypeError, RecursionError)
+
+Change = collections.namedtuple("Change", "segment household op day")
 
 
 def log(text):
@@ -49,18 +59,53 @@ def offset_after(message):
     return message.offset() if is_end(message) else message.offset() + 1
 
 
+def digest_of(message):
+    return str(zlib.crc32(repr((message.timestamp(), message.key(), message.value())).encode()))
+
+
+def read_to(consumer, ends):
+    """Yields messages until each of these partitions has been read to its offset."""
+    ends = dict(ends)
+    while ends:
+        for message in consumer.consume(num_messages=POLL_MESSAGES, timeout=0.1):
+            if message.error() and not is_end(message):
+                raise kafka.KafkaException(message.error())
+            if offset_after(message) >= ends.get(message.partition(), 0):
+                ends.pop(message.partition(), None)
+            yield message
+
+
 class Group:
-    """A cluster's place in the topic. It has an offset for every partition that the topic had when it began."""
+    """A cluster's place in the topic. It has an offset for every partition that the topic had when it began.
+
+    An offset's metadata has the topic's ID, and then the offset and digest of the last message that was read.
+    """
 
     def __init__(self, options, cluster):
         self.options, self.cluster, self.topic = options, cluster, options.topic
         self.admin = AdminClient({"bootstrap.servers": options.brokers})
         self.name = f"{options.group}.{cluster}"
         self.consumer = self.connect(self.name)
+        self.topic_id = None
+        # Kafka drops a group's offsets with their topic, or after a week without members. This file outlasts them.
+        self.sign_of_start = pathlib.Path(options.folder, urllib.parse.quote_plus(f"kafka.{self.name}.{self.topic}"))
 
-    def connect(self, name):
+    def connect(self, name, more=None):
         settings = {"auto.offset.reset": "error", "enable.auto.commit": False, "enable.partition.eof": True}
-        return kafka.Consumer({"bootstrap.servers": self.options.brokers, "group.id": name, **settings})
+        return kafka.Consumer({"bootstrap.servers": self.options.brokers, "group.id": name, **settings, **(more or {})})
+
+    def reader(self, offsets):
+        """A consumer that is no member. An open transaction hides nothing from it."""
+        reader = self.connect(self.name, {"isolation.level": "read_uncommitted"})
+        reader.assign([kafka.TopicPartition(self.topic, number, offset) for number, offset in offsets.items()])
+        return reader
+
+    def read_topic_id(self):
+        return str(self.admin.describe_topics(kafka.TopicCollection([self.topic]))[self.topic].result().topic_id)
+
+    def offsets_at(self, end):
+        answers = self.admin.list_offsets({each: end for each in self.partitions()})
+        return {each.partition: answer.result().offset for each, answer in answers.items()}
 
     def partitions(self):
         [topic] = checked([self.consumer.list_topics(self.topic, timeout=60).topics[self.topic]])
@@ -70,9 +115,30 @@ class Group:
         with contextlib.closing(self.connect(name)) as consumer:
             return [each for each in checked(consumer.committed(self.partitions(), timeout=60)) if each.offset >= 0]
 
-    def commit(self, offsets):
-        places = [kafka.TopicPartition(self.topic, number, offset) for number, offset in offsets.items()]
+    def commit(self, offsets, traces=None):
+        """`traces` has the metadata of the partitions in which a message has been read."""
+        places = [
+            kafka.TopicPartition(self.topic, number, offset, (traces or {}).get(number) or self.topic_id)
+            for number, offset in offsets.items()
+        ]
         checked(self.consumer.commit(offsets=places, asynchronous=False))
+
+    def trace_of(self, message):
+        return f"{self.topic_id} {message.offset()} {digest_of(message)}"
+
+    def rewritten(self, places):
+        """The partitions that no longer have what was read in them, so that their offsets would skip other messages."""
+        lows, highs = self.offsets_at(OffsetSpec.earliest()), self.offsets_at(OffsetSpec.latest())
+        traces = {each.partition: each.metadata.split() for each in places if each.metadata}
+        found = {number for number, trace in traces.items() if trace[0] != self.topic_id}
+        lasts = {number: int(trace[1]) for number, trace in traces.items() if len(trace) > 1}
+        lasts = {number: last for number, last in lasts.items() if lows[number] <= last < highs[number]}
+        with contextlib.closing(self.reader(lasts)) as reader:
+            for message in read_to(reader, {number: last + 1 for number, last in lasts.items()}):
+                is_first = lasts.pop(message.partition(), None) is not None
+                if is_first and self.trace_of(message).split() != traces[message.partition()]:
+                    found.add(message.partition())
+        return found
 
     def require_no_compaction(self):
         [settings] = self.admin.describe_configs([ConfigResource("topic", self.topic)]).values()
@@ -86,29 +152,41 @@ class Group:
     def prepare(self):
         """Stops unless the topic has every message that is still to be read, in order. Returns how many partitions."""
         self.require_no_compaction()
-        partitions = self.partitions()
-        offsets = {each.partition: each.offset for each in self.committed(self.name)}
-        if not offsets:
-            offsets = self.copied_offsets() if self.options.go_on_from else self.first_offsets(partitions)
-            # Kafka refuses this if another consumer has begun meanwhile.
-            self.commit(offsets)
-        if added := {each.partition: 0 for each in partitions if each.partition not in offsets}:
-            cause = f"the topic has grown from {len(offsets)} to {len(partitions)} partitions"
+        self.topic_id = self.read_topic_id()
+        lows = self.offsets_at(OffsetSpec.earliest())
+        if not self.committed(self.name):
+            self.begin(lows)
+        try:
+            self.sign_of_start.touch()
+        except OSError as error:
+            log(f"if Kafka drops the group's offsets, it will start again from the first message: {error}")
+        places = self.committed(self.name)
+        offsets = {each.partition: each.offset for each in places}
+        if rewritten := {number: lows[number] for number in self.rewritten(places)}:
+            cause = f"partition {min(rewritten)} has other messages than were read in it"
+            self.accept("reset", rewritten, f"{cause}: the topic was made again, or a broker lost its last messages")
+        if added := {number: 0 for number in lows if number not in offsets}:
+            cause = f"the topic has grown from {len(offsets)} to {len(lows)} partitions"
             self.accept("partitions", added, f"{cause}, so an unread removal may overtake its add")
-        for each in partitions:
-            offset = offsets[each.partition]
-            low, high = self.consumer.get_watermark_offsets(each, timeout=60)
-            if not low <= offset <= high:
-                oldest = {each.partition: self.oldest_from(each, offsets[each.partition]) for each in partitions}
-                cause = f"partition {each.partition} has dropped messages: it holds offsets {low} to {high}"
-                self.accept("expired", oldest, f"{cause}, and the next to read is {offset}")
+        # Last, since other members move the offsets meanwhile.
+        highs = self.offsets_at(OffsetSpec.latest())
+        if gone := {number: lows[number] for number in lows if not lows[number] <= offsets[number] <= highs[number]}:
+            number = min(gone)
+            cause = f"partition {number} has dropped messages: it holds offsets {lows[number]} to {highs[number]}"
+            self.accept("expired", gone, f"{cause}, and the next to read is {offsets[number]}")
         if self.options.accept:
             stop(f"there is nothing for --accept {self.options.accept} to do. Start without it.")
-        return len(partitions)
+        return len(lows)
 
-    def oldest_from(self, partition, offset):
-        low, high = self.consumer.get_watermark_offsets(partition, timeout=60)
-        return offset if low <= offset <= high else low
+    def begin(self, lows):
+        if self.sign_of_start.exists():
+            cause = "Kafka has dropped the group's offsets: the topic was made again, or nobody read it for a week"
+            self.accept("reset", lows, cause)
+        # Kafka refuses this if another consumer has begun meanwhile.
+        if self.options.go_on_from:
+            self.copy_offsets()
+        else:
+            self.commit(self.first_offsets(lows))
 
     def accept(self, kind, offsets, cause):
         """Ends the program either way, so that an option which is left on cannot hide the next loss."""
@@ -142,16 +220,79 @@ class Group:
                 " --from-start. Only if it has every change that another had, as after a move, pass --go-on-from"
                 " with that name."
             )
-        return {each.partition: 0 for each in partitions}
+        return dict.fromkeys(partitions, 0)
 
-    def copied_offsets(self):
+    def copy_offsets(self):
         groups = self.earlier_groups()
         if self.options.go_on_from not in groups:
             stop(f"no group has offsets for {self.options.go_on_from}. There are some for: {', '.join(groups) or 'none'}.")
         name = groups[self.options.go_on_from]
         self.require_no_members(name)
         log(f"copying the offsets of the group {name}")
-        return {each.partition: each.offset for each in self.committed(name)}
+        places = self.committed(name)
+        traces = {each.partition: each.metadata for each in places if name != self.options.group}
+        self.commit({each.partition: each.offset for each in places}, traces)
+
+
+class Backlog:
+    """The changes that the group has yet to save, in every partition. They are kept in a temporary file.
+
+    Two changes of a pair can be swapped only if the earlier still waits in another partition as the later is saved.
+    """
+
+    def __init__(self, group):
+        self.group = group
+        self.positions = self.committed()
+        self.reader = group.reader(self.positions)
+        self.table = sqlite3.connect("")
+        self.table.execute("CREATE TABLE waiting (change, part, place, PRIMARY KEY (change, part)) WITHOUT ROWID")
+        self.rows_until_pruning = POLL_MESSAGES
+
+    def close(self):
+        self.reader.close()
+        self.table.close()
+
+    def committed(self):
+        places = checked(self.group.consumer.committed(self.group.partitions(), timeout=60))
+        return {each.partition: each.offset for each in places}
+
+    def key_of(self, change):
+        folds = DIGEST.fullmatch(change.household) and not self.group.options.verbatim_ids
+        return hash((change.segment, change.household.lower() if folds else change.household, change.op))
+
+    def catch_up(self):
+        ends = self.group.offsets_at(OffsetSpec.latest())
+        messages = read_to(self.reader, {number: ends[number] for number, at in self.positions.items() if at < ends[number]})
+        with self.table:
+            added = self.table.executemany("REPLACE INTO waiting VALUES (?, ?, ?)", self.rows_of(messages))
+        self.rows_until_pruning -= added.rowcount
+
+    def rows_of(self, messages):
+        for message in messages:
+            self.positions[message.partition()] = offset_after(message)
+            with contextlib.suppress(*BAD_MESSAGE):
+                yield self.key_of(change_of(json.loads(message.value()))), message.partition(), message.offset()
+
+    def prune(self, committed):
+        with self.table:
+            self.table.executemany("DELETE FROM waiting WHERE part = ? AND place < ?", committed.items())
+        self.rows_until_pruning = POLL_MESSAGES + self.table.execute("SELECT count(*) FROM waiting").fetchone()[0]
+
+    def require_order(self, changes):
+        """Takes each change with its message."""
+        self.catch_up()
+        committed = self.committed()
+        if self.rows_until_pruning < 0:
+            self.prune(committed)
+        for change, message in changes:
+            opposite = self.key_of(change._replace(op="remove" if change.op == "add" else "add"))
+            for partition, offset in self.table.execute("SELECT part, place FROM waiting WHERE change = ?", [opposite]):
+                if partition != message.partition() and offset >= committed[partition]:
+                    stop(
+                        f"the pair {change[:2]} is at {place_of(message)} and in partition {partition}, so its changes"
+                        " have no order. Partitions were added, or its producers differ in their keys or partitioners."
+                        " Pass --unordered until the consumer has caught up, and then load the segments again."
+                    )
 
 
 class Copier:
@@ -161,28 +302,49 @@ class Copier:
         self.reach, self.group, self.options = reach, group, options
         self.partition_count = group.prepare()
         self.next_offsets = {}  # Of this member's partitions.
-        self.partition_of_pair = {}
+        self.traces = {}  # The metadata of their committed offsets.
+        self.unchecked = []  # Those offsets, until it has seen that they still fit the topic.
         # A mark that was read before any other consumer could take its partitions.
         self.mark = self.read_mark()
+        self.backlog = Backlog(group) if self.partition_count > 1 and not options.unordered else None
+
+    def close(self):
+        if self.backlog:
+            self.backlog.close()
 
     def run(self):
+        if self.backlog:
+            self.backlog.catch_up()  # This may take longer than Kafka lets a member stay away.
         self.group.consumer.subscribe([self.group.topic], on_assign=self.take_over)
         while True:
-            if messages := self.group.consumer.consume(num_messages=50_000, timeout=1):
-                # These come after the poll, since a producer may learn of a change first.
+            messages = self.group.consumer.consume(num_messages=POLL_MESSAGES, timeout=1)
+            # These checks come after the poll, since a producer may learn of a change first.
+            if self.group.read_topic_id() != self.group.topic_id:
+                raise kafka.KafkaException("the topic has been made again")
+            if messages:
                 self.group.require_no_compaction()
                 if len(self.group.partitions()) != self.partition_count:
                     raise kafka.KafkaException("the topic's partitions have changed")
                 self.save(messages)
                 # Only now, so that a crash repeats messages and never loses one.
+                lasts = {each.partition(): each for each in messages if not is_end(each)}
+                self.traces |= {number: self.group.trace_of(last) for number, last in lasts.items()}
                 self.commit({each.partition(): offset_after(each) for each in messages})
 
     def take_over(self, consumer, partitions):
-        offsets = checked(consumer.committed(partitions, timeout=60)) if partitions else []
-        self.next_offsets = {each.partition: each.offset for each in offsets}
+        places = checked(consumer.committed(partitions, timeout=60)) if partitions else []
+        self.next_offsets = {each.partition: each.offset for each in places}
+        self.traces = {each.partition: each.metadata for each in places}
+        self.unchecked = places
 
     def save(self, messages):
-        for day, rows in batches_of(list(self.rows_of(messages))):
+        if self.unchecked and self.group.rewritten(self.unchecked):
+            raise kafka.KafkaException("a partition has other messages than its last consumer read")
+        self.unchecked = []
+        changes = list(self.changes_of(messages))
+        if self.backlog:
+            self.backlog.require_order(changes)
+        for day, rows in batches_of(change for change, _ in changes):
             self.save_batch(day, rows, messages)
 
     def save_batch(self, day, rows, messages):
@@ -190,7 +352,9 @@ class Copier:
         while rows:
             try:
                 marks = self.marks(messages)
-                self.reach.ingest(rows, marks, self.options.verbatim_ids, self.options.allow_segment, day)
+                receipt = self.reach.save(rows, marks, self.options.verbatim_ids, self.options.allow_segment, day)
+                if receipt["expired"]:
+                    log(f"dropped {receipt['expired']} adds that have expired: their messages' times are {day} or earlier")
                 return
             except Refused as refusal:
                 # Rows outside the token's prefixes get 403. The token may be the wrong one.
@@ -199,26 +363,25 @@ class Copier:
                 for bad in reversed(refusal.bad_rows):
                     log(f"skipped {rows.pop(bad['line'] - 2)}: {bad['detail']}")  # Line 1 is the header.
 
-    def rows_of(self, messages):
+    def changes_of(self, messages):
         for message in messages:
             if message.error() and not is_end(message):
                 raise kafka.KafkaException(message.error())
-            place = f"offset {message.offset()} of partition {message.partition()}"
+            place = place_of(message)
             self.note_gap(message, place)
             if is_end(message):
                 continue
             try:
-                change = json.loads(message.value())
-                row = row_of(change)
-            except (ValueError, KeyError, TypeError, RecursionError) as error:
+                fields = json.loads(message.value())
+                change = change_of(fields, day_of(message))
+            except BAD_MESSAGE as error:
                 log(f"skipped {repr(message.value())[:1000]}: {repr(error)[:1000]}")
                 continue
-            if unknown := sorted(change.keys() - {*FIELDS, *self.options.ignore_field}):
+            if unknown := sorted(fields.keys() - {*FIELDS, *self.options.ignore_field}):
                 stop(f"{place} has the field {unknown[0]!r}. If it neither removes nor ends a pair, pass --ignore-field.")
             if self.partition_count > 1:
                 self.require_one_key(message, place)
-                self.require_one_partition(row, message.partition(), place)
-            yield day_of(message), row
+            yield change, message
 
     def note_gap(self, message, place):
         if message.partition() not in self.next_offsets:
@@ -239,21 +402,6 @@ class Copier:
                 " differ, but each household has one key, pass --key-case any."
             )
 
-    def require_one_partition(self, row, partition, place):
-        """Finds what the offsets cannot show, such as partitions that were added before the group began."""
-        segment, household, _ = row
-        if DIGEST.fullmatch(household) and not self.options.verbatim_ids:
-            household = household.lower()
-        if len(self.partition_of_pair) == REMEMBERED_PAIRS:
-            self.partition_of_pair.clear()
-        earlier = self.partition_of_pair.setdefault(hash((segment, household)), partition)
-        if earlier != partition and not self.options.unordered:
-            stop(
-                f"the pair {row[:2]} is at {place} and in partition {earlier}, so its changes have no order."
-                " Partitions were added, or it has two keys. Pass --unordered until the consumer has caught up,"
-                " and then load the segments again."
-            )
-
     def marks(self, messages):
         """A consumer that has lost its partitions must not renew its fence. Its commit fails."""
         yield self.mark
@@ -264,7 +412,7 @@ class Copier:
 
     def commit(self, offsets):
         mark = self.read_mark()
-        self.group.commit(offsets)
+        self.group.commit(offsets, self.traces)
         self.mark = mark
 
     def read_mark(self):
@@ -274,34 +422,63 @@ class Copier:
         return fence["mark"]
 
 
+def place_of(message):
+    return f"offset {message.offset()} of partition {message.partition()}"
+
+
 def day_of(message):
     """Its date in UTC. With no time, or one in the future, it is None, which stands for Reach's today."""
-    kind, millis = message.timestamp()
-    if kind == kafka.TIMESTAMP_NOT_AVAILABLE or not 0 < millis <= time.time() * 1000:
+    (kind, millis), now = message.timestamp(), time.time()
+    if kind == kafka.TIMESTAMP_NOT_AVAILABLE or not 0 < millis <= now * 1000:
         return None
-    return datetime.datetime.fromtimestamp(millis / 1000, datetime.timezone.utc).date()
+    return datetime.datetime.fromtimestamp(max(millis / 1000, now - OLDEST_SECONDS), datetime.timezone.utc).date()
 
 
-def batches_of(dated_rows):
-    """Gives (day, rows), since a batch has one day. Each pair's changes stay in their order."""
-    batches, days = {}, {}
-    for day, row in dated_rows:
-        pair = row[0], row[1].lower()  # A digest's two cases are one household.
-        if days.setdefault(pair, day) != day:
-            yield from batches.items()
-            batches, days = {}, {pair: day}
-        batches.setdefault(day, []).append(row)
-    yield from batches.items()
+def batches_of(changes):
+    """Gives (day, rows), since a batch has one day. They leave each pair as its changes would, one by one."""
+    by_pair = collections.defaultdict(list)
+    for change in changes:
+        by_pair[change.segment, change.household.lower()].append(change)
+    waves = collections.defaultdict(lambda: collections.defaultdict(list))
+    for steps in map(lasting, by_pair.values()):
+        # A removal has no day, so it can go with any add.
+        wave, day = 0, next((step.day for step in steps if step.op == "add"), steps[0].day)
+        for step in steps:
+            if step.op == "add" and step.day != day:
+                wave, day = wave + 1, step.day
+            waves[wave][day].append(step[:3])
+    return itertools.chain.from_iterable(wave.items() for wave in waves.values())
 
 
-def row_of(change):
-    row = tuple(str(change[name]) if type(change[name]) is int else change[name] for name in FIELDS)
+def lasting(changes):
+    """Those of one pair's changes that leave a trace, whether or not Reach takes its spellings for one household."""
+    kept, adds, removed = [], {}, set()
+    for change in reversed(changes):
+        if change.household in removed:
+            continue
+        if change.op == "add":
+            rivals = adds.get(change.household, change), change
+            adds[change.household] = max(rivals, key=lambda add: add.day or datetime.date.max)
+        else:
+            kept += [*adds.values(), change]
+            adds.clear()
+            removed.add(change.household)
+    return [*kept, *adds.values()][::-1]
+
+
+def change_of(fields, day=None):
+    row = [str(fields[name]) if type(fields[name]) is int else fields[name] for name in FIELDS]
     # Reach refuses these too, but they would upset the line numbers of its other bad rows.
     if re.search("[\x00-\x1f]", "".join(row)):
         raise ValueError("an ID has a control character")
     if any(len(cell.encode()) > 256 for cell in row):
         raise ValueError("an ID has over 256 bytes")
-    return row
+    # Kafka spreads empty keys over the partitions, so these would pass for a pair with no order.
+    if not all(row):
+        raise ValueError("a field is empty")
+    if row[-1] not in ("add", "remove"):
+        raise ValueError("the op must be add or remove")
+    return Change(*row, day)
 
 
 def read_options():
@@ -312,7 +489,7 @@ def read_options():
     start = parser.add_mutually_exclusive_group()
     start.add_argument("--go-on-from", metavar="CLUSTER", help="a new group copies that cluster's offsets")
     start.add_argument("--from-start", action="store_true", help="a new group reads the whole topic")
-    parser.add_argument("--accept", choices=["expired", "partitions"], help="move the group past that, and exit")
+    parser.add_argument("--accept", choices=["expired", "partitions", "reset"], help="move the group past that, and exit")
     parser.add_argument("--ignore-field", metavar="NAME", action="append", default=[], help="it changes no pair")
     parser.add_argument("--key-case", choices=["lower", "upper", "any"], default="lower", help="of digests in keys")
     parser.add_argument("--unordered", action="store_true", help="take one pair's changes from several partitions")
@@ -329,7 +506,8 @@ if __name__ == "__main__":
     while True:
         group = Group(options, cluster)
         try:
-            Copier(reach, group, options).run()
+            with contextlib.closing(Copier(reach, group, options)) as copier:
+                copier.run()
         except kafka.KafkaException as error:
             log(f"starting again from the committed offsets: {error}")
         finally:

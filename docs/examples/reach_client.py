@@ -26,6 +26,17 @@ class Refused(Exception):
         self.unpriced_segments = problem.get("unpriced_segments", [])
 
 
+def answer_to(request, timeout):
+    """A reply that is cut in its headers looks whole, and fails only as JSON."""
+    try:
+        with urllib.request.urlopen(request, timeout=timeout) as answer:
+            return json.load(answer)
+    except urllib.error.HTTPError as error:
+        if error.code == 429 or error.code >= 500:
+            raise
+        raise Refused(error.code, json.load(error)) from None
+
+
 class Reach:
     def __init__(self, urls, token):
         self.urls = collections.deque(random.sample(urls, len(urls)))
@@ -46,7 +57,11 @@ class Reach:
         return self.fence()["mark"]
 
     def ingest(self, rows, marks=None, verbatim_ids=False, allow_segments=(), day=None):
-        """Saves (segment, household, op) rows, whole or not at all, and returns their snapshot.
+        """Like `save`, and returns only the snapshot."""
+        return self.save(rows, marks, verbatim_ids, allow_segments, day)["snapshot"]
+
+    def save(self, rows, marks=None, verbatim_ids=False, allow_segments=(), day=None):
+        """Saves (segment, household, op) rows, whole or not at all. The answer has the snapshot and expired.
 
         `marks` gives the mark for each attempt. By default each is read just before it.
         `allow_segments` are meant as written, though they look like mistakes, as "NA" does.
@@ -58,7 +73,7 @@ class Reach:
         query += [("allow_segment", segment) for segment in allow_segments]
         query += [("day", day)] if day else []
         path = "/v1/batches" + ("?" + urllib.parse.urlencode(query) if query else "")
-        return self.change(path, body.getvalue(), {"Content-Type": "text/csv"}, marks)["snapshot"]
+        return self.change(path, body.getvalue(), {"Content-Type": "text/csv"}, marks)
 
     def change(self, path, body, headers, marks=None):
         # Every attempt has the same key, so the change takes effect once.
@@ -164,13 +179,11 @@ class Reach:
         while True:
             request = urllib.request.Request(self.urls[0] + path, body, headers)
             try:
-                with urllib.request.urlopen(request, timeout=timeout) as answer:
-                    return json.load(answer)
+                return answer_to(request, timeout)
             except urllib.error.HTTPError as error:
-                if error.code != 429 and error.code < 500:
-                    raise Refused(error.code, json.load(error)) from None
-                failure, pause = error, int(error.headers.get("Retry-After", 1))
-            except (OSError, http.client.HTTPException) as error:
+                wait = error.headers.get("Retry-After", "")
+                failure, pause = error, int(wait) if wait.isdigit() else 1
+            except (OSError, http.client.HTTPException, json.JSONDecodeError, UnicodeDecodeError) as error:
                 failure, pause = error, 0.2
             self.urls.rotate(-1)
             if time.monotonic() > give_up:

@@ -40,6 +40,9 @@ class KafkaConsumerIT extends WithCluster {
   private String cluster;
   private String token;
 
+  /// Whether each consumer has the last one's folder, as on one machine.
+  private boolean keepsFolder;
+
   @BeforeEach
   void startCluster() throws Exception {
     assumeTrue(Outcome.ofProcess(temp, "sh", "-c", "command -v python3").exit() == 0);
@@ -224,7 +227,7 @@ class KafkaConsumerIT extends WithCluster {
             .mapToObj(n -> message("good", new UUID(-1, n).toString(), "add"))
             .toArray(String[]::new));
     assertThat(refusal("--ignore-field", "source")).contains("'expires_at'", "--ignore-field");
-    assertThat(offsets()).hasContent("0");
+    assertThat(committed()).isEqualTo("0");
     copyThrough("2509", "--ignore-field", "source", "--ignore-field", "expires_at");
 
     assertThat(count("good")).isEqualTo(2_500);
@@ -251,7 +254,7 @@ class KafkaConsumerIT extends WithCluster {
 
     publish(0, message("emails", "cd".repeat(16), "add"));
     assertThat(refusal()).contains("reach digests").doesNotContain("skipped");
-    assertThat(offsets()).hasContent("8");
+    assertThat(committed()).isEqualTo("8");
     run("digests", "--length", 32, "--case", "lower").succeeded();
     copyThrough("9");
     assertThat(count("emails")).isEqualTo(2);
@@ -269,13 +272,77 @@ class KafkaConsumerIT extends WithCluster {
     assertThat(refusal()).contains("not in lower case", "--key-case");
     assertThat(refusal("--key-case", "upper")).contains("not in upper case");
     assertThat(refusal("--key-case", "any")).contains("no order");
-    assertThat(offsets()).hasContent("0\n0");
+    assertThat(committed()).isEqualTo("0 0");
 
     Files.delete(temp.resolve("partition-1"));
     String keyedInLowerCase = message("ids", UPPER + 2, "add").replaceFirst(UPPER, LOWER);
     publish(1, keyedInLowerCase, message("ids", LOWER + 2, "add"));
     copyThrough("1 2");
     assertThat(count("ids")).isEqualTo(1);
+  }
+
+  @Test
+  void aTopicThatIsMadeAgainOrLosesItsEndOrItsOffsetsStopsIt() throws Exception {
+    keepsFolder = true;
+    publish(0, message("t", "a", "add"));
+    Process running = consumer(gateway);
+    awaitOffsets("1");
+    Files.move(Files.writeString(temp.resolve("next"), "second"), temp.resolve("id"), ATOMIC_MOVE);
+    rewrite(message("t", "b", "add"), message("t", "c", "add"));
+    assertThat(refusalOf(running)).contains("made again", "--accept reset");
+    accept("reset");
+    copyThrough("2");
+    assertThat(count("t")).isEqualTo(3);
+
+    rewrite(message("t", "b", "add"), message("t", "a", "remove"), message("t", "c", "remove"));
+    assertThat(refusal()).contains("other messages than were read");
+    accept("reset");
+    copyThrough("3");
+    assertThat(count("t")).isEqualTo(1);
+
+    Files.delete(offsets());
+    assertThat(refusal()).contains("dropped the group's offsets");
+    accept("reset");
+    copyThrough("3");
+  }
+
+  @Test
+  void aPairThatWaitsInAnotherConsumersPartitionStopsIt() throws Exception {
+    Files.writeString(temp.resolve("elsewhere"), "1");
+    publish(1, message("t", "a", "add"));
+    publish(0, message("t", "a", "remove"));
+    assertThat(refusal()).contains("no order");
+
+    Files.writeString(offsets(), "0\n1");
+    copyThrough("1 1");
+  }
+
+  @Test
+  void aBackfillTakesABatchADayAndEmptyHouseholdsAndExpiredAddsAreLogged() throws Exception {
+    run("expire", "--prefix", "web/", "--days", 5).succeeded();
+    IntFunction<String> daysAgo =
+        days -> "\t" + Instant.now().minus(Duration.ofDays(days)).toEpochMilli();
+    for (int household = 0; household < 50; household++) {
+      for (int days : List.of(9, 2, 8, 7)) {
+        publish(0, message("web/a", "h" + household, "add") + daysAgo.apply(days));
+      }
+    }
+    publish(0, message("web/a", "h0", "remove"), message("web/a", "h0", "add") + daysAgo.apply(9));
+    publish(0, message("web/a", "H1", "remove"), message("web/a", "", "add"));
+    publish(1, message("web/a", "", "remove"));
+    long before = Json.MAPPER.readTree(get(0, "/v1/snapshot").body()).path("snapshot").asLong();
+
+    copyThrough("204 1");
+
+    assertThat(count("web/a")).isEqualTo(49);
+    assertThat(lastLog()).contains("a field is empty", "dropped 1 adds that have expired");
+    assertThat(Json.MAPPER.readTree(get(0, "/v1/snapshot").body()).path("snapshot").asLong())
+        .isLessThan(before + 20);
+  }
+
+  private void rewrite(String... messages) throws IOException {
+    Path next = Files.write(temp.resolve("next"), List.of(messages));
+    Files.move(next, temp.resolve("partition-0"), ATOMIC_MOVE);
   }
 
   /// A line of the stand-in's topic, keyed by its household.
@@ -292,13 +359,17 @@ class KafkaConsumerIT extends WithCluster {
     return temp.resolve("offsets/reach." + cluster);
   }
 
+  private String committed() throws IOException {
+    return Files.readString(offsets()).replaceAll(" .*", "").replace('\n', ' ');
+  }
+
   /// @param expected each partition's, with spaces between
   private void awaitOffsets(String expected) {
     await()
         .atMost(WAIT)
         .ignoreExceptionsInstanceOf(IOException.class)
         .failFast(() -> assertThat(consumers.getLast().isAlive()).as(this::lastLog).isTrue())
-        .until(() -> Files.readString(offsets()).replace('\n', ' ').equals(expected));
+        .until(() -> committed().equals(expected));
   }
 
   private void copyThrough(String offsets, String... options) throws Exception {
@@ -337,7 +408,10 @@ class KafkaConsumerIT extends WithCluster {
   }
 
   private Process consumer(URI url, String... options) throws Exception {
-    Path folder = Files.createTempDirectory(temp, "consumer");
+    Path folder =
+        keepsFolder
+            ? Files.createDirectories(temp.resolve("kept"))
+            : Files.createTempDirectory(temp, "consumer");
     Files.write(folder.resolve("cluster.json"), Json.write(Map.of("urls", List.of(url))));
     Files.writeString(folder.resolve("token"), token);
     Path program = Outcome.LAUNCHER.resolveSibling("docs/examples/kafka_consumer.py");

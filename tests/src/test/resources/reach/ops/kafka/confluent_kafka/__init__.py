@@ -2,9 +2,11 @@
 
 partition-N    a line for each offset: a key, a value and any time in ms, with tabs between; empty if it is gone
 oldest         the first offset that has not expired, in every partition
+id             the topic's ID
 policy         the topic's cleanup.policy
 offsets/GROUP  a line for each partition: its offset, and after a space any metadata
-members/GROUP  the process that joined last. It has every partition, and only it can commit.
+elsewhere      the partitions that a paused member has
+members/GROUP  the process that joined last. It has every other partition, and only it can commit.
 """
 
 import collections
@@ -14,6 +16,7 @@ import time
 import types
 
 TIMESTAMP_NOT_AVAILABLE = 0
+TopicCollection = list
 TopicPartition = collections.namedtuple("TopicPartition", "topic partition offset metadata error", defaults=[None] * 3)
 
 
@@ -48,7 +51,8 @@ class Consumer:
         self.offsets = self.folder / "offsets" / settings["group.id"]
         self.member = self.folder / "members" / settings["group.id"]
         self.tells_ends = settings.get("enable.partition.eof")
-        self.positions = None
+        self.positions = {}
+        self.joined = False
 
     def lines(self, partition):
         return (self.folder / f"partition-{partition}").read_bytes().split(b"\n")[:-1]
@@ -59,13 +63,15 @@ class Consumer:
     def list_topics(self, topic, timeout):
         return types.SimpleNamespace(topics={topic: types.SimpleNamespace(partitions=self.numbers(), error=None)})
 
-    def get_watermark_offsets(self, partition, timeout=None):
-        return int(read(self.folder / "oldest", "0")), len(self.lines(partition.partition))
+    def assign(self, partitions):
+        self.positions = {each.partition: each.offset for each in partitions}
 
     def subscribe(self, topics, on_assign):
         self.member.write_text(str(os.getpid()))
-        partitions = self.committed([TopicPartition(topics[0], number) for number in self.numbers()])
-        self.positions = {each.partition: each.offset for each in partitions}
+        self.joined = True
+        own = [number for number in self.numbers() if str(number) not in read(self.folder / "elsewhere").split()]
+        partitions = self.committed([TopicPartition(topics[0], number) for number in own])
+        self.assign(partitions)
         on_assign(self, partitions)
 
     def consume(self, num_messages, timeout):
@@ -89,9 +95,9 @@ class Consumer:
         return [each._replace(offset=int(line[0]), metadata=line[2] or None) for each, line in zip(partitions, saved)]
 
     def commit(self, offsets, asynchronous):
-        if read(self.member) != ("" if self.positions is None else str(os.getpid())):
+        if read(self.member) != (str(os.getpid()) if self.joined else ""):
             raise KafkaException("this consumer is no member of the group")
-        saved = self.saved() | {each.partition: str(each.offset) for each in offsets}
+        saved = self.saved() | {each.partition: f"{each.offset} {each.metadata or ''}" for each in offsets}
         draft = self.folder / f"commit-{os.getpid()}"
         draft.write_text("\n".join(saved[number] for number in sorted(saved)))
         draft.replace(self.offsets)
@@ -99,7 +105,7 @@ class Consumer:
 
     def close(self):
         """One that has lost its partitions does not come back for them."""
-        if self.positions is not None:
+        if self.joined:
             if read(self.member) != str(os.getpid()):
                 raise SystemExit
             self.member.unlink()

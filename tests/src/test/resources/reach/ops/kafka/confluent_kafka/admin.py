@@ -3,6 +3,8 @@ from types import SimpleNamespace
 
 from . import read
 
+OffsetSpec = SimpleNamespace(earliest=lambda: "earliest", latest=lambda: "latest")
+
 
 def ConfigResource(kind, name):
     return kind, name
@@ -19,6 +21,17 @@ class AdminClient:
     def describe_configs(self, resources):
         settings = {"cleanup.policy": SimpleNamespace(value=read(self.folder / "policy", "delete"))}
         return {each: SimpleNamespace(result=lambda: settings) for each in resources}
+
+    def describe_topics(self, names):
+        return {name: done(topic_id=read(self.folder / "id", "first")) for name in names}
+
+    def list_offsets(self, wanted):
+        def offset(number, end):
+            if end == "earliest":
+                return int(read(self.folder / "oldest", "0"))
+            return (self.folder / f"partition-{number}").read_bytes().count(b"\n")
+
+        return {each: done(offset=offset(each.partition, end)) for each, end in wanted.items()}
 
     def list_consumer_groups(self):
         groups = (self.folder / "offsets").iterdir()
