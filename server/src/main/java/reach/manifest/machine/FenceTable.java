@@ -1,17 +1,25 @@
 package reach.manifest.machine;
 
 import static java.util.Objects.requireNonNullElse;
+import static reach.manifest.machine.Lane.NO_SENDER;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import reach.api.Fence;
 import reach.base.Reason;
+import reach.base.Scope;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeRequest.Kind;
 import reach.manifest.IdempotencyKey;
+import reach.manifest.Token;
 import reach.manifest.Verdict;
+import reach.manifest.View;
+import reach.wire.FormatLevel;
 import reach.wire.WireReader;
 import reach.wire.WireWriter;
 
@@ -24,16 +32,20 @@ import reach.wire.WireWriter;
 ///
 /// Busy senders would starve each other by this rule alone. So an overtaken change gets a [Turn].
 ///
+/// From format level 8, each team's token has a [Lane] of its own. Changes of tokens that have no
+/// segment in common neither bar nor wait for each other.
+///
 /// The mark leaps when the cluster is founded, restored or loses changes, and bars all before.
 ///
-/// In a checkpoint it is three marks, a [Barrier] for each [Kind], and the turn.
+/// In a checkpoint it is three marks and the common lane, and [Stored] for the rest.
 final class FenceTable {
   private static final long LEAST_LEAP = 1L << 32;
 
   /// Five hundred leaps stay below 2^53, past which JavaScript cannot hold a mark.
   private static final long LEAP_SPREAD = 1L << 44;
 
-  private static final long NO_SENDER = -1;
+  /// The lane of all senders but teams. It sorts first.
+  private static final String COMMON = "";
 
   private static final Verdict OVERTAKEN =
       Verdict.refuse(
@@ -45,32 +57,20 @@ final class FenceTable {
           Reason.KEY_EXPIRED,
           "this change was first sent so long ago that its Idempotency-Key may be forgotten, so it is not made again");
 
-  /// When the latest change of one kind began, who sent it, and when the latest of any other sender
-  /// began. A sender need not yield to its own: it takes a new number once it gives up on a change.
-  private record Barrier(long latest, long sender, long ofOthers) {
-    long facing(long asker) {
-      return asker == sender && asker != NO_SENDER ? ofOthers : latest;
-    }
-
-    Barrier with(long began, long by) {
-      if (by == sender) {
-        return new Barrier(Math.max(latest, began), sender, ofOthers);
-      }
-      return began > latest
-          ? new Barrier(began, by, latest)
-          : new Barrier(latest, sender, Math.max(ofOthers, began));
-    }
-  }
+  /// What a checkpoint has of the table as JSON, from format level 8 on.
+  ///
+  /// @param unused that of the common lane
+  record Stored(SortedMap<String, Lane> teams, List<Lane.Grant> unused) {}
 
   private long mark;
   private long leapedTo;
   private long addedAt;
-  private final Barrier[] barriers = new Barrier[Kind.values().length];
-  private @Nullable Turn turn;
 
-  FenceTable() {
-    Arrays.fill(barriers, new Barrier(0, NO_SENDER, 0));
-  }
+  /// By [ChangeRequest#bearer], or [#COMMON].
+  private final TreeMap<String, Lane> lanes = new TreeMap<>();
+
+  private Map<String, Scope> teams = Map.of();
+  private boolean oneTurnForEachMark;
 
   long mark() {
     return mark;
@@ -81,8 +81,9 @@ final class FenceTable {
     copy.mark = mark;
     copy.leapedTo = leapedTo;
     copy.addedAt = addedAt;
-    System.arraycopy(barriers, 0, copy.barriers, 0, barriers.length);
-    copy.turn = turn;
+    copy.lanes.putAll(lanes);
+    copy.teams = teams;
+    copy.oneTurnForEachMark = oneTurnForEachMark;
     return copy;
   }
 
@@ -91,7 +92,7 @@ final class FenceTable {
   void leap(String cluster) {
     mark += LEAST_LEAP + Math.floorMod(Hashing.xxh3_64().hashCharsToLong(cluster), LEAP_SPREAD);
     leapedTo = mark;
-    turn = null;
+    lanes.replaceAll((_, lane) -> lane.with(null));
   }
 
   /// Refuses a request that the keys cannot vouch for, since its own may be forgotten.
@@ -111,7 +112,7 @@ final class FenceTable {
 
   /// Refuses a request that may not commit now. Its gateway then asks to [#queue] it.
   Verdict judgeOrder(ChangeRequest request) {
-    if (isBarred(request) || wouldBarTheTurn(request)) {
+    if (isBarred(request) || wouldBarATurn(request)) {
       return OVERTAKEN;
     }
     Long since = request.noAddsSince();
@@ -124,36 +125,99 @@ final class FenceTable {
   /// (`STALE`), to go back to its sender (`OVERTAKEN`), for which it gets a turn, or to commit.
   Verdict queue(ChangeRequest request, long tookMillis, long waitedMillis) {
     boolean barred = isBarred(request);
-    if (turn != null && began(request) > turn.mark() && (barred || wouldBarTheTurn(request))) {
-      if (waitedMillis < turn.millis()) {
-        return Verdict.refuse(Reason.STALE, "other changes have their turn");
-      }
-      turn = null;
-    }
+    String own = laneOf(request);
     Fence fence = request.fence();
     IdempotencyKey key = request.key();
-    if (!barred || fence == null || key == null) {
+    Lane.Grant asked =
+        barred && fence != null && key != null ? new Lane.Grant(key, fence.seen()) : null;
+    if (asked != null && lane(own).hasWasted(asked)) {
+      return OVERTAKEN;
+    }
+    Map<String, Turn> inTheWay = turnsBefore(request);
+    inTheWay.values().removeIf(turn -> !barred && !couldUndo(request, turn));
+    if (inTheWay.values().stream().anyMatch(turn -> waitedMillis < turn.millis())) {
+      return Verdict.refuse(Reason.STALE, "other changes have their turn");
+    }
+    inTheWay.keySet().forEach(name -> lanes.put(name, lane(name).with(null)));
+    if (asked == null || fence == null) {
       return Verdict.NEW;
     }
-    Turn joined = turn == null ? new Turn(++mark) : turn;
     long millis = Turn.millisFor(tookMillis, fence.overtaken());
-    turn = joined.with(key, kindsOf(request), millis);
+    Turn joined = turnFor(request).with(asked.key(), kindsOf(request), millis);
+    lanes.put(own, oneTurnForEachMark ? lane(own).granting(asked, joined) : lane(own).with(joined));
     return OVERTAKEN;
+  }
+
+  /// The open turn of its lane, or a new one. The request began before all open turns that it
+  /// meets, so a new one takes the earliest of their marks, and bars none of their members.
+  private Turn turnFor(ChangeRequest request) {
+    Turn open = lane(laneOf(request)).turn();
+    return open != null
+        ? open
+        : new Turn(
+            turnsMet(request).values().stream()
+                .mapToLong(Turn::mark)
+                .min()
+                .orElseGet(() -> ++mark));
   }
 
   private boolean isBarred(ChangeRequest request) {
     Fence fence = request.fence();
-    return fence != null
-        && kindsOf(request).stream()
-            .map(kind -> barriers[indexOf(kind.undoes())])
-            .anyMatch(barrier -> barrier.facing(senderOf(request)) > fence.seen());
+    if (fence == null) {
+      return false;
+    }
+    for (var lane : lanes.entrySet()) {
+      for (Kind kind : kindsOf(request)) {
+        if (lane.getValue().barrier(kind.undoes()).facing(senderOf(request)) > fence.seen()
+            && meets(request, lane.getKey())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
-  private boolean wouldBarTheTurn(ChangeRequest request) {
-    Turn open = turn;
-    return open != null
-        && kindsOf(request).stream().map(Kind::undoes).anyMatch(open.kinds()::contains)
-        && began(request) > open.mark();
+  private boolean wouldBarATurn(ChangeRequest request) {
+    return turnsBefore(request).values().stream().anyMatch(turn -> couldUndo(request, turn));
+  }
+
+  private static boolean couldUndo(ChangeRequest request, Turn turn) {
+    return kindsOf(request).stream().map(Kind::undoes).anyMatch(turn.kinds()::contains);
+  }
+
+  private Map<String, Turn> turnsBefore(ChangeRequest request) {
+    long began = began(request);
+    Map<String, Turn> turns = turnsMet(request);
+    turns.values().removeIf(turn -> began <= turn.mark());
+    return turns;
+  }
+
+  /// By the names of their lanes.
+  private Map<String, Turn> turnsMet(ChangeRequest request) {
+    var turns = new TreeMap<String, Turn>();
+    lanes.forEach(
+        (name, lane) -> {
+          Turn open = lane.turn();
+          if (open != null && meets(request, name)) {
+            turns.put(name, open);
+          }
+        });
+    return turns;
+  }
+
+  /// Whether the request's token and a lane's may change the same segment.
+  private boolean meets(ChangeRequest request, String lane) {
+    Scope own = teams.getOrDefault(laneOf(request), Scope.ALL);
+    return !own.narrow(teams.getOrDefault(lane, Scope.ALL).prefixes()).isEmpty();
+  }
+
+  private String laneOf(ChangeRequest request) {
+    String bearer = request.bearer();
+    return bearer != null && teams.containsKey(bearer) ? bearer : COMMON;
+  }
+
+  private Lane lane(String name) {
+    return lanes.getOrDefault(name, Lane.EMPTY);
   }
 
   /// A mark that nobody can have read before the change began.
@@ -161,9 +225,10 @@ final class FenceTable {
     Long waitedAt = request.waitedAt();
     long began = 1 + (waitedAt == null ? mark : Math.clamp(waitedAt, 0, mark));
     IdempotencyKey key = request.key();
-    return turn != null && key != null && turn.members().contains(key)
-        ? Math.min(began, turn.mark())
-        : began;
+    return turnsMet(request).values().stream()
+        .filter(turn -> key != null && turn.members().contains(key))
+        .mapToLong(Turn::mark)
+        .reduce(began, Math::min);
   }
 
   /// Records a request that has ended. Those of old releases leave no trace, because voters replay
@@ -174,17 +239,42 @@ final class FenceTable {
     }
     long began = began(request);
     mark++;
+    String own = laneOf(request);
     for (Kind kind : kindsOf(request)) {
-      barriers[indexOf(kind)] = barriers[indexOf(kind)].with(began, senderOf(request));
+      lanes.put(own, lane(own).after(kind, began, senderOf(request)));
       addedAt = kind == Kind.ADDS ? mark : addedAt;
     }
-    if (turn != null && request.key() != null) {
-      turn = turn.without(request.key());
+    IdempotencyKey key = request.key();
+    if (key != null) {
+      // A refusal names only its key.
+      lanes.replaceAll((_, lane) -> lane.without(key));
     }
   }
 
   void advanceTime(long nowMillis) {
-    turn = turn == null ? null : turn.at(nowMillis);
+    lanes.replaceAll((_, lane) -> lane.at(nowMillis));
+  }
+
+  /// Takes in the level and the tokens. A revoked token's changes go on barring earlier ones.
+  void follow(View view) {
+    if (view.level() < FormatLevel.SECOND) {
+      return;
+    }
+    oneTurnForEachMark = true;
+    var scopes = new HashMap<String, Scope>();
+    for (Token token : view.tokens()) {
+      Token.Team team = token.team();
+      if (team != null) {
+        scopes.put(token.sha256(), new Scope(team.prefixes()));
+      }
+    }
+    teams = scopes;
+    for (String name : List.copyOf(lanes.tailMap(COMMON, false).keySet())) {
+      if (!teams.containsKey(name)) {
+        lanes.put(COMMON, lane(COMMON).withBarriersOf(lane(name)));
+        lanes.remove(name);
+      }
+    }
   }
 
   private static List<Kind> kindsOf(ChangeRequest request) {
@@ -196,24 +286,27 @@ final class FenceTable {
     return fence == null ? NO_SENDER : requireNonNullElse(fence.sender(), NO_SENDER);
   }
 
-  private static int indexOf(Kind kind) {
-    return switch (kind) {
-      case ADDS -> 0;
-      case REMOVES -> 1;
-      case SETS -> 2;
-    };
+  /// Null if [#write] says it all.
+  @Nullable Stored stored() {
+    var stored = new Stored(new TreeMap<>(lanes.tailMap(COMMON, false)), lane(COMMON).unused());
+    return stored.teams().isEmpty() && stored.unused().isEmpty() ? null : stored;
+  }
+
+  /// Completes what [#read] gave.
+  void restore(@Nullable Stored stored, View view) {
+    if (stored != null) {
+      Lane common = lane(COMMON);
+      lanes.put(COMMON, new Lane(common.barriers(), common.turn(), stored.unused()));
+      lanes.putAll(stored.teams());
+    }
+    follow(view);
   }
 
   void write(WireWriter out) {
     out.writeVarint(mark);
     out.writeVarint(leapedTo);
     out.writeVarint(addedAt);
-    for (Barrier barrier : barriers) {
-      out.writeVarint(barrier.latest());
-      out.writeLong(barrier.sender());
-      out.writeVarint(barrier.ofOthers());
-    }
-    Turn.write(turn, out);
+    lane(COMMON).write(out);
   }
 
   static FenceTable read(WireReader in) {
@@ -221,10 +314,7 @@ final class FenceTable {
     table.mark = in.readVarint();
     table.leapedTo = in.readVarint();
     table.addedAt = in.readVarint();
-    for (int kind = 0; kind < table.barriers.length; kind++) {
-      table.barriers[kind] = new Barrier(in.readVarint(), in.readLong(), in.readVarint());
-    }
-    table.turn = Turn.read(in);
+    table.lanes.put(COMMON, Lane.read(in));
     return table;
   }
 }

@@ -647,6 +647,7 @@ public final class ManifestMachine implements StateMachine {
   private void change(View view) {
     if (view.version() != layout.view().version()) {
       layout = layout.with(view);
+      requests.fences().follow(view);
     }
   }
 
@@ -733,7 +734,8 @@ public final class ManifestMachine implements StateMachine {
             describedAt == 0 ? null : describedAt,
             expiry.equals(Expiry.NONE) ? null : expiry,
             requests.loads().prefixes(),
-            pinSeconds);
+            pinSeconds,
+            requests.fences().stored());
     return new ManifestCheckpoint(fields, log, requests).capture();
   }
 
@@ -747,6 +749,7 @@ public final class ManifestMachine implements StateMachine {
         .guesses()
         .putAll(Objects.requireNonNullElse(saved.fields().guessedCases(), Map.of()));
     layout = layout.with(saved.fields().view());
+    requests.fences().restore(saved.fields().lanes(), layout.view());
     timeline = saved.fields().timeline();
     pinSeconds = saved.fields().pinSeconds();
     requests
