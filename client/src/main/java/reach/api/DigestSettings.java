@@ -1,9 +1,11 @@
 package reach.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reach.base.DigestCases;
 
 /// A cluster's lengths of digest or UUID, and the case of each. The catalog and backups store it
@@ -11,7 +13,12 @@ import reach.base.DigestCases;
 ///
 /// @param lengths those that were added, or that an operator has allowed, shortest first
 /// @param otherLengths the case of any other, which it keeps once it is listed
-public record DigestSettings(List<Length> lengths, DigestCase otherLengths) {
+/// @param refolded present if a length began to be folded in a new way after households were
+///   erased, perhaps in another case alone. It is not given over HTTP.
+public record DigestSettings(
+    List<Length> lengths,
+    DigestCase otherLengths,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean refolded) {
   /// Those of a new cluster.
   public static final DigestSettings NEW = new DigestSettings(List.of(), DigestCase.LOWER);
 
@@ -20,6 +27,10 @@ public record DigestSettings(List<Length> lengths, DigestCase otherLengths) {
 
   public DigestSettings {
     lengths = List.copyOf(lengths);
+  }
+
+  public DigestSettings(List<Length> lengths, DigestCase otherLengths) {
+    this(lengths, otherLengths, null);
   }
 
   /// The settings for digests that an earlier release stored. They are never folded unasked, since
@@ -53,6 +64,7 @@ public record DigestSettings(List<Length> lengths, DigestCase otherLengths) {
         Stream.concat(others, Stream.of(new Length(length, letterCase)))
             .sorted(Comparator.comparingInt(Length::length))
             .toList(),
-        otherLengths);
+        otherLengths,
+        refolded);
   }
 }

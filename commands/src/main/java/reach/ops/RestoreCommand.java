@@ -72,6 +72,11 @@ public final class RestoreCommand implements Runnable {
           grouped(restored.get("pairs").asLong()),
           restored.get("backup_snapshot"),
           restored.get("snapshot"));
+      for (JsonNode rule : restored.path("replaced_rules")) {
+        out.printf(
+            "The backup's rules of expiry have replaced that of %s days for %s. Set it again if it should hold.%n",
+            rule.get("days"), rule.get("prefix"));
+      }
       out.println("Send again every change that was made after the backup, erasures above all.");
     }
   }

@@ -1,7 +1,5 @@
 package reach.backup;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -14,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
@@ -23,6 +22,7 @@ import reach.archive.Backup;
 import reach.archive.BackupGeneration;
 import reach.archive.Chunk;
 import reach.archive.ChunkWriter;
+import reach.archive.ForgottenErasures;
 import reach.archive.ListName;
 import reach.archive.Location;
 import reach.archive.SavedNames;
@@ -31,12 +31,11 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
 import reach.manifest.Command;
-import reach.manifest.Expiry;
 import reach.manifest.ManifestReader;
-import reach.manifest.Outcome;
 import reach.manifest.Restore;
 import reach.runtime.Parallel;
 import reach.runtime.Timing;
+import reach.wire.FormatLevel;
 
 /// Saves one snapshot: every group's files from one of its replicas, then the names, then the list.
 /// Each part is [read back][ReadBack] before the next names it.
@@ -75,6 +74,7 @@ final class ClusterBackup {
     takeOver = order.insist();
     newPlace = order.newPlace();
     groups = node.host().config().sharding().groups();
+    var _ = job.insist(_ -> Uncheck.get(node.earlierMounts()::run));
     var _ = checkMount();
     generation = BackupGeneration.join(archive);
     // From here on, the generation goes away with the mount.
@@ -87,11 +87,15 @@ final class ClusterBackup {
     }
     try {
       return Optional.of(
-          KnownMounts.ofThisMachine(this::firstRemembered)
-              .check(Path.of(location.place()).normalize(), archive.isEmpty(), newPlace));
+          KnownMounts.ofThisMachine(this::firstRemembered, node.host().name())
+              .check(Path.of(location.place()).normalize(), newestDigest(), newPlace));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private Optional<String> newestDigest() {
+    return archive.newest().map(ListName::digest);
   }
 
   private Optional<String> firstRemembered(List<String> notes) {
@@ -119,15 +123,11 @@ final class ClusterBackup {
     String cluster = clusterName();
     var start = new Succession(archive, cluster);
     // Read after the lists, so that only a roll-back can put it behind one of them.
-    Outcome now =
-        job.insist(
-            deadline ->
-                node.manifest()
-                    .submit(new Command.ReadExpiry(Expiry.NONE.fingerprint()), deadline));
+    Moment now = job.insist(deadline -> Moment.read(node.manifest(), deadline));
     ManifestReader.Head head = now.head();
     long snapshot = head.snapshot();
-    long abandoned =
-        start.abandonedSeries(snapshot, earlier -> ask(new Command.FindBackup(earlier)) > 0);
+    var notes = new BackupNotes(this::ask);
+    long abandoned = start.abandonedSeries(snapshot, notes::remembers);
     if (!takeOver) {
       start.requireOwner(abandoned);
     }
@@ -137,8 +137,13 @@ final class ClusterBackup {
     List<Backup.Group> saved = blamingPrunes(() -> saveGroups(snapshot, previous));
     job.report("saving the segments' names");
     var writer =
-        new ChunkWriter(archive, generation, previous.map(Backup::segmentNames).orElse(List.of()));
+        new ChunkWriter(archive, generation, previous.map(Backup::pages).orElse(List.of()));
     List<Chunk> names = blamingPrunes(() -> saveNames(writer));
+    boolean raised = FormatLevel.current() >= FormatLevel.SECOND;
+    var forgotten =
+        new ForgottenErasures(
+            archive, cluster, abandoned, other -> ask(new Command.FindAncestor(other)) > 0);
+    List<Chunk> carried = raised ? blamingPrunes(() -> carry(forgotten, saved, writer)) : List.of();
 
     var _ = job.insist(node.manifest()::head);
     // A restore may have begun in a cluster that was empty.
@@ -149,7 +154,7 @@ final class ClusterBackup {
     ManifestReader.ActiveSpec active = head.specAt(snapshot);
     var backup =
         new Backup(
-            Backup.FORMAT,
+            raised ? Backup.FORMAT : Backup.FORMAT_OF_FIRST_LEVEL,
             cluster,
             snapshot,
             active.number(),
@@ -158,12 +163,16 @@ final class ClusterBackup {
             saved,
             takeOver ? List.of() : start.unreplaced(),
             null,
-            job.insist(node.manifest()::digests),
-            requireNonNullElse(now.expiry(), Expiry.NONE).rules());
-    var _ = ask(new Command.NoteBackup(snapshot));
+            now.digests(),
+            now.rules(),
+            raised ? now.pinSeconds() : null,
+            carried);
+    notes.note(snapshot, backup.digest());
+    Optional<String> replaced = newestDigest();
     ListName list = archive.finish(backup, generation, abandoned, takeOver);
-    folderNotes.ifPresent(
-        notes -> ask(new Command.NoteBackupFolders(notes.noted(), notes.forgotten())));
+    folderNotes
+        .map(before -> before.after(replaced, list.digest()))
+        .ifPresent(after -> ask(new Command.NoteBackupFolders(after.noted(), after.forgotten())));
     readBackOwn(List.of(), list);
     LOG.info("Backed up {} to {}", list.id(), location.place());
     return new Result(
@@ -207,6 +216,15 @@ final class ClusterBackup {
     List<Chunk> names = SavedNames.save(used, node.dictionary().names()::name, writer, job::check);
     readBackOwn(names, null);
     return names;
+  }
+
+  private List<Chunk> carry(
+      ForgottenErasures forgotten, List<Backup.Group> saved, ChunkWriter writer) {
+    List<Chunk> pages = forgotten.carry(saved, writer);
+    if (!pages.isEmpty()) {
+      readBackOwn(pages, null);
+    }
+    return pages;
   }
 
   private void readBackOwn(List<Chunk> pages, @Nullable ListName list) {

@@ -2,6 +2,7 @@ package reach.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -9,6 +10,7 @@ import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reach.api.ExpiryRule;
 import reach.archive.Archive;
 import reach.archive.Backup;
 import reach.archive.Chunk;
@@ -27,6 +29,7 @@ import reach.manifest.Restore;
 import reach.manifest.client.ManifestClient;
 import reach.runtime.Timing;
 import reach.sketch.SketchSpec;
+import reach.wire.FormatLevel;
 
 /// Fills an empty cluster from a backup: the spec, then the names, then each saved group, and last
 /// the erasures of later backups. The manifest notes the groups that are done, so a repeat goes on
@@ -37,7 +40,12 @@ final class ClusterRestore {
   /// @param snapshot the first that this cluster answers from
   /// @param pairs the backup's, less those of households that later backups list as erased, and
   ///   those that have expired
-  record Result(long snapshot, long backupSnapshot, long pairs) {}
+  /// @param replacedRules those of expiry that the empty cluster had, and the backup has not
+  record Result(
+      long snapshot,
+      long backupSnapshot,
+      long pairs,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ExpiryRule> replacedRules) {}
 
   private final Coordinator.Context node;
   private final ManifestClient manifest;
@@ -70,6 +78,16 @@ final class ClusterRestore {
     // Damage that is cheap to find should leave the cluster untouched.
     backup.groups().forEach(group -> SavedStore.load(archive, group.store()));
     Set<String> erasures = later.check(job::check);
+    List<ExpiryRule> replaced =
+        job.insist(deadline -> manifest.expiry(Expiry.NONE, deadline)).rules().stream()
+            .filter(rule -> !backup.expiryRules().contains(rule))
+            .toList();
+    if (backup.format() > Backup.FORMAT_OF_FIRST_LEVEL
+        && FormatLevel.current() < FormatLevel.SECOND) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          "the backup has newer formats than this cluster; run `reach upgrade` first");
+    }
     Restore restore = begin();
     if (restore.whole()
         && !erasures.isEmpty()
@@ -82,14 +100,13 @@ final class ClusterRestore {
     try {
       if (!restore.whole()) {
         if (!restore.counted()) {
-          addGroups(restore, addNames());
-          checkPairs(restore.origin());
+          addPairs(restore);
         }
         Set<String> taken = later.forEach(newer -> addErasures(newer, restore.origin()));
         submit(() -> new Command.AdvanceRestore(restore.origin(), note(taken)));
         submit(() -> new Command.RestoreDigests(restore.origin(), backup.digests()));
         expire(restore.origin());
-        submit(() -> new Command.FinishRestore(restore.origin()));
+        submit(() -> new Command.FinishRestore(restore.origin(), backup.pinSeconds()));
         LOG.info("Restored {} from {}", backupId, location.place());
       }
     } catch (Refusal refusal) {
@@ -101,7 +118,20 @@ final class ClusterRestore {
     }
     long pairs =
         later.mayExist() || !backup.expiryRules().isEmpty() ? countPairs() : backup.pairs();
-    return new Result(state().wholeAt(), backup.snapshot(), pairs);
+    return new Result(state().wholeAt(), backup.snapshot(), pairs, replaced);
+  }
+
+  private void addPairs(Restore restore) {
+    try {
+      addGroups(restore, addNames());
+      checkPairs(restore.origin());
+    } catch (Refusal refusal) {
+      // Another run of this restore may have got further, and then no more pairs are admitted.
+      var _ = job.insist(manifest::head);
+      if (!state().counted()) {
+        throw refusal;
+      }
+    }
   }
 
   /// Sets the backup's rules, and waits until the gateways have swept what is due by now.

@@ -1,5 +1,6 @@
 package reach.backup;
 
+import reach.manifest.Restore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -131,8 +132,11 @@ public final class GroupRestore {
   }
 
   private void append(byte[][] slices, Request request, RestorePace pace, Job job) {
-    append(
-        slices, new ChangeRequest(null, new ChangeRequest.Restored(request.origin())), pace, job);
+    ChangeRequest change =
+        request.segments() == null
+            ? Restore.erasing(request.origin())
+            : new ChangeRequest(null, new ChangeRequest.Restored(request.origin()));
+    append(slices, change, pace, job);
   }
 
   private void append(byte[][] slices, ChangeRequest change, RestorePace pace, Job job) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -21,11 +22,16 @@ import reach.base.Refusal;
 /// when they share a machine, all see the same folder, and reading back finds nothing wrong.
 ///
 /// @param remembered finds the first of some notes that the catalog has from earlier backups
+/// @param gateway the name of this node
 /// @param table the system's list of mounts, which only Linux has
 /// @param planned the system's list of the mounts that it should have
 /// @param root a folder on the machine's own disk
 record KnownMounts(
-    Function<List<String>, Optional<String>> remembered, Path table, Path planned, Path root) {
+    Function<List<String>, Optional<String>> remembered,
+    String gateway,
+    Path table,
+    Path planned,
+    Path root) {
   private static final Pattern OCTAL = Pattern.compile("\\\\[0-3][0-7]{2}");
 
   /// These begin the catalog's notes, and a path follows.
@@ -33,53 +39,99 @@ record KnownMounts(
 
   private static final String PLACE = "place ";
 
-  /// What the catalog should remember and forget once the backup is finished.
-  record Notes(List<String> noted, List<String> forgotten) {}
+  /// A hash of a mount's path follows this, since release 0.6.0 kept no more.
+  static final String HASHED = "hashed mount ";
 
-  static KnownMounts ofThisMachine(Function<List<String>, Optional<String>> remembered) {
+  /// What the catalog should remember and forget once the backup is finished.
+  ///
+  /// @param mounts the notes of those that the place is known to be on, at any gateway
+  record Notes(List<String> noted, List<String> forgotten, List<String> mounts) {
+    /// With the proof that a new backup is on those mounts, in place of that for the one before.
+    Notes after(Optional<String> previous, String backup) {
+      Stream<String> outdated = previous.stream().flatMap(this::proofs);
+      return new Notes(
+          Stream.concat(noted.stream(), proofs(backup)).toList(),
+          Stream.concat(forgotten.stream(), outdated).toList(),
+          mounts);
+    }
+
+    private Stream<String> proofs(String backup) {
+      return mounts.stream().map(mount -> proof(backup, mount));
+    }
+  }
+
+  static KnownMounts ofThisMachine(
+      Function<List<String>, Optional<String>> remembered, String gateway) {
     return new KnownMounts(
-        remembered, Path.of("/proc/self/mounts"), Path.of("/etc/fstab"), Path.of("/"));
+        remembered, gateway, Path.of("/proc/self/mounts"), Path.of("/etc/fstab"), Path.of("/"));
   }
 
   /// Refuses if the place seems to have lost its mount.
   ///
-  /// @param empty whether it has no backup
+  /// @param newest names the newest backup that it has
   /// @param newPlace whether the operator says that it is meant to be as it is
-  Notes check(Path place, boolean empty, boolean newPlace) throws IOException {
+  Notes check(Path place, Optional<String> newest, boolean newPlace) throws IOException {
     Path real = realPath(place);
     List<String> mounted = Files.exists(table) ? mountPoints(table) : List.of();
     List<String> folders = upFrom(real).map(Path::toString).toList();
     List<String> bare = folders.stream().takeWhile(folder -> !mounted.contains(folder)).toList();
-    List<String> absentMounts = bare.stream().map(MOUNT::concat).toList();
     List<String> noted = new ArrayList<>(List.of(PLACE + place));
-    folders.stream().skip(bare.size()).limit(1).map(MOUNT::concat).forEach(noted::add);
+    List<String> mounts = new ArrayList<>();
+    if (bare.size() < folders.size()) {
+      String point = folders.get(bare.size());
+      mounts.add(MOUNT + point);
+      noted.addAll(List.of(MOUNT + point, seenHere(point)));
+    }
     if (newPlace) {
-      return new Notes(noted, absentMounts);
+      return new Notes(noted, bare.stream().flatMap(this::notesOf).toList(), mounts);
     }
     if (!mounted.isEmpty()) {
       requireListedMounts(place, real, bare);
     }
     boolean ownDisk = device(existingPart(real)).equals(device(root));
-    // Backups on a mount show that it is there, even if another gateway mounts it at another depth.
-    List<String> suspects = new ArrayList<>(empty || ownDisk ? absentMounts : List.of());
-    if (empty && ownDisk) {
-      suspects.add(PLACE + place);
+    for (String point : bare) {
+      if (remembersAny(notesOf(point))) {
+        // Another gateway may mount the same share at another depth. Then the newest backup here is
+        // one that went to that mount, which no folder under an absent mount has.
+        if (ownDisk
+            || remembersAny(Stream.of(seenHere(point)))
+            || !remembersAny(newest.stream().map(backup -> proof(backup, MOUNT + point)))) {
+          throw refusal(point + " is not mounted, as it was for earlier backups", place);
+        }
+        mounts.add(MOUNT + point);
+      }
     }
-    Optional<String> known = suspects.isEmpty() ? Optional.empty() : remembered.apply(suspects);
-    if (known.isPresent()) {
-      throw new Refusal(
-          Reason.CONFLICT,
-          "%s. Mount it, or if %s is meant to be as it is now, add --new-place once."
-              .formatted(describe(known.get()), place));
+    if (newest.isEmpty() && ownDisk && remembersAny(Stream.of(PLACE + place))) {
+      throw refusal(
+          place
+              + " has no backup, though this cluster has made one there, so perhaps it is not mounted",
+          place);
     }
-    return new Notes(noted, List.of());
+    return new Notes(noted, List.of(), mounts);
   }
 
-  private static String describe(String note) {
-    return note.startsWith(MOUNT)
-        ? note.substring(MOUNT.length()) + " is not mounted, as it was for earlier backups"
-        : note.substring(PLACE.length())
-            + " has no backup, though this cluster has made one there, so perhaps it is not mounted";
+  private Stream<String> notesOf(String point) {
+    return Stream.of(
+        MOUNT + point, seenHere(point), HASHED + UUID.nameUUIDFromBytes(point.getBytes(UTF_8)));
+  }
+
+  private String seenHere(String point) {
+    return "gateway %s had %s%s".formatted(gateway, MOUNT, point);
+  }
+
+  private static String proof(String backup, String mount) {
+    return "backup %s is on %s".formatted(backup, mount);
+  }
+
+  private boolean remembersAny(Stream<String> notes) {
+    return remembered.apply(notes.toList()).isPresent();
+  }
+
+  private static Refusal refusal(String why, Path place) {
+    return new Refusal(
+        Reason.CONFLICT,
+        "%s. Mount it, or if %s is meant to be as it is now, add --new-place once."
+            .formatted(why, place));
   }
 
   private void requireListedMounts(Path place, Path real, List<String> bare) throws IOException {

@@ -118,7 +118,11 @@ final class Batch implements BatchCsv.Sink, AutoCloseable {
 
   private void lookUpWindow() {
     long rows = pairs.size();
-    charge.accept(FIXED_BYTES + rows * BYTES_PER_ROW + queuedNames.heapBytes());
+    charge.accept(
+        FIXED_BYTES
+            + rows * BYTES_PER_ROW
+            + queuedNames.heapBytes()
+            + digests.spellings().heapBytes());
     int[] numbers = dictionary.findAll(windowNames);
     for (int name = 0; name < numbers.length; name++) {
       if (numbers[name] < 0) {

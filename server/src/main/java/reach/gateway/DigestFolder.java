@@ -22,6 +22,8 @@ final class DigestFolder {
   private long kept;
   private long folded;
   private long added;
+  private long checked;
+  private final OtherSpellings spellings = new OtherSpellings();
 
   /// @param lastRead the settings as this gateway last read them
   /// @param readSettings asks the catalog. That is needed only for a digest of a length that
@@ -43,6 +45,9 @@ final class DigestFolder {
     if (targets[kind] == 0) {
       targets[kind] = (byte) (1 + choose(DigestCases.rounded(length), written));
     }
+    if (!removes && (checked >>> shift & 1) != 0) {
+      spellings.add(bytes, from, length, targets[kind] > 1 ? targets[kind] - 1 : written);
+    }
     if (targets[kind] > 1) {
       IdRules.putInCase(targets[kind] - 1, bytes, from, length);
     }
@@ -53,9 +58,18 @@ final class DigestFolder {
 
   /// Refuses a batch that the catalog would, before its segments use up names.
   DigestUse finish() {
-    var use = new DigestUse(new DigestCases(kept), new DigestCases(folded), new DigestCases(added));
+    var use =
+        new DigestUse(
+            new DigestCases(kept),
+            new DigestCases(folded),
+            new DigestCases(added),
+            checked == 0 ? null : new DigestCases(checked));
     var _ = use.judge(settings).orRefuse();
     return use;
+  }
+
+  OtherSpellings spellings() {
+    return spellings;
   }
 
   /// The case into which such IDs are folded, or 0 if they are hashed as written.
@@ -68,6 +82,12 @@ final class DigestFolder {
       return 0;
     }
     int target = DigestUse.foldedBy(settings.caseOf(length));
+    // Rows that came under older settings were not checked, and the catalog then refuses them.
+    if (target != 0
+        && settings.refolded() != null
+        && new DigestCases(kept | folded).at(length) == 0) {
+      checked |= 1L << DigestCases.shiftOf(length);
+    }
     if (target == 0 || target == written) {
       kept |= (long) written << DigestCases.shiftOf(length);
       return 0;

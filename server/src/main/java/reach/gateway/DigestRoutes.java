@@ -1,11 +1,14 @@
 package reach.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.Map;
 import java.util.stream.Stream;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
 import reach.api.When;
+import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.gateway.JsonBody.Fields;
@@ -13,6 +16,10 @@ import reach.gateway.JsonBody.Flag;
 import reach.gateway.JsonBody.Text;
 import reach.gateway.JsonBody.Whole;
 import reach.log.Saved;
+import reach.manifest.Command;
+import reach.manifest.DigestUse;
+import reach.manifest.Outcome;
+import reach.wire.FormatLevel;
 
 /// Serves `/v1/digests`: the cluster's lengths of digest, and the case of each.
 record DigestRoutes(Backend backend) {
@@ -22,7 +29,8 @@ record DigestRoutes(Backend backend) {
               "length", new Whole(0, Integer.MAX_VALUE), "case", new Text(), "force", new Flag()));
 
   Reply show(Exchange exchange) {
-    return Reply.ok(exchange.solve(When.NOW, backend.manifest()::digests));
+    DigestSettings settings = exchange.solve(When.NOW, backend.manifest()::digests);
+    return Reply.ok(new DigestSettings(settings.lengths(), settings.otherLengths()));
   }
 
   Reply set(Exchange exchange) throws IOException {
@@ -39,11 +47,30 @@ record DigestRoutes(Backend backend) {
     Saved saved =
         idempotency.settled(
             () -> {
+              requireErasuresCanFollow(setting, exchange.deadline());
               idempotency
                   .administration()
                   .setDigestCase(setting, body.flag("force"), exchange.deadline());
               return new Saved(0, false);
             });
     return Idempotency.reply(saved, setting);
+  }
+
+  /// The older formats cannot say that the settings are [DigestSettings#refolded].
+  private void requireErasuresCanFollow(DigestSettings.Length setting, Deadline deadline) {
+    if (FormatLevel.current() >= FormatLevel.SECOND) {
+      return;
+    }
+    Outcome read = backend.manifest().submit(new Command.ReadDigests(), deadline);
+    DigestCase current = requireNonNull(read.digests()).caseOf(setting.length());
+    // That read may have told of a rise. A leader on 0.7.0 tells only of erasures that are purged.
+    if (FormatLevel.current() < FormatLevel.SECOND
+        && DigestUse.foldsAnew(current, setting.letterCase())
+        && (read.number() > 0
+            || backend.manifest().submit(new Command.ReadPurged(), deadline).number() > 0)) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          "households that were erased in another case could come back; finish the upgrade with `reach upgrade`, and then set the case");
+    }
   }
 }

@@ -90,11 +90,7 @@ record ErasureRoutes(Backend backend, Sharding sharding, ChangeIds ids) {
                 .formatted(at, artifact.describe("household", ids.get(at))));
       }
     }
-    return ids.stream()
-        .distinct()
-        .map(id -> Stream.of(id, IdRules.foldDigest(id), IdRules.raiseDigest(id)))
-        .map(cases -> cases.distinct().map(Household::of).toList())
-        .toList();
+    return ids.stream().distinct().map(OtherSpellings::everyCaseOf).toList();
   }
 
   /// The same for IDs that are meant as written. A batch may still have brought one in folded.

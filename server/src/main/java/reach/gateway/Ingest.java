@@ -30,6 +30,7 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.base.Scope;
 import reach.change.Change;
+import reach.change.ErasureSlices;
 import reach.change.PairBatch;
 import reach.change.SliceFormat;
 import reach.cluster.NodeConfig;
@@ -42,6 +43,7 @@ import reach.manifest.ChangeRequest;
 import reach.manifest.DigestUse;
 import reach.manifest.LoadContents;
 import reach.manifest.client.SendWindow;
+import reach.sketch.Household;
 import reach.sketch.Sharding;
 
 /// Serves `POST /v1/batches`.
@@ -281,6 +283,7 @@ final class Ingest {
         guard.check(() -> backend.dictionary().sync(deadline));
       }
       DigestUse use = digests.finish();
+      followErasures(digests.spellings(), use, exchange);
       PairBatch pairs = batch.finish(deadline);
       Sliced sliced =
           load == LIVE
@@ -292,6 +295,27 @@ final class Ingest {
               : staged(pairs, load, idempotency, day);
       return new Sliced(sliced.parts(), sliced.request().with(use), rows.get(), day);
     }
+  }
+
+  /// Erases, in the cluster's present case, those of a batch's households that were erased in
+  /// another. The shards then drop their rows.
+  private void followErasures(OtherSpellings spellings, DigestUse use, Exchange exchange) {
+    Deadline deadline = exchange.deadline();
+    List<Household> missed =
+        spellings.missedByErasures(asked -> backend.queries().erased(asked, deadline));
+    if (missed.isEmpty()) {
+      return;
+    }
+    // If spellings are kept apart by now, an erasure of one must not reach the other.
+    DigestSettings now = readDigestSettings(exchange);
+    for (int length : Objects.requireNonNull(use.checked()).lengths()) {
+      if (DigestUse.foldedBy(now.caseOf(length)) == 0) {
+        throw new Refusal(Reason.STALE, DigestUse.JUST_SET);
+      }
+    }
+    var erasure = new ChangeRequest(null, new ChangeRequest.Erase());
+    var parts = BlockParts.of(ErasureSlices.of(missed, sharding));
+    var _ = backend.blocks().append(parts, erasure, exchange::senderHasGone, deadline);
   }
 
   private DigestSettings readDigestSettings(Exchange exchange) {

@@ -89,7 +89,7 @@ public sealed interface Command {
   /// The outcome's number is the pin period in seconds, or 0 if none has been set.
   record ReadPinPeriod() implements Query {}
 
-  /// The outcome has the settings of digests.
+  /// The outcome has the settings of digests. Its number is 1 if households may have been erased.
   record ReadDigests() implements Query {}
 
   /// Allows a length of digest, and sets its case. It is refused if stored households could get
@@ -230,11 +230,13 @@ public sealed interface Command {
       long viewVersion, String backup, long snapshot, int specNumber, SketchSpec spec)
       implements Command {}
 
-  /// Remembers that a snapshot is about to be a backup. A catalog that has forgotten one of its
+  /// Remembers a backup that is about to be finished. A catalog that has forgotten one of its
   /// backups has been rolled back.
+  ///
+  /// @param snapshot the backup's, or a negative key that `reach.backup.BackupNotes` makes
   record NoteBackup(long snapshot) implements Command {}
 
-  /// The outcome's number is 1 if that snapshot's backup is remembered, or else 0.
+  /// The outcome's number is 1 if that backup is remembered, or else 0.
   record FindBackup(long snapshot) implements Query {}
 
   /// Remembers the folders and mounts that backups go to, so that any gateway can tell when one has
@@ -249,7 +251,18 @@ public sealed interface Command {
   record AdvanceRestore(long origin, int group) implements Command {}
 
   /// Opens a restored cluster to requests. No earlier snapshot can be pinned, as each lacks pairs.
-  record FinishRestore(long origin) implements Command {}
+  ///
+  /// @param pinSeconds the backup's pin period, which holds unless this cluster's has been set
+  record FinishRestore(
+      long origin, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer pinSeconds)
+      implements Command {
+    public FinishRestore(long origin) {
+      this(origin, null);
+    }
+  }
+
+  /// The outcome's number is 1 if the cluster had this name before it accepted a loss, or else 0.
+  record FindAncestor(String cluster) implements Query {}
 
   /// Records that the catalog has gone on without some commits of an era, within one history, and
   /// makes a [Skip]. A repeat does nothing.

@@ -5,9 +5,11 @@ import static reach.base.DigestCases.BOTH;
 import static reach.base.DigestCases.LOWER;
 import static reach.base.DigestCases.UPPER;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
 import reach.base.DigestCases;
@@ -20,8 +22,18 @@ import reach.base.Reason;
 /// @param kept the cases of those that were hashed as written, apart from a verbatim batch's
 /// @param folded the cases into which the others were put
 /// @param added the lengths of those that are added
-public record DigestUse(DigestCases kept, DigestCases folded, DigestCases added) {
-  static final DigestUse NONE = new DigestUse(DigestCases.NONE, DigestCases.NONE, DigestCases.NONE);
+/// @param checked the lengths whose other spellings were looked for among the erased households, if
+///   any. Settings that are [DigestSettings#refolded] need that.
+public record DigestUse(
+    DigestCases kept,
+    DigestCases folded,
+    DigestCases added,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCases checked) {
+  static final DigestUse NONE =
+      new DigestUse(DigestCases.NONE, DigestCases.NONE, DigestCases.NONE, null);
+
+  public static final String JUST_SET =
+      "the case of the cluster's digests has just been set; send this again";
 
   /// Those of MD5, SHA-1 and the four sizes of SHA-2 and SHA-3. One email has a digest of each. IDs
   /// of other lengths, such as UUIDs, are not different hashes of the same thing.
@@ -46,9 +58,18 @@ public record DigestUse(DigestCases kept, DigestCases folded, DigestCases added)
     return setting == DigestCase.LOWER || setting == DigestCase.UPPER ? keptBy(setting) : 0;
   }
 
+  /// Whether a change of setting folds some digest to a fingerprint that it did not have.
+  public static boolean foldsAnew(DigestCase current, DigestCase next) {
+    return foldedBy(next) != 0 && foldedBy(next) != foldedBy(current);
+  }
+
   public DigestUse union(DigestUse other) {
+    DigestCases either =
+        checked == null
+            ? other.checked
+            : other.checked == null ? checked : checked.union(other.checked);
     return new DigestUse(
-        kept.union(other.kept), folded.union(other.folded), added.union(other.added));
+        kept.union(other.kept), folded.union(other.folded), added.union(other.added), either);
   }
 
   /// Refuses as `MALFORMED` what only an operator can allow, and as `STALE` what was hashed under
@@ -60,9 +81,12 @@ public record DigestUse(DigestCases kept, DigestCases folded, DigestCases added)
       if (keptOthers && foldedBy(setting) == 0) {
         return Verdict.refuse(Reason.MALFORMED, describeUnsettled(length, setting));
       }
-      if (keptOthers || (folded.at(length) & ~foldedBy(setting)) != 0) {
-        return Verdict.refuse(
-            Reason.STALE, "the case of the cluster's digests has just been set; send this again");
+      boolean unchecked =
+          settings.refolded() != null
+              && foldedBy(setting) != 0
+              && (checked == null || checked.at(length) == 0);
+      if (keptOthers || unchecked || (folded.at(length) & ~foldedBy(setting)) != 0) {
+        return Verdict.refuse(Reason.STALE, JUST_SET);
       }
     }
     return judgeLengths(settings);

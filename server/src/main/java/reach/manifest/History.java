@@ -26,6 +26,12 @@ public record History(String id, List<Ancestor> ancestors) {
     return id.equals(otherId) || ancestor(otherId).isPresent();
   }
 
+  /// Whether a [cluster's name][View#clusterName] is of this history, or of an ancestor.
+  public boolean named(String cluster) {
+    return cluster.startsWith(id)
+        || ancestors.stream().anyMatch(ancestor -> cluster.startsWith(ancestor.id()));
+  }
+
   public History fork(String nextId, long snapshot) {
     var ended = Stream.concat(ancestors.stream(), Stream.of(new Ancestor(id, snapshot)));
     return includes(nextId) ? this : new History(nextId, ended.toList());

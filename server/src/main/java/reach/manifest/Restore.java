@@ -89,6 +89,24 @@ public record Restore(String backup, long origin, List<Integer> loadedGroups, lo
     return new Refusal(Reason.CONFLICT, "another restore has taken over, or has finished");
   }
 
+  /// A part of a restore that has erasures alone.
+  public static ChangeRequest erasing(long origin) {
+    var part = new ChangeRequest.Restored(origin);
+    return new ChangeRequest(null, part, List.of(ChangeRequest.Kind.REMOVES), null, null);
+  }
+
+  /// Refuses pairs that a slower run of a restore brings after all have been counted. The sweep of
+  /// those that are due may have passed their segments.
+  public void admitAfterCount(List<ChangeRequest> requests) {
+    for (ChangeRequest request : requests) {
+      if (counted()
+          && request.effect() instanceof ChangeRequest.Restored
+          && !request.equals(erasing(origin))) {
+        throw superseded();
+      }
+    }
+  }
+
   /// Refuses a block unless all its requests are of the restore under way, or none is under way and
   /// none is of a restore. A late block of a finished one could undo a user's removal. A sweep is
   /// always admitted, as a restore has one only once all its pairs are in.
@@ -100,6 +118,19 @@ public record Restore(String backup, long origin, List<Integer> loadedGroups, lo
         requireWhole(restore);
       }
     }
+  }
+
+  /// Whether an empty cluster can still be restored into after a block, which is so if that changes
+  /// only settings.
+  public static boolean leavesRoom(List<ChangeRequest> requests) {
+    return !requests.isEmpty()
+        && requests.stream()
+            .map(ChangeRequest::effect)
+            .allMatch(
+                effect ->
+                    effect instanceof ChangeRequest.SetPinPeriod
+                        || effect instanceof ChangeRequest.SetRule
+                        || effect instanceof ChangeRequest.Swept);
   }
 
   public Restore withLoaded(int group) {

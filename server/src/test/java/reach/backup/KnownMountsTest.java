@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KnownMountsTest {
   private static final String ROOT = "/dev/root / ext4 rw 0 0\n";
@@ -24,6 +26,9 @@ class KnownMountsTest {
   private Path table;
   private Path fstab;
   private Path ownDisk;
+
+  /// Each is by a new gateway unless a test names one, so only the catalog remembers.
+  private int backups;
 
   @BeforeEach
   void makeAMachine(@TempDir Path folder) throws IOException {
@@ -48,15 +53,21 @@ class KnownMountsTest {
     return point.toString().replace(" ", "\\040");
   }
 
-  /// Each time by a new gateway, so only the catalog remembers.
   private void backUp(Path place, boolean empty, boolean newPlace) throws IOException {
+    backUp(place, empty ? Optional.empty() : Optional.of("b" + backups), newPlace, "n" + backups);
+  }
+
+  private void backUp(Path place, Optional<String> newest, boolean newPlace, String gateway)
+      throws IOException {
     KnownMounts.Notes notes =
         new KnownMounts(
                 asked -> asked.stream().filter(catalog::contains).findFirst(),
+                gateway,
                 table,
                 fstab,
                 ownDisk)
-            .check(place, empty, newPlace);
+            .check(place, newest, newPlace)
+            .after(newest, "b" + ++backups);
     notes.forgotten().forEach(catalog::remove);
     catalog.addAll(notes.noted());
   }
@@ -98,7 +109,13 @@ class KnownMountsTest {
     mount(share);
     backUpToEmpty(share);
     backUpToEmpty(share);
-    assertThat(catalog).containsExactlyInAnyOrder("mount " + share, "place " + share);
+    assertThat(catalog)
+        .containsExactlyInAnyOrder(
+            "mount " + share,
+            "place " + share,
+            "gateway n0 had mount " + share,
+            "gateway n1 had mount " + share,
+            "backup b1 is on mount " + share, "backup b2 is on mount " + share);
   }
 
   @Test
@@ -120,6 +137,21 @@ class KnownMountsTest {
     mount(temp);
     assertThatThrownBy(() -> backUpToEmpty(share)).hasMessageContaining(share + " is not mounted");
     backUp(share, false, false);
+  }
+
+  @Test
+  void anOldBackupUnderAnAbsentMountDoesNotPassForIt() throws IOException {
+    mount(temp);
+    backUpToEmpty(share);
+    mount(share);
+    backUpToEmpty(share);
+
+    mount(temp);
+    assertThatThrownBy(() -> backUp(share, Optional.of("b1"), false, "other"))
+        .hasMessageContaining(share + " is not mounted");
+    assertThatThrownBy(() -> backUp(share, Optional.of("b2"), false, "n1"))
+        .as("a copy of the share, on the gateway that had it")
+        .hasMessageContaining(share + " is not mounted");
   }
 
   @Test
@@ -146,10 +178,9 @@ class KnownMountsTest {
     assertThatThrownBy(() -> backUpToEmpty(mount)).hasMessageContaining("not mounted");
   }
 
-  /// A limit: it is the same input as a first backup that is meant to be local.
   @Test
-  void aFirstBackupToAMountThatIsAbsentAndUnlistedGoesToTheLocalFolder() throws IOException {
-    backUpToEmpty(share);
-    assertThat(catalog).containsExactlyInAnyOrder("mount /", "place " + share);
+  @ExpectedToFail("It is the same input as a first backup that is meant to be local")
+  void aFirstBackupToAMountThatIsAbsentAndUnlistedIsRefused() {
+    assertThatThrownBy(() -> backUpToEmpty(share)).hasMessageContaining("not mounted");
   }
 }

@@ -69,6 +69,7 @@ class BackupsTest extends WithGateway {
     problem(server.post("/v1/backups", TO_FOLDER), 503);
     assertThat(server.asked).isEmpty();
     json(server.get("/v1/tokens"), 200);
+    json(server.get("/v1/voters"), 200);
     json(server.post("/v1/restores", TO_FOLDER), 202);
 
     apply(new Command.FinishRestore(1L << 40));

@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
 import reach.base.DigestCases;
+import reach.base.Reason;
+import reach.base.Refusal;
 import reach.gateway.TestGateway.Pair;
 import reach.manifest.Block;
 import reach.manifest.BlockId;
@@ -298,6 +300,71 @@ class DigestCaseTest extends WithGateway {
     storeAs(2, UPPER_64 | DigestCases.LOWER);
     json(add("", MD5, upper(DIGEST)), 200);
     problem(add("", DIGEST.substring(24)), 400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anErasureInOneCaseFollowsTheHouseholdIntoANewCase(boolean staged) {
+    apply(new Envelope(0, new Command.Found("first")));
+    json(add("", "a".repeat(64)), 200);
+    // The gateway now keeps settings that will look right again.
+    json(add("", "a".repeat(64)), 200);
+    json(force("as_written"), 200);
+    eraseAsWritten(MIXED);
+    json(force("lower"), 200);
+    problem(add("", MIXED), 503);
+
+    for (int feed = 0; feed < 2; feed++) {
+      json(staged ? commit(load(MIXED)) : add("", MIXED, "B".repeat(64)), 200);
+    }
+    assertThat(server.erased()).containsExactly(Household.of(MIXED), Household.of(DIGEST));
+    assertThat(json(server.get("/v1/digests"), 200).has("refolded")).isFalse();
+  }
+
+  @Test
+  void anErasureDoesNotReachASpellingThatIsKeptApartAgain() {
+    refoldAfterErasing("C".repeat(64));
+    json(add("", DIGEST), 200);
+    json(force("as_written"), 200);
+    eraseAsWritten(upper(DIGEST));
+
+    problem(add("", DIGEST), 503);
+    json(add("", DIGEST), 200);
+    assertThat(server.erased()).doesNotContain(Household.of(DIGEST));
+  }
+
+  @Test
+  void digestsThatCannotBeCheckedAgainstErasuresWaitUntilTheShardsAnswer() {
+    refoldAfterErasing(upper(DIGEST));
+    server.beforeErased =
+        () -> {
+          throw new Refusal(Reason.UNAVAILABLE, "no replica answers");
+        };
+    problem(add("", DIGEST), 503);
+    json(add("", "h"), 200);
+    server.beforeErased = () -> {};
+    json(add("", DIGEST), 200);
+    assertThat(server.erased()).contains(Household.of(DIGEST));
+  }
+
+  @Test
+  void aCaseThatCouldUndoAnErasureWaitsForTheEndOfAnUpgrade() {
+    json(set(64, "as_written"), 200);
+    eraseAsWritten(upper(DIGEST));
+    assertThat(problem(force("lower"), 409)).contains("erased", "reach upgrade");
+    apply(new Envelope(0, new Command.Found("first")));
+    json(force("lower"), 200);
+  }
+
+  private void refoldAfterErasing(String household) {
+    apply(new Envelope(0, new Command.Found("first")));
+    json(set(64, "as_written"), 200);
+    eraseAsWritten(household);
+    json(force("lower"), 200);
+  }
+
+  private void eraseAsWritten(String household) {
+    json(server.post("/v1/erasures" + VERBATIM, "{\"households\": [\"" + household + "\"]}"), 200);
   }
 
   /// Commits a batch as an earlier release did.

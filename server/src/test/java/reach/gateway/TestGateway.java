@@ -35,6 +35,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanAnswer;
 import reach.api.PlanRequest;
@@ -120,6 +121,7 @@ final class TestGateway implements AutoCloseable, Queries {
   /// It makes a step only when a test runs it.
   final Sweeper sweeper;
 
+  volatile Runnable beforeErased = () -> {};
   volatile LongFunction<Set<Household>> knownAt = _ -> Set.of();
   volatile Function<Order, JobStatus> backups = _ -> new JobStatus("starting", null, null);
   volatile Gather.Caller shards =
@@ -353,6 +355,21 @@ final class TestGateway implements AutoCloseable, Queries {
     return households.stream()
         .filter(knownAt.apply(snapshot)::contains)
         .collect(Collectors.toSet());
+  }
+
+  @Override
+  public Set<Household> erased(List<Household> households, Deadline deadline) {
+    beforeErased.run();
+    return erased().filter(households::contains).collect(Collectors.toSet());
+  }
+
+  Stream<Household> erased() {
+    return changes().stream()
+        .flatMap(
+            change ->
+                change instanceof Change.Erase erase
+                    ? erase.households().stream()
+                    : Stream.empty());
   }
 
   @Override

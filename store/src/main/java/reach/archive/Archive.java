@@ -140,9 +140,9 @@ public final class Archive implements AutoCloseable {
                             lists.reversed().stream().limit(10).map(ListName::snapshot).toList())));
   }
 
-  /// Whether it has no finished backup.
-  public boolean isEmpty() {
-    return lists().isEmpty();
+  /// Its newest finished backup.
+  public Optional<ListName> newest() {
+    return lists().reversed().stream().findFirst();
   }
 
   /// The finished backups, oldest first.
@@ -162,6 +162,14 @@ public final class Archive implements AutoCloseable {
       return read(list);
     } catch (Refusal refusal) {
       return readIfThere(list, Copy.SPARE).orElseThrow(() -> refusal);
+    }
+  }
+
+  Optional<Backup> readIfPossible(ListName list) {
+    try {
+      return Optional.of(readEither(list));
+    } catch (Refusal _) {
+      return Optional.empty();
     }
   }
 

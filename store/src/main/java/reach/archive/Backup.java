@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.api.DigestCase;
 import reach.api.DigestSettings;
@@ -27,6 +28,8 @@ import reach.sketch.SketchSpec;
 ///   follow a larger one unasked, and named that one's last backup here.
 /// @param digestCases what version 2 has in place of `digests`
 /// @param expiryRules those of its snapshot; absent before version 3
+/// @param pinSeconds the pin period, if an operator had set one; absent before version 4
+/// @param carriedErasures the pages of [ForgottenErasures]; absent before version 4
 @JsonIgnoreProperties("former_clusters") // Version 2 has it.
 public record Backup(
     int format,
@@ -39,16 +42,22 @@ public record Backup(
     List<String> unreplaced,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DigestCases digestCases,
     DigestSettings digests,
-    List<ExpiryRule> expiryRules) {
+    List<ExpiryRule> expiryRules,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer pinSeconds,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Chunk> carriedErasures) {
   /// The version of this record and of all that it names, apart from the stores' own files. Version
   /// 1 has no generations, no pages of erasures, nothing of other clusters and no cases of digests.
-  public static final int FORMAT = 3;
+  public static final int FORMAT = 4;
+
+  /// What a cluster writes at [reach.wire.FormatLevel#FIRST].
+  public static final int FORMAT_OF_FIRST_LEVEL = 3;
 
   private static final int CHECKSUM_LINE = 65;
 
   public Backup {
     unreplaced = requireNonNullElse(unreplaced, List.of());
     expiryRules = requireNonNullElse(expiryRules, List.of());
+    carriedErasures = requireNonNullElse(carriedErasures, List.of());
     digests =
         requireNonNullElse(
             digests,
@@ -96,7 +105,17 @@ public record Backup(
 
   public long bytes() {
     return groups.stream().mapToLong(Group::allBytes).sum()
-        + segmentNames.stream().mapToLong(Chunk::bytes).sum();
+        + pages().stream().mapToLong(Chunk::bytes).sum();
+  }
+
+  /// The chunks that belong to no group.
+  public List<Chunk> pages() {
+    return Stream.concat(segmentNames.stream(), carriedErasures.stream()).toList();
+  }
+
+  /// Tells it from every other, as the end of its [ListName].
+  public String digest() {
+    return Chunk.sha256Of(toBytes()).substring(0, 16);
   }
 
   byte[] toBytes() {

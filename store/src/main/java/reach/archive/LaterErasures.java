@@ -1,8 +1,10 @@
 package reach.archive;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -13,6 +15,8 @@ import reach.base.Refusal;
 /// The erasures that a place knows of from after one of its backups. Every later backup counts,
 /// since a cluster that was rolled back has forgotten some. So does one that has since gone from
 /// the listing, since a folder whose mount is away looks empty.
+///
+/// It also has those that the backup's own cluster had [forgotten][ForgottenErasures].
 public final class LaterErasures {
   /// What one backup adds to those that are newer.
   ///
@@ -29,6 +33,7 @@ public final class LaterErasures {
 
   private final Archive archive;
   private final ListName restored;
+  private final Backup own;
   private final boolean skipUnreadable;
   private final NavigableSet<ListName> later = new TreeSet<>();
 
@@ -40,8 +45,18 @@ public final class LaterErasures {
     this.archive = archive;
     this.restored = restored;
     this.skipUnreadable = skipUnreadable;
-    if (!listAgain().contains(restored)) {
+    List<ListName> lists = listAgain();
+    if (!lists.contains(restored)) {
       throw archive.missing(restored.path());
+    }
+    own = archive.readEither(restored);
+    if (own.format() <= Backup.FORMAT_OF_FIRST_LEVEL) {
+      // It carries none, so the last list of each series that its cluster has abandoned must tell.
+      Map<Long, ListName> abandoned = new HashMap<>();
+      lists.stream()
+          .filter(list -> list.series() < restored.series() && list.sharesHistoryWith(restored))
+          .forEach(list -> abandoned.put(list.series(), list));
+      later.addAll(abandoned.values());
     }
   }
 
@@ -51,9 +66,9 @@ public final class LaterErasures {
     return lists;
   }
 
-  /// Whether the place has had a later backup.
+  /// Whether the place knows of erasures that the backup may lack.
   public boolean mayExist() {
-    return !later.isEmpty();
+    return !later.isEmpty() || !own.carriedErasures().isEmpty();
   }
 
   /// Refuses for the damage that is cheap to find.
@@ -87,29 +102,55 @@ public final class LaterErasures {
           readable.add(list);
         }
       } catch (Refusal cause) {
-        if (cause.reason() != Reason.CONFLICT) {
-          throw cause;
-        }
         skipOrRefuse(list, cause);
       }
     }
+    useCarried(use, taken);
     return taken;
   }
 
+  private void useCarried(Consumer<Part> use, Set<String> taken) {
+    var part = new Part(own.snapshot(), carriedBy(own, taken));
+    try {
+      if (!part.groups().isEmpty()) {
+        use.accept(part);
+        part.chunks().forEach(chunk -> taken.add(chunk.sha256()));
+        readable.add(restored);
+      }
+    } catch (Refusal cause) {
+      skipOrRefuse(restored, cause);
+    }
+  }
+
+  /// Any group can stand for them, since a page's households are placed anew.
+  private static List<Backup.Group> carriedBy(Backup backup, Set<String> taken) {
+    List<Chunk> pages = untaken(backup.carriedErasures(), taken);
+    return pages.isEmpty() ? List.of() : List.of(withPages(backup.groups().getFirst(), pages));
+  }
+
+  private static List<Chunk> untaken(List<Chunk> pages, Set<String> taken) {
+    return pages.stream().filter(page -> !taken.contains(page.sha256())).toList();
+  }
+
+  private static Backup.Group withPages(Backup.Group group, List<Chunk> pages) {
+    return new Backup.Group(group.node(), group.store(), group.pairs(), group.bytes(), pages);
+  }
+
   private static Part partOf(Backup backup, Set<String> taken) {
-    List<Backup.Group> groups = new ArrayList<>();
+    List<Backup.Group> groups = new ArrayList<>(carriedBy(backup, taken));
     for (Backup.Group group : backup.groups()) {
-      List<Chunk> pages =
-          group.erased().stream().filter(page -> !taken.contains(page.sha256())).toList();
+      List<Chunk> pages = untaken(group.erased(), taken);
       if (backup.listsErasures() ? !pages.isEmpty() : !taken.contains(group.store().sha256())) {
-        groups.add(
-            new Backup.Group(group.node(), group.store(), group.pairs(), group.bytes(), pages));
+        groups.add(withPages(group, pages));
       }
     }
     return new Part(backup.snapshot(), groups);
   }
 
   private void skipOrRefuse(ListName list, Refusal cause) {
+    if (cause.reason() != Reason.CONFLICT) {
+      throw cause;
+    }
     String advice;
     if (readable.contains(list) || !archive.lists().contains(restored)) {
       advice = "Check that the place is mounted, and run the restore again.";
@@ -120,7 +161,11 @@ public final class LaterErasures {
     }
     throw new Refusal(
         Reason.CONFLICT,
-        "the erasures of the later backup of snapshot %d cannot be read: %s. %s"
-            .formatted(list.snapshot(), cause.detail(), advice));
+        "the erasures of the %sbackup of snapshot %d cannot be read: %s. %s"
+            .formatted(
+                list.compareTo(restored) > 0 ? "later " : "",
+                list.snapshot(),
+                cause.detail(),
+                advice));
   }
 }

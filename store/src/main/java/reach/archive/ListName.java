@@ -82,7 +82,7 @@ public record ListName(long series, long snapshot, String cluster, long turn, St
             .map(newest -> newest.series() + (newest.cluster().equals(backup.cluster()) ? 0 : 1))
             .orElse(1L);
     long series = Math.max(following, abandoned + 1);
-    String digest = Chunk.sha256Of(backup.toBytes()).substring(0, 16);
+    String digest = backup.digest();
     long turn =
         lists.stream()
             .filter(list -> list.series() == series && list.snapshot() == backup.snapshot())
@@ -96,6 +96,11 @@ public record ListName(long series, long snapshot, String cluster, long turn, St
   /// and uses its numbers again, so those two do not suffice.
   public String id() {
     return "snapshot %d (backup %s) of cluster %s".formatted(snapshot, digest, cluster);
+  }
+
+  /// A cluster that loses an era's commits keeps its name up to the dash.
+  boolean sharesHistoryWith(ListName other) {
+    return cluster.split("-", 2)[0].equals(other.cluster.split("-", 2)[0]);
   }
 
   String path() {

@@ -120,7 +120,7 @@ public record Pruning(Archive archive) {
   /// Returns a kept backup's chunks.
   private List<Chunk> requireWhole(ListName list, Set<String> present, boolean inFull) {
     Backup backup = archive.read(list);
-    List<Chunk> chunks = new ArrayList<>(backup.segmentNames());
+    List<Chunk> chunks = new ArrayList<>(backup.pages());
     backup.groups().forEach(group -> chunks.addAll(group.chunks(archive)));
     for (Chunk chunk : chunks) {
       if (!present.contains(chunk.path())) {
@@ -149,7 +149,7 @@ public record Pruning(Archive archive) {
   private List<Chunk> chunksLeftOf(ListName list, Copy copy) {
     List<Chunk> chunks = new ArrayList<>();
     Optional<Backup> backup = archive.readIfThere(list, copy);
-    backup.ifPresent(found -> chunks.addAll(found.segmentNames()));
+    backup.ifPresent(found -> chunks.addAll(found.pages()));
     for (Backup.Group group : backup.map(Backup::groups).orElse(List.of())) {
       if (archive.loadIfThere(group.store()).isPresent()) {
         chunks.addAll(group.chunks(archive));

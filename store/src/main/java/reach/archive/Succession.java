@@ -2,7 +2,7 @@ package reach.archive;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import reach.base.Reason;
 import reach.base.Refusal;
 
@@ -20,15 +20,7 @@ public final class Succession {
     this.archive = archive;
     this.cluster = cluster;
     lists = archive.lists();
-    previous = lists.isEmpty() ? Optional.empty() : readIfPossible(lists.getLast());
-  }
-
-  private Optional<Backup> readIfPossible(ListName list) {
-    try {
-      return Optional.of(archive.readEither(list));
-    } catch (Refusal _) {
-      return Optional.empty();
-    }
+    previous = lists.isEmpty() ? Optional.empty() : archive.readIfPossible(lists.getLast());
   }
 
   /// The newest backup, if it can be read. Use it only to save work.
@@ -39,7 +31,7 @@ public final class Succession {
   /// What the next list must carry on as [Backup#unreplaced], unless it takes the place over.
   public List<String> unreplaced() {
     for (ListName list : lists.reversed()) {
-      Optional<Backup> backup = readIfPossible(list);
+      Optional<Backup> backup = archive.readIfPossible(list);
       if (backup.isPresent()) {
         return backup.get().unreplaced();
       }
@@ -50,8 +42,8 @@ public final class Succession {
   /// The newest backup's series if the cluster has been rolled back to before that backup, or 0.
   ///
   /// @param snapshot the cluster's newest, read after this object was made
-  /// @param remembered whether the cluster's catalog knows of a backup of a snapshot
-  public long abandonedSeries(long snapshot, LongPredicate remembered) {
+  /// @param remembered whether the cluster's catalog knows of a backup
+  public long abandonedSeries(long snapshot, Predicate<ListName> remembered) {
     if (lists.isEmpty()) {
       return 0;
     }
@@ -59,9 +51,8 @@ public final class Succession {
     if (!newest.cluster().equals(cluster)) {
       return 0;
     }
-    boolean noted = previous.filter(backup -> backup.format() > 1).isPresent();
-    boolean forgotten =
-        newest.snapshot() > snapshot || (noted && !remembered.test(newest.snapshot()));
+    boolean noted = previous.filter(backup -> backup.format() == 1).isEmpty();
+    boolean forgotten = newest.snapshot() > snapshot || (noted && !remembered.test(newest));
     return forgotten ? newest.series() : 0;
   }
 

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reach.base.Json;
+import tools.jackson.databind.node.ObjectNode;
 
 class LaterErasuresTest {
   @TempDir Path temp;
@@ -55,6 +57,29 @@ class LaterErasuresTest {
     backUp(21, "shared", "newest");
     assertThat(pagesOf(new LaterErasures(archive, first, false)))
         .containsExactly("shared", "newest", "forgotten");
+  }
+
+  @Test
+  void aListThatCarriesNothingGetsTheErasuresOfTheSeriesThatItsClusterAbandoned() {
+    ListName abandoned = backUp(7, "forgotten");
+    var json = (ObjectNode) Json.MAPPER.readTree(Json.write(archive.read(first)));
+    Backup older = Json.read(Json.write(json.put("format", 3)), Backup.class);
+    ListName next = archive.finish(older, BackupGeneration.join(archive), abandoned.series(), true);
+    assertThat(pagesOf(new LaterErasures(archive, next, false))).containsExactly("forgotten");
+  }
+
+  @Test
+  void aBackupCarriesTheErasuresOfItsOwnPastAndNoStrangers() {
+    backUp(7, "forgotten");
+    var writer = new ChunkWriter(archive, BackupGeneration.join(archive), List.of());
+    assertThat(new ForgottenErasures(archive, "a", 0, _ -> false).carry(List.of(), writer))
+        .isEmpty();
+    assertThat(new ForgottenErasures(archive, "a", 1, _ -> false).carry(List.of(), writer))
+        .hasSize(1);
+    assertThat(new ForgottenErasures(archive, "b", 0, "a"::equals).carry(List.of(), writer))
+        .hasSize(1);
+    assertThat(new ForgottenErasures(archive, "b", 0, _ -> false).carry(List.of(), writer))
+        .isEmpty();
   }
 
   @Test

@@ -54,6 +54,8 @@ class SuccessionTest {
             unreplaced,
             null,
             DigestSettings.NEW,
+            List.of(),
+            null,
             List.of()),
         generation,
         abandoned,

@@ -72,6 +72,8 @@ final class TestBackups {
         List.of(),
         null,
         DigestSettings.NEW,
+        List.of(),
+        null,
         List.of());
   }
 

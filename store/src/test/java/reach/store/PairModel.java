@@ -93,6 +93,10 @@ public final class PairModel {
       truth.erased(snapshot).stream().forEach(known::add);
       assertThat(((Sketch.Listed) reply.sketches().removeFirst()).households().stream())
           .containsExactlyInAnyOrderElementsOf(listed.stream().filter(known::contains).toList());
+    } else if (question instanceof Question.Erased(Households listed)) {
+      List<Household> erased = truth.erased(snapshot).stream().toList();
+      assertThat(((Sketch.Listed) reply.sketches().removeFirst()).households().stream())
+          .containsExactlyInAnyOrderElementsOf(listed.stream().filter(erased::contains).toList());
     } else {
       Map<Integer, Integer> tally = new TreeMap<>();
       var answer = reply.tallies().removeFirst();

@@ -50,6 +50,8 @@ class S3PlaceIT {
         List.of(),
         null,
         DigestSettings.NEW,
+        List.of(),
+        null,
         List.of());
   }
 

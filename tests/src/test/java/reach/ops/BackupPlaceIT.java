@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import reach.api.DigestCase;
 import reach.archive.Archive;
 import reach.archive.Backup;
 import reach.archive.Location;
@@ -162,12 +166,90 @@ class BackupPlaceIT extends WithCluster {
     ingest("c");
     Path other = temp.resolve("other");
     assertThat(run("backup", "--to", other).succeeded()).contains(number);
-    assertThat(run("backup", "--to", place).succeeded()).contains(number);
+    assertThat(run("backup", "--to", place).err()).contains("rolled back", "--take-over");
+    assertThat(run("backup", "--to", place, "--take-over").succeeded()).contains(number);
 
     startAfresh();
     run("restore", "--from", other).succeeded();
     assertThat(run("restore", "--from", place, "--snapshot", number, "--series", 1).err())
         .contains("not empty");
+  }
+
+  @Test
+  void erasuresOutliveARollBackAndThePruneOfTheirBackup() throws Exception {
+    Path place = temp.resolve("place");
+    up("--port", TestPorts.reserve(), "--nodes", 1).succeeded();
+    ingest("a");
+    down();
+    backUp("image", 0);
+    up().succeeded();
+    run("erase", Files.writeString(temp.resolve("opt-outs.txt"), "a-1\n")).succeeded();
+    run("backup", "--to", place).succeeded();
+
+    down();
+    restore("image", 0);
+    up().succeeded();
+    run("backup", "--to", place, "--take-over").succeeded();
+    Outcome.of("prune", place, "--keep", 1).succeeded();
+    ingest("b");
+    run("backup", "--to", place).succeeded();
+    Outcome.of("prune", place, "--keep", 1).succeeded();
+
+    startAfresh();
+    run("restore", "--from", place).succeeded();
+    assertThat(count("a")).isOne();
+  }
+
+  @Test
+  void aRestoreBringsThePinPeriodAndNamesARuleThatItReplaces() throws Exception {
+    Path place = temp.resolve("place");
+    up("--port", TestPorts.reserve(), "--nodes", 1).succeeded();
+    ingest("a");
+    run("rollout", "--pin-seconds", 777).succeeded();
+    run("backup", "--to", place).succeeded();
+
+    startAfresh();
+    run("expire", "--prefix", "web/", "--days", 30).succeeded();
+    assertThat(run("restore", "--from", place).succeeded()).contains("the 2 pairs", "web/");
+    assertThat(run("rollout").succeeded()).contains("777");
+  }
+
+  @Test
+  void aMountThatOnlyAnEarlierReleaseNotedIsMissed() throws Exception {
+    Path point = Files.createDirectory(temp.resolve("share")).toRealPath();
+    up("--port", TestPorts.reserve(), "--nodes", 1).succeeded();
+    down();
+    Path notes = Files.createDirectory(data(0).resolve("backup-mounts"));
+    Files.createFile(
+        notes.resolve(UUID.nameUUIDFromBytes(point.toString().getBytes(UTF_8)).toString()));
+    up().succeeded();
+
+    Path place = point.resolve("reach");
+    assertThat(run("backup", "--to", place).err()).contains(point + " is not mounted");
+    run("backup", "--to", place, "--new-place").succeeded();
+    run("backup", "--to", place).succeeded();
+  }
+
+  /// A named pipe holds the backup after it has chosen its snapshot.
+  @Test
+  void aBackupHasTheCaseOfDigestsThatHeldAtItsSnapshot() throws Exception {
+    up("--port", TestPorts.reserve(), "--nodes", 1, "--groups", 1).succeeded();
+    run("digests", "--length", 64, "--case", "upper").succeeded();
+    ingest("a");
+    Path place = temp.resolve("place");
+    Path generations = Files.createDirectories(place.resolve("generations"));
+    Path pipe = generations.resolve("0123456789abcdef");
+    Outcome.ofProcess(generations, "mkfifo", pipe.toString(), pipe + ".begun").succeeded();
+    var backup = CompletableFuture.supplyAsync(() -> run("backup", "--to", place));
+    await().atMost(WAIT).ignoreExceptions().until(this::hasLinks);
+
+    run("digests", "--length", 64, "--case", "lower", "--force").succeeded();
+    try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+      backup.get().succeeded();
+    }
+    try (Archive archive = new Location(place.toString(), null).open()) {
+      assertThat(archive.find(null).digests().caseOf(64)).isEqualTo(DigestCase.UPPER);
+    }
   }
 
   /// Links hold a purge back. A named pipe stands for the mount, since reading one hangs.

@@ -37,7 +37,9 @@ final class DigestTable {
   }
 
   /// See [reach.manifest.Command.SetDigestCase].
-  void set(int length, DigestCase chosen, @Nullable DigestCase replacing) {
+  ///
+  /// @param erased whether households may have been erased under the present case
+  void set(int length, DigestCase chosen, @Nullable DigestCase replacing, boolean erased) {
     require(
         length >= DigestCases.SHORTEST && length == DigestCases.rounded(length),
         "length must be a multiple of 4 from %d to %d"
@@ -51,6 +53,9 @@ final class DigestTable {
               .formatted(length, current.label(), chosen.label()));
     }
     settings = settings.with(length, chosen);
+    if (erased && DigestUse.foldsAnew(current, chosen)) {
+      settings = new DigestSettings(settings.lengths(), settings.otherLengths(), true);
+    }
   }
 
   /// Whether every digest that one setting takes has the same fingerprint under the next.

@@ -20,6 +20,10 @@ final class ErasureTable {
     pending.put(Math.ceilDiv(nowMillis, GRAIN_MILLIS) * GRAIN_MILLIS, snapshot);
   }
 
+  boolean any() {
+    return purgedThrough > 0 || !pending.isEmpty();
+  }
+
   /// Every erasure at or before this snapshot is purged.
   long purgedThrough() {
     return purgedThrough;

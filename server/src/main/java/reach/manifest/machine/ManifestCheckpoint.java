@@ -45,6 +45,7 @@ record ManifestCheckpoint(Fields fields, BlockLog log, RequestTables requests) {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long unusedThrough,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable TreeMap<Long, Long> guessedCases,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Long> backedUp,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long settingsAlone,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable TreeMap<String, Long> householdLimits,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable TreeMap<String, Integer> levels,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<String> backupFolders,

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -48,6 +49,7 @@ import reach.manifest.View;
 import reach.runtime.Versioned;
 import reach.runtime.Watermark;
 import reach.sketch.SketchSpec;
+import reach.wire.FormatLevel;
 
 /// The manifest on one voter. Its readers see committed state only, but possibly old state.
 public final class ManifestMachine implements StateMachine {
@@ -117,7 +119,12 @@ public final class ManifestMachine implements StateMachine {
   private long describedAt;
   private Expiry expiry = Expiry.NONE;
   private @Nullable Integer pinSeconds;
-  private TreeSet<Long> backedUp = new TreeSet<>();
+
+  /// The blocks that changed only settings, while the cluster had nothing else.
+  private long settingsAlone;
+
+  /// The one that is forgotten first comes first.
+  private SequencedSet<Long> backedUp = new TreeSet<>();
 
   /// The one that was noted last comes last.
   private LinkedHashSet<String> backupFolders = new LinkedHashSet<>();
@@ -222,9 +229,19 @@ public final class ManifestMachine implements StateMachine {
     requests.digests().adopt(requests.cases().asSettings(isEmpty() ? DigestCase.LOWER : ofOthers));
   }
 
-  /// Each spec after the first made one snapshot. Any snapshot beyond those came from a change.
+  /// Each spec after the first made one snapshot, as did each setting. Any other came from a
+  /// change.
   private boolean isEmpty() {
-    return log.snapshot() - log.skipped() < newestSpec().number();
+    return log.snapshot() - log.skipped() - settingsAlone < newestSpec().number();
+  }
+
+  private boolean isRaised() {
+    return layout.view().level() >= FormatLevel.SECOND;
+  }
+
+  /// A restore's erasures are not noted.
+  private boolean mayHaveErased() {
+    return requests.erasures().any() || layout.view().restore() != null;
   }
 
   private void checkInvariants() {
@@ -340,10 +357,14 @@ public final class ManifestMachine implements StateMachine {
         return Result.of(Objects.requireNonNullElse(pinSeconds, 0));
       }
       case Command.ReadDigests() -> {
-        return new Result(0, List.of(), null, requests.digests().settings(), null);
+        return new Result(
+            mayHaveErased() ? 1 : 0, List.of(), null, requests.digests().settings(), null);
       }
       case Command.SetDigestCase(var setting, var replacing) ->
-          requests.digests().set(setting.length(), setting.letterCase(), replacing);
+          requests
+              .digests()
+              .set(
+                  setting.length(), setting.letterCase(), replacing, isRaised() && mayHaveErased());
       case Command.RestoreDigests(long origin, DigestSettings settings) -> {
         var _ = restoreAt(origin);
         requests.digests().adopt(settings);
@@ -407,6 +428,9 @@ public final class ManifestMachine implements StateMachine {
       case Command.RevokeToken(Token token) ->
           change(ViewChanges.revokeToken(layout.view(), token));
       case Command.NoteBackup(long snapshot) -> {
+        if (isRaised() && backedUp instanceof TreeSet<Long>) {
+          backedUp = new LinkedHashSet<>(backedUp);
+        }
         backedUp.add(snapshot);
         if (backedUp.size() > REMEMBERED_BACKUPS) {
           backedUp.removeFirst();
@@ -429,8 +453,12 @@ public final class ManifestMachine implements StateMachine {
       case Command.BeginRestore begin -> beginRestore(begin, envelope);
       case Command.AdvanceRestore(long origin, int group) ->
           change(layout.view().withRestore(restoreAt(origin).withLoaded(group)));
-      case Command.FinishRestore(long origin) -> {
+      case Command.FindAncestor(String cluster) -> {
+        return Result.of(history().filter(known -> known.named(cluster)).isPresent() ? 1 : 0);
+      }
+      case Command.FinishRestore(long origin, var restoredPin) -> {
         change(layout.view().withRestore(restoreAt(origin).finishedAt(log.snapshot())));
+        pinSeconds = pinSeconds == null ? restoredPin : pinSeconds;
         timeline = timeline.from(log.snapshot(), newestSpec());
         barEarlierFences(strict);
       }
@@ -496,7 +524,11 @@ public final class ManifestMachine implements StateMachine {
     if (earlier.isPresent() && earlier.getAsLong() != BlockLog.REJECTED) {
       return Result.of(earlier.getAsLong());
     }
-    Restore.admit(layout.view().restore(), asked);
+    Restore restore = layout.view().restore();
+    Restore.admit(restore, asked);
+    if (restore != null && isRaised()) {
+      restore.admitAfterCount(asked);
+    }
     List<Verdict> verdicts = new ArrayList<>(requests.judge(asked, now, strict));
     for (int i = 0; i < verdicts.size(); i++) {
       if (verdicts.get(i).equals(Verdict.NEW)) {
@@ -509,6 +541,9 @@ public final class ManifestMachine implements StateMachine {
     if (earlier.isPresent() || misplaced || !verdicts.stream().allMatch(Verdict.NEW::equals)) {
       log.reject(block);
       return new Result(BlockLog.REJECTED, verdicts, null);
+    }
+    if (isRaised() && isEmpty() && Restore.leavesRoom(asked)) {
+      settingsAlone++;
     }
     skipIfFirst(strict);
     long snapshot = log.commit(block, strict ? era : 0);
@@ -727,6 +762,7 @@ public final class ManifestMachine implements StateMachine {
             unusedThrough == 0 ? null : unusedThrough,
             new TreeMap<>(requests.cases().guesses()),
             List.copyOf(backedUp),
+            settingsAlone == 0 ? null : settingsAlone,
             new TreeMap<>(householdLimits),
             new TreeMap<>(levels),
             List.copyOf(backupFolders),
@@ -764,7 +800,9 @@ public final class ManifestMachine implements StateMachine {
     unusedThrough = Objects.requireNonNullElse(saved.fields().unusedThrough(), 0L);
     expiry = Objects.requireNonNullElse(saved.fields().expiry(), Expiry.NONE);
     describedAt = Objects.requireNonNullElse(saved.fields().describedAt(), 0L);
-    backedUp = new TreeSet<>(Objects.requireNonNullElse(saved.fields().backedUp(), List.of()));
+    List<Long> backups = Objects.requireNonNullElse(saved.fields().backedUp(), List.of());
+    backedUp = isRaised() ? new LinkedHashSet<>(backups) : new TreeSet<>(backups);
+    settingsAlone = Objects.requireNonNullElse(saved.fields().settingsAlone(), 0L);
     backupFolders =
         new LinkedHashSet<>(Objects.requireNonNullElse(saved.fields().backupFolders(), List.of()));
     if (saved.fields().digests() == null) {

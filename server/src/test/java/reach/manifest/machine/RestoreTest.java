@@ -198,4 +198,35 @@ class RestoreTest {
     assertThat(apply(new Command.FinishRestore(ORIGIN)).refused()).isEqualTo(Reason.CONFLICT);
     assertThat(view().restore()).isEqualTo(new Restore("b", 2 * ORIGIN, List.of(), 0));
   }
+
+  @Test
+  void aSlowerRunAddsNoPairsOnceAllAreCounted() {
+    apply(new Command.Found("first"));
+    apply(begin("a", 815));
+    assertThat(commitPart(ORIGIN).number()).isPositive();
+    apply(new Command.AdvanceRestore(ORIGIN, Restore.COUNTED));
+
+    assertThat(commitPart(ORIGIN).refused()).isEqualTo(Reason.CONFLICT);
+    assertThat(commit(Restore.erasing(ORIGIN)).number()).isPositive();
+  }
+
+  @Test
+  void settingsBarNoRestoreAndAPinPeriodThatWasSetStays() {
+    apply(new Command.Found("first"));
+    assertThat(commit(new ChangeRequest(null, new ChangeRequest.SetPinPeriod(60))).number())
+        .isPositive();
+    assertThat(apply(begin("a", 815)).refused()).isNull();
+    apply(new Command.FinishRestore(view().restore().origin(), 86_400));
+    assertThat(apply(new Command.ReadPinPeriod()).number()).isEqualTo(60);
+    assertThat(apply(begin("b", 815)).refused()).isEqualTo(Reason.CONFLICT);
+  }
+
+  @Test
+  void aChangeAmongSettingsStillBarsARestore() {
+    apply(new Command.Found("first"));
+    commit(new ChangeRequest(null, new ChangeRequest.SetPinPeriod(60)));
+    commit(ChangeRequest.PLAIN);
+    commit(new ChangeRequest(null, new ChangeRequest.SetPinPeriod(90)));
+    assertThat(apply(begin("a", 815)).refused()).isEqualTo(Reason.CONFLICT);
+  }
 }

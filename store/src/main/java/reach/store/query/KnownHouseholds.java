@@ -3,36 +3,56 @@ package reach.store.query;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import reach.sketch.Household;
 import reach.sketch.Households;
 import reach.sketch.Sketch;
 import reach.store.SnapshotReader;
 import reach.store.Store;
 
-/// Answers [reach.question.Question.Known].
+/// Answers [reach.question.Question.Known] and [reach.question.Question.Erased].
 final class KnownHouseholds {
   private KnownHouseholds() {}
 
   static Sketch among(Households listed, Store store, SnapshotReader reader) {
-    List<Household> known = new ArrayList<>();
-    Set<Household> pairless = new HashSet<>();
+    Map<Boolean, List<Household>> byPairs = byHavingPairs(listed, reader);
+    List<Household> known = new ArrayList<>(byPairs.getOrDefault(true, List.of()));
+    known.addAll(erased(byPairs.getOrDefault(false, List.of()), store, reader));
+    return new Sketch.Listed(Households.of(known));
+  }
+
+  static Sketch erasedAmong(Households listed, Store store, SnapshotReader reader) {
+    List<Household> pairless = byHavingPairs(listed, reader).getOrDefault(false, List.of());
+    return new Sketch.Listed(Households.of(erased(pairless, store, reader)));
+  }
+
+  /// Leaves out those that have no number. An erased household keeps its number for good.
+  private static Map<Boolean, List<Household>> byHavingPairs(
+      Households listed, SnapshotReader reader) {
+    Map<Boolean, List<Household>> byPairs = new HashMap<>();
     for (Household household : listed.stream().toList()) {
       int number = reader.find(household.position(), household.placement());
-      // An erased household keeps its number for good.
       if (number != SnapshotReader.ABSENT) {
-        (reader.degree(number) > 0 ? known : pairless).add(household);
+        byPairs.computeIfAbsent(reader.degree(number) > 0, _ -> new ArrayList<>()).add(household);
       }
     }
-    if (!pairless.isEmpty()) {
-      try {
-        store.erased(reader.snapshot()).stream().filter(pairless::contains).forEach(known::add);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+    return byPairs;
+  }
+
+  private static List<Household> erased(
+      List<Household> pairless, Store store, SnapshotReader reader) {
+    if (pairless.isEmpty()) {
+      return List.of();
     }
-    return new Sketch.Listed(Households.of(known));
+    try {
+      return store.erased(reader.snapshot()).stream()
+          .filter(new HashSet<>(pairless)::contains)
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -59,6 +59,7 @@ class AnswersTest {
       assertThat(store.erased(60).size()).isGreaterThan(3);
       for (int snapshot = 0; snapshot <= 60; snapshot++) {
         model.check(store, snapshot, scenario.known());
+        model.check(store, snapshot, new Question.Erased(scenario.known().listed()));
       }
     }
   }

@@ -1,0 +1,13 @@
+# A backup made after a roll-back brought erased households back
+
+**Found by** an independent test of backups.
+
+**How it showed.** Erase, back up, roll the disks back, back up with `--take-over`, and restore: all the erased households were back, though the place listed them.
+
+**Cause.** A restore read only the lists that sort after its own.
+
+**Fix.** A backup carries the pages of erasures of each series that its cluster, or an ancestor, has abandoned. Later backups carry them on, and a restore loads them. For a list of 0.7.0, the restore reads those series itself. That alone would not have done, since the next prune deletes them. Erasing the households in the live cluster during the backup was rejected, because a backup should change no data. A stranger's erasures are not taken.
+
+**Cost.** Lists have version 4. A backup fails if a page that it must carry cannot be read. The rolled-back cluster itself still needs its erasures sent again.
+
+**Tests.** `BackupPlaceIT.erasuresOutliveARollBackAndThePruneOfTheirBackup`, and two in `LaterErasuresTest`.

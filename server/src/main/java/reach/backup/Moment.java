@@ -1,0 +1,36 @@
+package reach.backup;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reach.api.DigestSettings;
+import reach.api.ExpiryRule;
+import reach.base.Deadline;
+import reach.manifest.Command;
+import reach.manifest.Expiry;
+import reach.manifest.ManifestReader;
+import reach.manifest.Outcome;
+import reach.manifest.client.ManifestClient;
+
+/// The newest snapshot, with the settings that held for it.
+///
+/// @param pinSeconds null unless an operator has set the period
+record Moment(
+    ManifestReader.Head head,
+    List<ExpiryRule> rules,
+    DigestSettings digests,
+    @Nullable Integer pinSeconds) {
+
+  static Moment read(ManifestClient manifest, Deadline deadline) {
+    while (true) {
+      DigestSettings digests = manifest.digests(deadline);
+      Outcome now = manifest.submit(new Command.ReadExpiry(Expiry.NONE.fingerprint()), deadline);
+      int pinSeconds = (int) manifest.submit(new Command.ReadPinPeriod(), deadline).number();
+      if (digests.equals(manifest.digests(deadline))) {
+        List<ExpiryRule> rules = requireNonNullElse(now.expiry(), Expiry.NONE).rules();
+        return new Moment(now.head(), rules, digests, pinSeconds == 0 ? null : pinSeconds);
+      }
+    }
+  }
+}
