@@ -1,6 +1,5 @@
 package reach.backup;
 
-import reach.manifest.Restore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -23,6 +22,7 @@ import reach.cluster.Role;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
+import reach.manifest.Restore;
 import reach.manifest.client.ManifestClient;
 import reach.manifest.client.SendWindow;
 import reach.runtime.Host;

@@ -115,7 +115,8 @@ class KnownMountsTest {
             "place " + share,
             "gateway n0 had mount " + share,
             "gateway n1 had mount " + share,
-            "backup b1 is on mount " + share, "backup b2 is on mount " + share);
+            "backup b1 is on mount " + share,
+            "backup b2 is on mount " + share);
   }
 
   @Test

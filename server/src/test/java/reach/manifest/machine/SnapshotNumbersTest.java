@@ -57,7 +57,7 @@ class SnapshotNumbersTest {
   @Test
   void aHighRestoreOfAnEarlierReleaseReplaysToTheNumberThatItGave() {
     ManifestMachine machine = founded("new");
-    var begin = new Command.BeginRestore(0, "a", 1L << 52, 3, SPEC);
+    var begin = new Command.BeginRestore(machine.layout().view().version(), "a", 1L << 52, 3, SPEC);
     machine.apply(Versioned.write(new Envelope(0, begin, 2, null)));
     assertThat(machine.progress().snapshot()).isGreaterThan(1L << 52);
   }
