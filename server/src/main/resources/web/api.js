@@ -5,6 +5,8 @@ const USUAL_TIMEOUT_MS = 30_000;
 /** The page waits this much longer than the gateway, so that it hears the gateway's reason. */
 const GRACE_MS = 5_000;
 const ID_BYTES = 256;
+/** The most that a search returns. */
+export const MOST_FOUND = 1000;
 
 /** A refusal. `status` is 0 when the gateway did not answer. */
 export class Problem extends Error {
@@ -54,18 +56,22 @@ export const plan = (request, signal) => call("v1/plans", request, signal);
 
 export const count = (request, signal) => call("v1/reach", request, signal);
 
-/** A search can leave a small segment out, but a count refuses exactly the IDs that are unknown, or are not this token’s. */
+/**
+ * Maps the IDs that cannot be used to "unknown", or to "forbidden" if they are not this token’s.
+ * A search can leave a small segment out, but a count refuses exactly those.
+ */
 export async function unknownAmong(ids) {
   // One that is too long would have all refused. The plan will report it under its own field.
   const tooLong = ids.filter((id) => !fits(id));
   const segments = ids.filter(fits);
+  const as = (reason, some) => [...some].map((id) => [id, reason]);
   try {
     if (segments.length > 0) await count({ segments });
-    return new Set(tooLong);
+    return new Map(as("unknown", tooLong));
   } catch (problem) {
-    if (problem.status === 422) return new Set([...tooLong, ...problem.unknownSegments]);
+    if (problem.status === 422) return new Map(as("unknown", [...tooLong, ...problem.unknownSegments]));
     const forbidden = new Set(problem.forbiddenSegments);
-    if (forbidden.size > 0) return new Set([...forbidden, ...(await unknownAmong(ids.filter((id) => !forbidden.has(id))))]);
+    if (forbidden.size > 0) return new Map([...as("forbidden", forbidden), ...(await unknownAmong(ids.filter((id) => !forbidden.has(id))))]);
     throw problem;
   }
 }

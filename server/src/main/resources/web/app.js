@@ -1,21 +1,24 @@
 // Ties the page together: the token, the form, running a plan, and what to say when that fails.
 
+import { amountIn, checkAmount } from "./amounts.js";
 import * as api from "./api.js";
 import { Picker } from "./picker.js";
 import { downloadPlan, savePlan, showPlan, showUnmatched, unpricedNote } from "./plan.js";
-import { fromLink, fromRequest, pricingOf, SUMS, toLink, toRequest, withLabels } from "./question.js";
+import { fromLink, fromRequest, pricingOf, SUMS, toLink, toRequest, wasNarrowed, withLabels } from "./question.js";
 import { overlap, readPlan, replay, showOverlap } from "./saved.js";
 import { announce, byId, columnsHint, count, fill, fillList, printable, quoted } from "./text.js";
 
 /** Browsers take longer addresses, but mail and chat programs cut them. */
 const LONGEST_LINK = 100_000;
+/** Every browser keeps this many characters with an entry of its history. */
+const LONGEST_VIEW = 500_000;
 const OVERLONG_CHARACTERS_SHOWN = 60;
 const WELCOME = [byId("blank-title").textContent, byId("blank-detail").textContent];
 
 const pickers = [...document.querySelectorAll("[data-field]")].map((root) => new Picker(root, noteEdit));
 const pool = pickers.find((picker) => picker.field === "pool");
 
-/** The plan on the screen: {question, answer, isPinned}, with the question pinned to its snapshot. */
+/** The plan on the screen: {question, answer, isPinned, compared?}, with the question pinned to its snapshot. */
 let shown = null;
 /** The question that the plan or message on the screen is about, if any. */
 let answered = null;
@@ -28,7 +31,7 @@ let afterSignIn = followAddress;
 
 function readForm() {
   const lists = Object.fromEntries(pickers.map((picker) => [picker.field, picker.entries]));
-  return { k: Number(byId("k").value), lists, pricing: pricingOf((name) => byId(name).value) };
+  return { k: amountIn("k"), lists, pricing: pricingOf((name) => (SUMS.includes(name) ? amountIn(name) : byId(name).value)) };
 }
 
 function formAsks(question) {
@@ -37,7 +40,8 @@ function formAsks(question) {
 }
 
 function noteEdit() {
-  byId("impressions").required = byId("budget").value !== "";
+  ["k", ...SUMS].forEach(checkAmount);
+  byId("impressions").required = amountIn("budget") !== undefined;
   byId("stale").hidden = !answered?.lists || formAsks(answered);
 }
 
@@ -49,7 +53,14 @@ function isUnsaved(address) {
 }
 
 function warnOfLoss(event) {
-  if (api.token.get() && isUnsaved(location.href)) event.preventDefault();
+  const losesPicks = answered?.saved && !history.state?.saved;
+  if (api.token.get() && (losesPicks || isUnsaved(location.href))) event.preventDefault();
+}
+
+/** Notes the saved plans that are on the screen, so that a reload shows them again. */
+function keepView(address) {
+  const view = { saved: shown.question.saved, compared: shown.compared };
+  history.replaceState(JSON.stringify(view).length <= LONGEST_VIEW ? view : null, "", address);
 }
 
 const mayDropForm = (address, action) => !isUnsaved(address) || confirm(`${action} The question in the form will be lost.`);
@@ -63,7 +74,7 @@ function reveal() {
 function showOnly(panel) {
   answered = null;
   noteEdit();
-  for (const id of ["problem", "unmatched", "blank", "plan"]) byId(id).hidden = id !== panel;
+  for (const id of ["problem", "narrowed", "unmatched", "blank", "plan"]) byId(id).hidden = id !== panel;
 }
 
 function showBlank(title, detail) {
@@ -192,8 +203,11 @@ function showAnswer(question, answer, isPinned) {
   shown = { question: { ...question, snapshot: answer.snapshot, cluster: answer.cluster }, answer, isPinned };
   // Reloading asks the same of the newest data, unless the plan came from a shared link.
   const address = question.lists ? toLink(isPinned ? question : { k: question.k, lists: question.lists, pricing: question.pricing }) : location.href;
-  history.replaceState(null, "", address.length <= LONGEST_LINK ? address : location.pathname);
-  if (question.saved && answer.segments.length === 0) {
+  keepView(address.length <= LONGEST_LINK ? address : location.pathname);
+  const isNarrowed = isPinned && wasNarrowed(question, answer);
+  if (answer.isForbidden) {
+    showBlank("Your token may not use the saved plan’s picks", "Ask your operator for a token that may, or run the plan to pick among your own segments.");
+  } else if (question.saved && answer.segments.length === 0) {
     showBlank("No pick of the saved plan has a household now", "Run the plan to pick anew.");
   } else if (answer.comparison.target_households === 0) {
     showBlank("No household is in the target", "Loosen “Whom to reach”, or load some data if the cluster is new.");
@@ -204,10 +218,11 @@ function showAnswer(question, answer, isPinned) {
   } else {
     showOnly("plan");
     byId("link-box").hidden = byId("overlap").hidden = true;
-    showPlan(answer, question, isPinned);
+    showPlan(answer, question, isNarrowed ? "The link’s, with a smaller pool" : isPinned ? "Pinned by the link" : "The newest when it ran");
     document.querySelector(".picks").scrollTop = 0;
     announce(`${count(answer.segments.length, "segment")} reach ${count(answer.reach, "household")}`);
   }
+  byId("narrowed").hidden = !isNarrowed;
   showUnmatched(answer.unmatched ?? []);
 }
 
@@ -224,15 +239,16 @@ function cancel() {
   setBusy(false);
 }
 
-/** Plans the question that `ask` gives, or promises. If it has a `saved` plan, the picks are that plan's. */
+/** Plans the question that `ask` gives, or promises. If it has a `saved` plan, the picks are that plan's. It is then `compared` with any other. */
 async function run(ask, options) {
-  const { isPinned = false, keepsPlan = false, retry = () => run(ask, options) } = options;
+  const { isPinned = false, keepsPlan = false, compared, retry = () => run(ask, options) } = options;
   byId("cancelled").hidden = !(keepsPlan && isPlanning);
   cancel();
   const { signal } = (latestRun = new AbortController());
   isPlanning = !keepsPlan;
   setBusy(true);
   pickers.forEach((picker) => picker.markUnknown([]));
+  const before = shown;
   let question = null;
   try {
     question = await ask();
@@ -249,23 +265,26 @@ async function run(ask, options) {
   setBusy(false);
   if (!document.activeElement.checkVisibility()) byId("run").focus({ preventScroll: true });
   reveal();
+  if (compared && shown !== before && !byId("plan").hidden) await compareWith(compared);
 }
 
 function runForm() {
   pickers.forEach((picker) => picker.commit());
   if (pool.isEmptied) return explainEmptiedPool();
+  noteEdit();
   if (!byId("question").reportValidity()) return;
-  run(() => Promise.all(pickers.map((picker) => picker.settle())).then(readForm), { retry: runForm });
+  const { k, pricing } = readForm();
+  run(() => Promise.all(pickers.map((picker) => picker.settle())).then(() => ({ ...readForm(), k, pricing })), { retry: runForm });
 }
 
 function countExactly() {
-  const { question, answer, isPinned } = shown;
-  if (!answer.exact) run(() => ({ ...question, exact: true }), { isPinned, keepsPlan: true });
+  const { question, answer, isPinned, compared } = shown;
+  if (!answer.exact) run(() => ({ ...question, exact: true }), { isPinned, compared, keepsPlan: true });
 }
 
 function prove() {
-  const { question, isPinned } = shown;
-  run(() => ({ ...question, prove: true }), { isPinned, keepsPlan: true });
+  const { question, isPinned, compared } = shown;
+  run(() => ({ ...question, prove: true }), { isPinned, compared, keepsPlan: true });
 }
 
 function fillForm({ k, lists, pricing }) {
@@ -278,8 +297,13 @@ function fillForm({ k, lists, pricing }) {
 function openPlan(saved) {
   const question = fromRequest(saved.question);
   if (question && !formAsks(question) && !mayDropForm(location.href, "Open this plan?")) return;
+  showSaved(saved);
+}
+
+function showSaved(saved, compared) {
+  const question = fromRequest(saved.question);
   if (question) fillForm(question);
-  run(() => ({ ...question, saved }), {});
+  run(() => ({ ...question, saved }), { compared });
 }
 
 async function compareWith(saved) {
@@ -289,6 +313,8 @@ async function compareWith(saved) {
   try {
     const plans = [shown.answer, saved];
     showOverlap(plans, await overlap(plans, shown.answer.exact, signal));
+    shown.compared = saved;
+    keepView(location.href);
     byId("problem").hidden = true;
     byId("overlap").scrollIntoView({ block: "nearest" });
     announce(byId("overlap-title").textContent);
@@ -316,7 +342,9 @@ function onSavedPlan(id, action) {
 }
 
 async function share() {
-  const link = toLink(shown.question);
+  // The answer's question has the token's prefixes, and so gives the same plan with any token that covers them.
+  const { pool, exclude } = fromRequest(shown.answer.question).lists;
+  const link = toLink({ ...shown.question, lists: { ...shown.question.lists, pool, exclude } });
   const fits = link.length <= LONGEST_LINK;
   Object.assign(byId("link"), { value: fits ? link : "", hidden: !fits });
   byId("link-box").hidden = false;
@@ -362,6 +390,8 @@ async function followAddress(change) {
   }
   if (!api.token.get()) return askForToken("", followAddress);
   showWorkspace(true);
+  const { saved, compared } = (!change && history.state) || {};
+  if (saved) return showSaved(saved, compared);
   if (fields.size === 0) return checkCluster();
   const question = fromLink(fields);
   if (!question) {
@@ -372,7 +402,7 @@ async function followAddress(change) {
     return history.replaceState(null, "", change.oldURL);
   }
   fillForm(question);
-  return run(() => question, { isPinned: question.snapshot !== undefined });
+  return run(() => question, { isPinned: question.snapshot !== undefined, compared });
 }
 
 function onSubmit(id, action) {

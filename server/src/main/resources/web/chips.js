@@ -6,9 +6,10 @@ const SHOWN_AT_FIRST = 12;
 /** A list may hold 100,000, which are too many to draw at once. */
 const SHOWN_PER_CLICK = 500;
 
-/** Words narrow the prefixes among a box's `entries`, so their label depends on those. */
-export function labelOf({ text, isPrefix, isWords }, entries) {
+/** Words narrow the prefixes among some `entries`, so their label depends on those. */
+export function labelOf({ text, isPrefix, isWords, within }, entries) {
   if (!isWords) return printable(text) + (isPrefix ? "…" : "");
+  if (within) return `Of ${within.map((prefix) => `${printable(prefix)}…`).join(", ")}, those with ${quoted(text)}`;
   return `${entries.some((entry) => entry.isPrefix) ? "Of the prefixes, only those" : "All"} with ${quoted(text)}`;
 }
 
@@ -16,6 +17,7 @@ export class Chips {
   #shown = SHOWN_AT_FIRST;
   #entries = [];
   #isUnknown = () => false;
+  #narrowed = [];
 
   /** `onRemove` gets the entries that are left. */
   constructor(root, onRemove) {
@@ -30,7 +32,9 @@ export class Chips {
     root.querySelector(".clear").addEventListener("click", () => onRemove([]));
   }
 
-  show(entries, isUnknown) {
+  /** `narrowed` are the entries that words narrow. */
+  show(entries, isUnknown, narrowed) {
+    this.#narrowed = narrowed;
     this.#entries = entries;
     this.#isUnknown = isUnknown;
     if (entries.length <= SHOWN_AT_FIRST) this.#shown = SHOWN_AT_FIRST;
@@ -49,10 +53,10 @@ export class Chips {
 
   #chip(entry) {
     const remove = Object.assign(element("button", "×"), { type: "button" });
-    remove.setAttribute("aria-label", `Remove ${labelOf(entry, this.#entries)}`);
+    remove.setAttribute("aria-label", `Remove ${labelOf(entry, this.#narrowed)}`);
     remove.addEventListener("click", () => this.onRemove(this.#entries.filter((other) => other !== entry)));
     const chip = element("li", "", this.#isUnknown(entry) ? "unknown" : "");
-    chip.append(element("bdi", labelOf(entry, this.#entries)), remove);
+    chip.append(element("bdi", labelOf(entry, this.#narrowed)), remove);
     return chip;
   }
 }

@@ -4,6 +4,7 @@
 import { fits } from "./api.js";
 import { Chips, labelOf } from "./chips.js";
 import { interpret, pastedEntries, typedEntry } from "./entered.js";
+import { isMixed, unmix } from "./exclusions.js";
 import { suggest } from "./suggestions.js";
 import { announce, byId, count, element, printable } from "./text.js";
 
@@ -84,10 +85,21 @@ export class Picker {
 
   /** Asks the gateway what the doubtful entries mean. */
   async settle() {
-    for (let doubtful; (doubtful = this.#entries.filter((entry) => entry.doubt)).length > 0; ) {
-      const meanings = await interpret(doubtful);
-      this.entries = this.#entries.map((entry) => meanings.get(entry) ?? entry);
+    while (true) {
+      const doubtful = this.#entries.filter((entry) => entry.doubt);
+      if (doubtful.length === 0 && !(this.#excludes && isMixed(this.#entries))) return;
+      const meanings = await (doubtful.length > 0 ? interpret(doubtful) : unmix(this.#entries));
+      this.entries = this.#entries.flatMap((entry) => meanings.get(entry) ?? entry);
     }
+  }
+
+  get #excludes() {
+    return this.field === "exclude";
+  }
+
+  /** The entries that words narrow. */
+  get #narrowed() {
+    return this.#excludes ? [] : this.#entries;
   }
 
   markUnknown(ids) {
@@ -109,13 +121,13 @@ export class Picker {
 
   #add(entries) {
     this.reset([...this.#entries, ...entries]);
-    announce(`Added ${entries.length === 1 ? labelOf(entries[0], this.#entries) : count(entries.length, "segment")}`);
+    announce(`Added ${entries.length === 1 ? labelOf(entries[0], this.#narrowed) : count(entries.length, "segment")}`);
     // Running a plan settles them again, and reports the failure then.
     this.settle().catch(() => {});
   }
 
   #draw() {
-    this.chips.show(this.#entries, (entry) => this.#isUnknown(entry));
+    this.chips.show(this.#entries, (entry) => this.#isUnknown(entry), this.#narrowed);
     this.input.placeholder = this.#entries.length > 0 ? "Add another" : this.hint;
   }
 
@@ -150,7 +162,7 @@ export class Picker {
   }
 
   #caption(choice) {
-    const label = labelOf(choice, this.#entries);
+    const label = labelOf(choice, this.#narrowed);
     if (choice.name === undefined) return element("bdi", label);
     const caption = element("span");
     caption.append(element("bdi", printable(choice.name), "name"), element("bdi", label, "hint"));
@@ -160,7 +172,7 @@ export class Picker {
   /** The count for some words is of all segments, so it does not hold beside prefixes. */
   #noteOn({ isWords, note }) {
     if (isWords && this.#entries.some((entry) => entry.isWords)) return "replaces\nthe words";
-    return isWords && this.#entries.some((entry) => entry.isPrefix) ? "" : note;
+    return isWords && this.#narrowed.some((entry) => entry.isPrefix) ? "" : note;
   }
 
   /** Returns the number of this edit. */

@@ -93,9 +93,11 @@ function showOpened(answer, saved, isInForm) {
   const retired = answer.retired.length > 0 ? " Left out, since they have no household now, or your token may not use them:" : "";
   const unpriced = saved.cost === undefined ? 0 : answer.segments.filter(({ cpm }) => cpm === undefined).length;
   const noCost = unpriced > 0 ? ` The cost is left out, since ${count(unpriced, "pick")} ${unpriced === 1 ? "has" : "have"} no price now.` : "";
+  const { budget } = saved.question;
+  const overBudget = answer.cost > budget ? ` They now cost ${answer.exact ? "" : "about "}${money(answer.cost - budget)} more than the budget of ${money(budget)}.` : "";
   fill({
     "plan-title": `${count(answer.segments.length, "segment")} from ${quoted(saved.name)}`,
-    "opened-note": `These are the saved picks, counted again.${noCost} ${next}${retired}`,
+    "opened-note": `These are the saved picks, counted again.${noCost}${overBudget} ${next}${retired}`,
     "lift-title": "Since it was saved",
     lift: isUnclear ? "Too close to tell" : lift(answer.reach, saved.reach),
     "lift-note": `It reached ${saved.exact ? "" : "about "}${number(saved.reach)}`,
@@ -106,17 +108,18 @@ function showOpened(answer, saved, isInForm) {
 
 export const unpricedNote = ({ unpriced = 0 }) => (unpriced > 0 ? `Left out: ${count(unpriced, "segment")} with no price.` : "");
 
-function showCost(answer) {
-  const { cost, cost_low: low, cost_high: high, exact, question: { budget } } = answer;
+function showCost(answer, { budget }) {
+  const { cost, cost_low: low, cost_high: high, exact } = answer;
   byId("plan").classList.toggle("priced", cost !== undefined);
   byId("unpriced").hidden = !answer.unpriced;
   fill({ "chart-title": cost === undefined ? "Reach as segments are added" : "Reach against cost", unpriced: unpricedNote(answer) });
   if (cost === undefined) return;
   const bounds = exact ? "Counted exactly" : `${money(low)} to ${money(high)}`;
-  fill({ cost: money(cost), "cost-note": budget === undefined ? bounds : `${bounds}, of ${money(budget)}` });
+  fill({ cost: money(cost), "cost-note": budget === undefined ? bounds : `${bounds}, ${cost > budget ? "over the budget " : ""}of ${money(budget)}` });
 }
 
-export function showPlan(answer, { k, lists, saved }, isPinned) {
+export function showPlan(answer, { lists, saved }, snapshotNote) {
+  const { k } = answer.question;
   const rows = rowsOf(answer);
   const { target_households: target, largest_reach: largestReach } = answer.comparison;
   const about = answer.exact ? "" : "about ";
@@ -136,13 +139,13 @@ export function showPlan(answer, { k, lists, saved }, isPinned) {
     floor: `These picks reach at least ${(100 * answer.quality_floor).toFixed(1)}% of what the best possible choice${within} would.`,
     proof: `${answer.proved ? "Proved" : "Tested, but not proved"}: they reach at least 95% as much as taking the best next ${hasBudget ? "buy" : "segment"}${within} at every step would.`,
     snapshot: answer.snapshot,
-    "snapshot-note": isPinned ? "Pinned by the link" : "The newest when it ran",
+    "snapshot-note": snapshotNote,
     "band-note": answer.exact ? "" : "The band is the total’s 99.9% margin, scaled along the curve.",
   });
   byId("lift").classList.toggle("words", isTooClose(answer));
   byId("exact").setAttribute("aria-disabled", answer.exact);
   byId("prove").hidden = answer.proved || hasBudget;
-  showCost(answer);
+  showCost(answer, (saved ?? answer).question);
   byId("estimated").hidden = answer.exact;
   const largestGain = Math.max(1, ...rows.map((row) => row.gain));
   const isPriced = rows.some((row) => row.cpm !== undefined);

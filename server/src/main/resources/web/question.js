@@ -1,6 +1,8 @@
 // A question is {k, lists, pricing, snapshot?, cluster?, exact?, prove?}. `lists` maps each field to its entries, and
-// an entry is {text, isPrefix, isWords?}. A field has at most one of words. `pricing` has the request's fields of money.
+// an entry is {text, isPrefix, isWords?, within?}. A field has at most one of words. `pricing` has the request's fields of money.
 // This file turns one into a request, and into a link and back.
+
+import { isMixed } from "./exclusions.js";
 
 const FIELDS = ["pool", "exclude", "include", "all_of", "any_of", "also_any_of", "none_of"];
 export const SUMS = ["budget", "impressions", "max_cpm"];
@@ -15,9 +17,17 @@ export function pricingOf(valueOf) {
   return "impressions" in pricing && valueOf("billing") === "lowest" ? { ...pricing, billing: "lowest" } : pricing;
 }
 
+/** Excluded words hold the prefixes that they narrow, as `within`, so that every entry keeps segments out by itself. */
+function folded(entries) {
+  const within = entries.filter((entry) => entry.isPrefix).map(({ text }) => text);
+  return isMixed(entries) ? entries.filter((entry) => !entry.isPrefix).map((entry) => (entry.isWords ? { ...entry, within } : entry)) : entries;
+}
+
+const unfolded = (entries) => entries.flatMap((entry) => [...(entry.within ?? []).map((text) => ({ text, isPrefix: true })), entry]);
+
 export function toRequest({ k, lists, pricing, snapshot, cluster, exact, prove }) {
   const texts = (field, isPrefix = false) =>
-    lists[field].filter((entry) => entry.isPrefix === isPrefix && !entry.isWords).map((entry) => entry.text);
+    unfolded(lists[field]).filter((entry) => entry.isPrefix === isPrefix && !entry.isWords).map((entry) => entry.text);
   const words = (field) => lists[field].find((entry) => entry.isWords)?.text;
   const selection = (field) => ({ prefixes: texts(field, true), segments: texts(field), words: words(field) });
   const alternatives = lists.also_any_of.length > 0 ? [texts("also_any_of")] : [];
@@ -47,7 +57,7 @@ export function fromRequest({ k, candidates, exclude, include, target: { all_of 
   if (alternatives.length > 2) return null;
   const lists = {
     pool: selection(candidates),
-    exclude: selection(exclude),
+    exclude: folded(selection(exclude)),
     include: entries(include),
     all_of: entries(all_of.filter((item) => !Array.isArray(item))),
     any_of: entries(alternatives[0]),
@@ -55,6 +65,12 @@ export function fromRequest({ k, candidates, exclude, include, target: { all_of 
     none_of: entries(none_of),
   };
   return { k, lists, pricing: pricingOf((name) => others[name]) };
+}
+
+/** Whether the gateway cut a question's pool down to a token's prefixes. */
+export function wasNarrowed(question, answer) {
+  const prefixesOf = ({ candidates }) => JSON.stringify([...new Set(candidates?.prefixes)].sort());
+  return prefixesOf(toRequest(question)) !== prefixesOf(answer.question);
 }
 
 /** A user's text in quotes, which is left alone, or else a field of the request with its index. */
@@ -87,7 +103,7 @@ export function toLink({ k, lists, pricing, snapshot, cluster, exact, prove }) {
   if (exact) fields.set("exact", "true");
   if (prove) fields.set("prove", "true");
   for (const field of FIELDS) {
-    for (const { text, isPrefix, isWords } of lists[field]) fields.append(field + (isWords ? WORDS : isPrefix ? PREFIX : ""), text);
+    for (const { text, isPrefix, isWords } of unfolded(lists[field])) fields.append(field + (isWords ? WORDS : isPrefix ? PREFIX : ""), text);
   }
   // Last, so that a link that was cut short is noticed rather than read as another question.
   fields.set("v", "1");
@@ -102,6 +118,7 @@ export function fromLink(fields) {
   if (SUMS.some((name) => !Number.isFinite(pricing[name] ?? 0))) return null;
   const entries = (name, isPrefix) => fields.getAll(name).map((text) => ({ text, isPrefix }));
   const words = (field) => (["pool", "exclude"].includes(field) ? entries(field + WORDS, false).slice(0, 1) : []);
+  const list = (field) => [...entries(field + PREFIX, true), ...words(field).map((entry) => ({ ...entry, isWords: true })), ...entries(field, false)];
   return {
     k: Number(fields.get("k")),
     snapshot: fields.has("snapshot") ? Number(fields.get("snapshot")) : undefined,
@@ -109,8 +126,6 @@ export function fromLink(fields) {
     pricing,
     exact: fields.has("exact"),
     prove: fields.has("prove"),
-    lists: Object.fromEntries(
-      FIELDS.map((field) => [field, [...entries(field + PREFIX, true), ...words(field).map((entry) => ({ ...entry, isWords: true })), ...entries(field, false)]]),
-    ),
+    lists: { ...Object.fromEntries(FIELDS.map((field) => [field, list(field)])), exclude: folded(list("exclude")) },
   };
 }

@@ -1,7 +1,7 @@
 // A saved plan is a plan's answer, with its `question`. This file reads one, counts it again, and compares two.
 
 import * as api from "./api.js";
-import { byId, count, element, fill, number, printable, quoted } from "./text.js";
+import { byId, count, element, fill, fillList, money, number, printable, quoted } from "./text.js";
 
 /** A little more than the longest request, which an answer quotes. */
 const LARGEST_FILE = 80 * 2 ** 20;
@@ -26,13 +26,15 @@ export async function readPlan(file) {
 export async function replay(saved, fields, signal) {
   const unknown = await api.unknownAmong(picksOf(saved));
   const include = picksOf(saved).filter((id) => !unknown.has(id));
-  if (include.length === 0) return { ...saved, segments: [], unmatched: [], retired: [...unknown] };
+  const retired = [...unknown.keys()];
+  if (include.length === 0) return { ...saved, segments: [], unmatched: [], retired, isForbidden: [...unknown.values()].includes("forbidden") };
   const request = { k: include.length, include, candidates: { segments: include }, target: saved.question.target, compare: true };
-  const { impressions, billing } = saved.question;
-  const plan = (pricing) => api.plan({ ...request, ...pricing, ...fields }, signal);
-  const answer = await plan({ impressions, billing }).catch((problem) => (problem.type === "unpriced-segments" ? plan() : Promise.reject(problem)));
-  return { ...answer, retired: [...unknown] };
+  return { ...(await pricedAs(saved, (pricing) => api.plan({ ...request, ...pricing, ...fields }, signal))), retired };
 }
+
+/** Asks with a plan's pricing, or with none if a pick has lost its price. */
+const pricedAs = ({ question: { impressions, billing } }, ask) =>
+  ask({ impressions, billing }).catch((problem) => (problem.type === "unpriced-segments" ? ask() : Promise.reject(problem)));
 
 /** The households in every one of some targets. */
 function intersection(...targets) {
@@ -44,9 +46,9 @@ function intersection(...targets) {
 /** Counts two plans on the newest data, each in its own target, and the households that they share. */
 export async function overlap(plans, exact, signal) {
   const recount = (plan, more) => api.count({ segments: picksOf(plan), target: plan.question.target, skip_unknown: true, exact, ...more }, signal);
-  const first = await recount(plans[0]);
+  const first = await pricedAs(plans[0], (pricing) => recount(plans[0], pricing));
   const pin = { snapshot: first.snapshot, cluster: first.cluster };
-  const second = await recount(plans[1], pin);
+  const second = await pricedAs(plans[1], (pricing) => recount(plans[1], { ...pricing, ...pin }));
   const isExact = first.exact && second.exact;
   let both = Math.min(first.reach, second.reach);
   if (both > 0) {
@@ -58,25 +60,30 @@ export async function overlap(plans, exact, signal) {
 }
 
 export function showOverlap([plan, other], { first, second, both, isExact }) {
-  const theirs = new Set(picksOf(other));
-  const shared = picksOf(plan).filter((id) => theirs.has(id)).length;
-  const row = ([title, picks, households]) => {
+  const retired = new Set([...first.unmatched, ...second.unmatched]);
+  const [ours, theirs] = [plan, other].map((each) => new Set(picksOf(each).filter((id) => !retired.has(id))));
+  const shared = [...ours].filter((id) => theirs.has(id)).length;
+  const isPriced = first.cost !== undefined || second.cost !== undefined;
+  const mark = isExact ? "" : "≈";
+  byId("overlap-cost").hidden = !isPriced;
+  const row = ([title, picks, households, cost]) => {
     const tr = element("tr");
-    tr.append(Object.assign(element("th", title), { scope: "row" }), element("td", number(picks)), element("td", (isExact ? "" : "≈") + number(households)));
+    tr.append(Object.assign(element("th", title), { scope: "row" }), element("td", number(picks)), element("td", mark + number(households)));
+    if (isPriced) tr.append(element("td", cost === undefined ? "" : mark + money(cost)));
     return tr;
   };
   const rows = [
-    ["This plan", plan.segments.length, first.reach],
-    [printable(other.name), theirs.size, second.reach],
+    ["This plan", ours.size, first.reach, first.cost],
+    [printable(other.name), theirs.size, second.reach, second.cost],
     ["In both", shared, both],
-    ["Only in this plan", plan.segments.length - shared, first.reach - both],
+    ["Only in this plan", ours.size - shared, first.reach - both],
     [`Only in ${printable(other.name)}`, theirs.size - shared, second.reach - both],
   ];
   byId("overlap-rows").replaceChildren(...rows.map(row));
-  const retired = second.unmatched.length;
+  fillList("overlap-retired", [...retired]);
   fill({
     "overlap-title": `Compared with ${quoted(other.name)}`,
-    "overlap-note": `Both are counted on snapshot ${first.snapshot}, each in its own target.${retired > 0 ? ` No household is now in ${count(retired, "segment")} of the saved plan.` : ""}`,
+    "overlap-note": `Both are counted on snapshot ${first.snapshot}, each in its own target.${retired.size > 0 ? ` That leaves out ${count(retired.size, "pick")} with no household now:` : ""}`,
   });
   byId("overlap").hidden = false;
 }

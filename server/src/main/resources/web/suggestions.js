@@ -1,22 +1,20 @@
 // Decides what to offer for some typed text.
 // A choice is an entry {text, isPrefix, isWords?} with a `note`, and perhaps a `name`. One with `isFolder` is browsed, not added.
 
-import { search } from "./api.js";
+import { MOST_FOUND, search } from "./api.js";
 import { count, number, price } from "./text.js";
 
-/** The most that a search returns. Folders are found among these. */
-const SEARCHED = 1000;
 const SEGMENTS_OFFERED = 8;
 const MOST_WORDS = 8;
 
 /** {choices, message}. The message says what the choices leave out, and may be empty. */
 export async function suggest(typed, takesPrefixes) {
-  const found = await search(typed, SEARCHED);
+  const found = await search(typed, MOST_FOUND);
   const started = offer(typed, found, takesPrefixes);
   if (!typed.trim() || (found.matches > 0 && typed.endsWith("/"))) return started;
   const words = typed.trim().split(/\s+/);
   if (words.length > MOST_WORDS) return found.matches > 0 ? started : { choices: [], message: `Search for up to ${MOST_WORDS} words.` };
-  const worded = await search("", SEARCHED, words.join(" "));
+  const worded = await search("", MOST_FOUND, words.join(" "));
   const { choices, message } = found.matches > 0 ? started : await inStoredCapitals(typed.trim(), worded, takesPrefixes);
   const all = { text: words.join(" "), isPrefix: false, isWords: true, note: count(worded.matches, "segment") };
   const others = worded.segments.filter(({ id }) => !choices.some((choice) => choice.text === id && !choice.isPrefix));
@@ -27,7 +25,7 @@ export async function suggest(typed, takesPrefixes) {
 /** Prefixes match byte for byte, but a search by words shows how the IDs spell one. */
 async function inStoredCapitals(text, worded, takesPrefixes) {
   const stored = worded.segments.map(({ id }) => id.slice(0, text.length)).find((start) => start.toLowerCase() === text.toLowerCase());
-  if (stored) return offer(stored, await search(stored, SEARCHED), takesPrefixes);
+  if (stored) return offer(stored, await search(stored, MOST_FOUND), takesPrefixes);
   const message = `The largest of ${number(worded.matches)}. Add a word to find the rest.`;
   return { choices: [], message: worded.matches > SEGMENTS_OFFERED ? message : "" };
 }
@@ -45,7 +43,7 @@ function offer(prefix, { matches, segments }, takesPrefixes) {
     ...others.slice(0, SEGMENTS_OFFERED).map(segmentChoice),
   ];
   if (matches === 0) return { choices, message: prefix ? "No segment starts with this." : "This cluster has no segments yet." };
-  const message = `Among the ${number(SEARCHED)} largest of ${number(matches)}. Type more to find the rest.`;
+  const message = `Among the ${number(MOST_FOUND)} largest of ${number(matches)}. Type more to find the rest.`;
   return { choices, message: isPartial ? message : "" };
 }
 

@@ -921,6 +921,163 @@ class PageIT {
     assertThat(browser.texts("#picks .id")).containsExactly("cars/used");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "budget|1.000,50",
+        "budget|5k",
+        "budget|1,500",
+        "budget|2.500",
+        "max_cpm|$2",
+        "impressions|1,5",
+        "k|1.000"
+      })
+  void anAmountWithNoSureReadingIsRefused(String box, String typed) {
+    browser.find("#impressions").sendKeys("10");
+    browser.intercept("v1/plans", NO_ANSWER);
+    browser.find("#" + box).clear();
+    browser.find("#" + box).sendKeys(typed, Keys.ENTER);
+    assertThat(browser.find("#" + box).getDomProperty("validationMessage")).contains(typed);
+    assertThat(browser.texts("#run")).containsExactly("Run plan");
+  }
+
+  @Test
+  void aDecimalCommaIsADecimalPoint() {
+    browser.find("#budget").sendKeys("400,50", Keys.TAB, "10", Keys.TAB, "0,75", Keys.ENTER);
+    eventually(
+        () -> assertThat(browser.address()).contains("budget=400.5&impressions=10&max_cpm=0.75&"));
+  }
+
+  @Test
+  void aLinkKeepsItsTokensPrefixesAndANarrowerTokenIsToldSo() {
+    String team =
+        client.createToken(new TokenRequest("sharer", "planner", List.of("cars/u"), null));
+    browser.open(page + "#token=" + team + "&k=1&pool_prefix=cars/&v=1");
+    browser.awaitText("#picks .id", "cars/used");
+    String teams = sharedLink();
+    for (String opener : List.of(team, token)) {
+      browser.open(teams + "&token=" + opener);
+      browser.awaitText("#snapshot-note", "Pinned by the link");
+      assertThat(browser.texts("#narrowed, #picks .id")).containsExactly("", "cars/used");
+    }
+
+    browser.open(page + "#k=1&pool_prefix=cars/&v=1");
+    browser.awaitText("#picks .id", "cars/new");
+    browser.open(sharedLink() + "&token=" + team);
+    browser.awaitText("#narrowed", "only part of this link’s pool");
+    assertThat(browser.texts("#snapshot-note")).doesNotContain("Pinned by the link");
+  }
+
+  @Test
+  void wordsAndAPrefixInNeverPickBothKeepSegmentsOut() {
+    browser.open(page + "#k=3&pool_prefix=cars/&exclude_words=used&v=1");
+    browser.awaitText("#picks .id", "cars/new");
+    browser.find("#exclude").sendKeys("cars/n", Keys.ENTER, Keys.ENTER);
+    eventually(() -> assertThat(browser.texts("#picks .id")).containsExactly("cars/copy"));
+
+    // A request's words narrow its own prefixes, and no later one.
+    browser.open(page + "#k=3&pool_prefix=cars/&exclude_prefix=cars/u&exclude_words=cars&v=1");
+    browser.awaitText("#reach", "100");
+    browser.find("#exclude").sendKeys("cars/n", Keys.ENTER, Keys.ENTER);
+    eventually(() -> assertThat(browser.texts("#picks .id")).containsExactly("cars/copy"));
+  }
+
+  @Test
+  void wordsThatWereTakenForAPrefixGetAdvice() {
+    browser.find("#pool").sendKeys("used cars", Keys.ENTER, Keys.ENTER);
+    browser.awaitText("#unmatched", "choose “All with”");
+  }
+
+  @Test
+  void aSavedPlanMayHaveMoreListsThanTheForm() throws IOException {
+    choose(
+        "#open",
+        savedPlan(
+            "'target': {'all_of': [['geo/ohio'], ['cars/used'], ['cars/used', 'cars/copy']]}",
+            "cars/new"));
+    browser.awaitText("#opened-note", "more lists than the form has boxes");
+    assertThat(browser.texts("#reach")).containsExactly("10");
+  }
+
+  @Test
+  void aTeamIsToldThatASavedPlansPicksAreNotItsOwn() throws IOException {
+    browser.open(
+        page
+            + "#token="
+            + client.createToken(new TokenRequest("opener", "planner", List.of("geo/"), null)));
+    browser.awaitText("#open", "Open a plan");
+    choose("#open", savedPlan("'target': {}", "cars/new"));
+    browser.awaitText("#blank", "Your token may not use");
+  }
+
+  @Test
+  void aComparisonNamesDeletedPicksAndOutlivesACountAndAReload() throws IOException {
+    Path saved = savedPlan("'target': {}", "cars/new", "long/gone");
+    changeAnswers("exact: JSON.parse(init.body).exact === true");
+    choose("#open", saved);
+    browser.awaitText("#reach", "100");
+    choose("#compare", saved);
+    browser.awaitText("#overlap", "“long/gone”");
+    assertThat(browser.texts("#overlap tbody tr"))
+        .startsWith("This plan 1 100", "written.json 1 100");
+
+    browser.find("#exact").click();
+    browser.awaitText("#reach-note", "Counted exactly");
+    browser.awaitText("#overlap", "“long/gone”");
+    browser.reload();
+    browser.awaitText("#overlap", "“long/gone”");
+    assertThat(browser.texts("#plan-title")).containsExactly("1 segment from “written.json”");
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 3) // its price would show in the other tests' tables
+  void aSavedPlanThatIsNowOverItsBudgetSaysSo() throws IOException {
+    ingest(rows("risen/1", 0, 10));
+    describe("risen/1,,70\n");
+    Path saved = savedPlan("'impressions': 1000, 'budget': 600", "risen/1");
+    choose("#open", saved);
+    browser.awaitText("#opened-note", "100.00 more than the budget of 600.00");
+    choose("#compare", saved);
+    browser.awaitText("#overlap", "written.json 1 10 700.00");
+  }
+
+  @Test
+  void aPhoneKeepsLongFiguresUnderTheirHeadings() {
+    changeAnswers(
+        """
+        exact: false, cost: 123456.78, cost_low: 123000, cost_high: 124000,
+        segments: [{id: "cars/new", size: 7654321, gain: 7654321, cpm: 1.5, cost: 123456.78}]""");
+    browser.onPhone(
+        () -> {
+          run(1);
+          browser.awaitText("#picks .unique", "100");
+          browser.script(
+              "document.querySelectorAll('#picks :is(.in-target, .unique)').forEach((td) => td.textContent = '≈7,654,321')");
+          for (int column = 5; column <= 9; column++) {
+            String cell = ":nth-child(%d)".formatted(column);
+            assertThat(browser.find("#picks td" + cell).getRect().x)
+                .isEqualTo(browser.find(".picks th" + cell).getRect().x);
+            assertThat(browser.fits("#picks td" + cell)).isTrue();
+          }
+        });
+  }
+
+  private static String sharedLink() {
+    browser.find("#share").click();
+    return browser.find("#link").getDomProperty("value");
+  }
+
+  /// @param fields of its question, in JSON with single quotes
+  private static Path savedPlan(String fields, String... picks) throws IOException {
+    String segments =
+        Stream.of(picks).map("{'id': '%s'}"::formatted).collect(Collectors.joining(", "));
+    String json =
+        "{'question': {'k': 5, %s}, 'reach': 1, 'snapshot': 1, 'segments': [%s]}"
+            .formatted(fields, segments);
+    return Files.writeString(folder.resolve("written.json"), json.replace('\'', '"'));
+  }
+
   private static Path save() {
     browser.find("#save").sendKeys(Keys.ENTER);
     Path file = folder.resolve("plan-snapshot-" + client.snapshot() + ".json");
