@@ -24,7 +24,8 @@ public record Bill(
         new Counts(
             Arrays.copyOf(counts.known(), steps),
             Arrays.copyOf(counts.sampled(), steps),
-            counts.rate()),
+            counts.rate(),
+            counts.hindsight()),
         known,
         sampled,
         squares,
@@ -62,7 +63,8 @@ public record Bill(
   }
 
   private long marginAfter(int steps) {
-    return Math.round(Counts.Z * Math.sqrt(squares[steps] * (1 - counts.rate())) / counts.rate());
+    return Math.round(
+        counts.margin() * Math.sqrt(squares[steps] * (1 - counts.rate())) / counts.rate());
   }
 
   /// The most steps after which its upper bound is within a budget.

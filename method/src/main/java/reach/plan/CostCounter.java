@@ -43,7 +43,7 @@ public record CostCounter(ReachCounter counter, Tariff tariff) {
   /// @param guess at their reach, or less if their prices differ
   public Bill beyond(int[] segments, Arc start, double guess) {
     Arc rest = counter.after(start);
-    Arc arc = ReachCounter.sampleOf(rest, guess, Counts.RELIABLE);
+    Arc arc = counter.sampleOf(rest, guess);
     int[] prices = tariff.pricesOf(segments);
     Supplier<Sums> asked = sums(segments, prices, start);
     Sums sampled = sums(segments, prices, arc).get();
@@ -52,7 +52,7 @@ public record CostCounter(ReachCounter counter, Tariff tariff) {
     return reliable(
         new Bill(
             segments,
-            new Counts(known.households, sampled.households, rate),
+            new Counts(known.households, sampled.households, rate, counter.source().hindsight()),
             known.costs,
             sampled.costs,
             sampled.squares,
@@ -84,7 +84,7 @@ public record CostCounter(ReachCounter counter, Tariff tariff) {
       return beyond(bill.segments(), start, 0);
     }
     double sample = bill.effectiveSample();
-    return sample >= Counts.RELIABLE * (1 - counts.rate())
+    return sample >= counts.hindsight().reliableSample() * (1 - counts.rate())
         ? bill
         : beyond(
             bill.segments(), start, SECOND_GUESS * sample / counts.rate() / (1 - start.rate()));

@@ -12,26 +12,31 @@ import java.util.stream.LongStream;
 /// @param known the counts on the start of the circle, which may be empty
 /// @param sampled the counts on a sample of the rest
 /// @param rate that sample's share of the rest
+/// @param hindsight the question's, which widens its bounds
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-public record Counts(long[] known, long[] sampled, double rate) {
-  /// With this many at a low rate, an estimate is over 2% out less than once in a billion times.
-  public static final long RELIABLE = 95_000;
+public record Counts(long[] known, long[] sampled, double rate, Hindsight hindsight) {
+  /// The share by which an estimate may be out.
+  static final double MAX_ERROR = 0.02;
 
-  /// Standard deviations for 99.9% confidence.
-  static final double Z = 3.29;
+  /// Standard deviations for 99.9% confidence on a fair sample.
+  private static final double Z = 3.29;
 
   public static Counts exact(long[] counts) {
-    return new Counts(counts, new long[counts.length], 1);
+    return new Counts(counts, new long[counts.length], 1, Hindsight.NONE);
   }
 
   public boolean exact() {
     return rate == 1;
   }
 
-  /// Whether it is as precise as this many households drawn from an endless supply. The variance
-  /// falls with the share that is not sampled.
-  boolean asPreciseAs(double households) {
-    return (double) total() >= households * (1 - rate);
+  /// Whether it is precise enough to report. The variance falls with the share that is not sampled.
+  boolean isReliable() {
+    return (double) total() >= hindsight.reliableSample() * (1 - rate);
+  }
+
+  /// The standard deviations between an estimate and each of its bounds.
+  double margin() {
+    return hindsight.ofACount().deviations(Z);
   }
 
   private long total() {
@@ -48,11 +53,11 @@ public record Counts(long[] known, long[] sampled, double rate) {
   }
 
   public long low() {
-    return reach() - Math.round(Z * deviation());
+    return reach() - Math.round(margin() * deviation());
   }
 
   public long high() {
-    return reach() + Math.round(Z * deviation());
+    return reach() + Math.round(margin() * deviation());
   }
 
   /// Each label's households, rounded so that they sum to [#reach].
@@ -103,7 +108,8 @@ public record Counts(long[] known, long[] sampled, double rate) {
     return new Counts(
         Arrays.stream(labels).mapToLong(label -> known[label]).toArray(),
         Arrays.stream(labels).mapToLong(label -> sampled[label]).toArray(),
-        rate);
+        rate,
+        hindsight);
   }
 
   /// With more labels, whose households are all known.
@@ -111,7 +117,8 @@ public record Counts(long[] known, long[] sampled, double rate) {
     return new Counts(
         LongStream.concat(Arrays.stream(known), Arrays.stream(exact)).toArray(),
         Arrays.copyOf(sampled, sampled.length + exact.length),
-        rate);
+        rate,
+        hindsight);
   }
 
   /// [#gainsWithin], all lowered in proportion if their sum is over `most`.

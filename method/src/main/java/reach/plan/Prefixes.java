@@ -24,6 +24,11 @@ public final class Prefixes {
     found = prefixes.isEmpty() ? new RoaringBitmap() : names.withPrefixes(prefixes);
   }
 
+  /// How many distinct prefixes it has.
+  int count() {
+    return prefixes.size();
+  }
+
   public long bytes() {
     return found.getLongSizeInBytes();
   }

@@ -2,7 +2,9 @@ package reach.plan;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.Pricing;
@@ -14,17 +16,11 @@ import reach.sketch.Arc;
 
 /// The reach of given segments.
 public final class ReachQuery implements Query<ReachAnswer> {
-  /// The segments may be a plan's picks, which have too many households on the start of the circle
-  /// that chose them, and too few on the rest. A sample in this many strata has its share of both.
-  private static final int STRATA = 8;
-
-  /// Each stratum looks every list up. This leaves the longest plan two strata.
-  private static final int MAX_STRATIFIED_LISTS = 24_000;
-
   private final ReachRequest request;
   private final Names names;
   private final Named segments;
   private final NamedTarget target;
+  private final Function<IntStream, Hindsight> allowance;
 
   /// Null unless the request is priced.
   private final @Nullable Tariff tariff;
@@ -34,6 +30,17 @@ public final class ReachQuery implements Query<ReachAnswer> {
   }
 
   public ReachQuery(ReachRequest request, Names names, Prices.Finder prices) {
+    this(request, names, prices, Hindsight::ofLists);
+  }
+
+  /// With another allowance for its lists, such as none, which makes a study of little data sample
+  /// it.
+  ReachQuery(
+      ReachRequest request,
+      Names names,
+      Prices.Finder prices,
+      Function<IntStream, Hindsight> allowance) {
+    this.allowance = allowance;
     this.request = request;
     this.names = names;
     segments = new Named(request.segments(), names);
@@ -82,10 +89,12 @@ public final class ReachQuery implements Query<ReachAnswer> {
     long most = target.maxReach(segments, sizes);
     long targetBound = (long) target.maxHouseholds(sizes);
     boolean targetIsKnown = target.hasKnownSize() && sizes.population() < Integer.MAX_VALUE;
+    Hindsight hindsight =
+        allowance.apply(IntStream.concat(IntStream.of(numbers.length), target.lengths()));
     return setting -> {
       int pageWeight = Budgets.of(setting.spec()).pageWeight();
-      int strata = Math.clamp(MAX_STRATIFIED_LISTS / Math.max(1, numbers.length), 1, STRATA);
-      Source source = new Source(setting.shards(), new Memory(setting.limit()), pageWeight, strata);
+      Source source =
+          new Source(setting.shards(), new Memory(setting.limit()), pageWeight, hindsight);
       var counter = new ReachCounter(source, audience, Arc.whole(setting.spec().seed()));
       if (request.breakdown()) {
         var breakdown = new Breakdown(counter, numbers, targetBound, targetIsKnown);

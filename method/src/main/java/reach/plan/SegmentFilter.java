@@ -22,6 +22,10 @@ public final class SegmentFilter {
     this.words = split.isEmpty() ? null : finder.find(split);
   }
 
+  public int prefixCount() {
+    return prefixes.count();
+  }
+
   public long bytes() {
     return prefixes.bytes() + (words == null ? 0 : words.found().getLongSizeInBytes());
   }

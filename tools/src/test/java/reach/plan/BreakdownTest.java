@@ -85,7 +85,7 @@ class BreakdownTest {
     check(ids, Target.EVERYONE, _ -> true, /* sampled= */ true);
     var request = new ReachRequest(ids, Target.EVERYONE, false, When.NOW).withBreakdown();
     // Five standard deviations of its own count.
-    assertThat(lab.reach(request, Ask.seeded(0)).segments().getLast().gain())
+    assertThat(countedAsFair(request, 0).segments().getLast().gain())
         .isCloseTo(900_600, within(13_000L));
   }
 
@@ -131,6 +131,13 @@ class BreakdownTest {
     }
   }
 
+  /// With [Hindsight], lists this long are sampled only on far more data.
+  private static ReachAnswer countedAsFair(ReachRequest request, int seed) {
+    return lab.answer(
+        names -> new ReachQuery(request, names, Prices.Finder.UNPRICED, _ -> Hindsight.NONE),
+        Ask.seeded(seed));
+  }
+
   private static void check(List<String> ids, Target target, IntPredicate member, boolean sampled) {
     int[] depths = new int[HOUSEHOLDS];
     List<Part> parts = parts(ids, member, depths);
@@ -142,7 +149,7 @@ class BreakdownTest {
     for (int seed = 0; seed <= SEEDS; seed++) {
       boolean exact = seed == SEEDS;
       var request = new ReachRequest(ids, target, exact, When.NOW).withBreakdown();
-      ReachAnswer answer = lab.reach(request, Ask.seeded(seed));
+      ReachAnswer answer = countedAsFair(request, seed);
       assertThat(answer.exact()).isEqualTo(exact || !sampled);
       var margin = within(answer.exact() ? 0 : depth.getFirst() / 50);
       assertThat(answer.targetHouseholds())

@@ -100,7 +100,8 @@ class ReportedReachTest {
   /// Segments that fill spare slots may have no household outside the sample that chose them.
   @Test
   void householdsOfThePickingSampleCountOnce() {
-    Counts counts = new Counts(new long[] {300_000, 900}, new long[] {100_000, 0}, 1 / 7.0);
+    Counts counts =
+        new Counts(new long[] {300_000, 900}, new long[] {100_000, 0}, 1 / 7.0, Hindsight.NONE);
     assertThat(counts.gains()).containsExactly(1_000_000, 900);
   }
 }

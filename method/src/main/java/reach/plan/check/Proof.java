@@ -27,7 +27,8 @@ public record Proof(double floor, boolean proved) {
     }
     Ceiling ceiling = context.ceiling;
     ceiling.limitBest((double) Arrays.stream(context.sizes(problem.largest())).sum());
-    double least = (double) counts.reach() - DEVIATIONS * counts.deviation();
+    double margin = counts.hindsight().deviations(DEVIATIONS) * counts.deviation();
+    double least = (double) counts.reach() - margin;
     if (problem.audience().isEveryone()) {
       least = Math.max(least, (double) Arrays.stream(context.sizes(picks)).max().orElse(0));
     }

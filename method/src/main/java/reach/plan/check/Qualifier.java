@@ -2,6 +2,7 @@ package reach.plan.check;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.stream.IntStream;
+import reach.plan.Context;
 import reach.plan.SegmentLists;
 import reach.question.Question;
 
@@ -12,6 +13,7 @@ import reach.question.Question;
 /// sample. So they are as sure as those of a [SampledRace].
 final class Qualifier {
   private final Question.Shares question;
+  private final Margins margins;
 
   /// By label, each racer's sampled gain before each step.
   private final long[] gains;
@@ -22,8 +24,9 @@ final class Qualifier {
   private final IntArrayList ruledOut = new IntArrayList();
 
   /// @param shares the groups' answers, added up, which it takes over
-  Qualifier(Question.Shares question, long[] shares) {
+  Qualifier(Context context, Question.Shares question, long[] shares) {
     this.question = question;
+    margins = new Margins(context, question.arc());
     gains = shares;
     for (int label = gains.length - question.racers() - 1; label >= 0; label--) {
       gains[label] += gains[label + question.racers()];
@@ -45,7 +48,7 @@ final class Qualifier {
             .mapToLong(place -> gain(step, place))
             .max()
             .orElseThrow();
-    return SampledRace.atLeast(best, question.arc());
+    return margins.atLeast(best);
   }
 
   private boolean comesClose(int place, long[] bars) {
@@ -73,7 +76,7 @@ final class Qualifier {
   }
 
   private long mostGain(int step, int place) {
-    return SampledRace.atMost(gain(step, place), question.arc());
+    return margins.atMost(gain(step, place));
   }
 
   private long gain(int step, int place) {

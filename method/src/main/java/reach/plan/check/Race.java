@@ -239,7 +239,7 @@ public final class Race {
             question.draft(),
             question.others(),
             context.circle.atRate(QUALIFYING_RATE));
-    return Optional.of(new Qualifier(sampled, askOfSample(sampled, whole)));
+    return Optional.of(new Qualifier(context, sampled, askOfSample(sampled, whole)));
   }
 
   private Heat run(Question.Shares question, Optional<Qualifier> qualifier) {

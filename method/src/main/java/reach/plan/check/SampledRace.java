@@ -21,10 +21,6 @@ final class SampledRace {
   /// This many fit a question beside a whole draft.
   static final int MAX_RACERS = 30_000;
 
-  /// Greedy's path does not depend on the sample, so the counts that could mislead are fixed: one
-  /// for each racer, step and rate. About one plan in ten million has any that is this far out.
-  private static final double DEVIATIONS = 8;
-
   private final Context context;
   private final Problem problem;
   private final Outcome plan;
@@ -73,15 +69,16 @@ final class SampledRace {
     }
     Contenders bounds = Contenders.bySize(problem.pool(), problem.byName());
     double outsider = sample.rate() * (double) bounds.bestBeside(racers).gain();
+    var margins = new Margins(context, sample);
     long covered = 0;
     for (int step = 0; ; step++) {
       if (step == settled.length) {
         for (int place = 0; place < racers.length; place++) {
-          bounds.lower(racers[place], atMost(gains[place], sample));
+          bounds.lower(racers[place], margins.atMost(gains[place]));
         }
         long toCome = bounds.mostOf(problem.k() - step, LongStream.empty(), bounds.rest().gain());
-        context.ceiling.limitGreedy((double) (atMost(covered, sample) + toCome));
-        int leader = clearLeader(gains, outsider);
+        context.ceiling.limitGreedy((double) (margins.atMost(covered) + toCome));
+        int leader = clearLeader(gains, outsider, margins);
         if (leader < 0 || step == problem.k()) {
           return false;
         }
@@ -100,24 +97,12 @@ final class SampledRace {
   /// The place of the racer that is surely ahead of all other segments, or -1.
   ///
   /// @param outsider the most that any other segment is expected to hold of the sample
-  private static int clearLeader(long[] gains, double outsider) {
+  private static int clearLeader(long[] gains, double outsider, Margins margins) {
     long[] ascending = Arrays.stream(gains).sorted().toArray();
     long first = ascending[gains.length - 1];
     double second = Math.max(outsider, gains.length > 1 ? (double) ascending[gains.length - 2] : 0);
-    return (double) first - second > DEVIATIONS * Math.sqrt((double) first + second)
+    return (double) first - second > margins.deviations() * Math.sqrt((double) first + second)
         ? IntStream.range(0, gains.length).filter(i -> gains[i] == first).findFirst().orElseThrow()
         : -1;
-  }
-
-  /// The most households that a count in the sample stands for, by Chernoff's bound.
-  static long atMost(long count, Arc sample) {
-    double root = DEVIATIONS / 2 + Math.sqrt((double) count + DEVIATIONS * DEVIATIONS / 4);
-    return (long) Math.ceil(root * root / sample.rate());
-  }
-
-  /// The same for the fewest.
-  static long atLeast(long count, Arc sample) {
-    return (long)
-        (Math.max(0, (double) count - DEVIATIONS * Math.sqrt((double) count)) / sample.rate());
   }
 }

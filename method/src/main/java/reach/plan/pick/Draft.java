@@ -115,7 +115,6 @@ public record Draft(
         picks,
         start,
         known ? () -> covers : counter.source().count(counter.audience(), picks, start),
-        guess,
-        Counts.RELIABLE);
+        guess);
   }
 }

@@ -24,6 +24,7 @@ import reach.plan.Ask;
 import reach.plan.Budgets;
 import reach.plan.Candidates;
 import reach.plan.Context;
+import reach.plan.Hindsight;
 import reach.plan.Memory;
 import reach.plan.Named;
 import reach.plan.NamedTarget;
@@ -280,7 +281,9 @@ class RaceTest {
 
     private Result<T> run(Problem problem, Setting setting) {
       Memory memory = new Memory(setting.limit());
-      Source source = new Source(new CountsOnly(setting.shards()), memory, budgets.pageWeight());
+      Source source =
+          new Source(
+              new CountsOnly(setting.shards()), memory, budgets.pageWeight(), Hindsight.NONE);
       Arc circle = Arc.whole(setting.spec().seed());
       var counter = new ReachCounter(source, problem.audience(), circle);
       T outcome = race.apply(new Context(problem, budgets, source, memory, circle), counter);
