@@ -61,6 +61,9 @@ final class Drafter {
   /// A sample of which the picks cover this many households shows all that spare slots could add.
   private static final double REST_COVERED = 50_000;
 
+  /// Spare slots go to giant households too, once those are this share of the reach.
+  private static final double HIDDEN = 0.001;
+
   /// More rows leave fewer contenders. They are read if this part of the contenders' cost buys at
   /// least this many times the last rows.
   private static final double NARROWING = 0.3;
@@ -237,7 +240,10 @@ final class Drafter {
       double enough = Math.min(wanted / sampler.households(), rate * REST_COVERED / draft.value());
       rate = Math.max(REST_OF_ROWS * rate, enough);
     }
-    return sketcher.rows(sampler, OPEN_ROW * degree, rate, sketcher.rowCap());
+    // The same cap would hide the same households again.
+    return (double) draft.sample().capped() > HIDDEN * draft.value()
+        ? sketcher.giantRows(sampler, OPEN_ROW * degree, rate)
+        : sketcher.rows(sampler, OPEN_ROW * degree, rate, sketcher.rowCap());
   }
 
   /// A draft on a list no longer than a screen's. Rows give columns of most of the pool, and swaps

@@ -60,6 +60,9 @@ final class Sketcher {
 
   private boolean drewRows;
 
+  /// Whether capped rows have turned out to matter.
+  private boolean readsGiants;
+
   Sketcher(Context context, Baseline baseline, Likes likes) {
     this.baseline = baseline;
     this.likes = likes;
@@ -90,7 +93,12 @@ final class Sketcher {
     Draft draft =
         RowGreedy.of(
             context,
-            sampler.rows(pool.filter(), cap, degree, rate > NEARLY_WHOLE ? 1 : rate, budget),
+            sampler.rows(
+                readsGiants ? pool.asFilter() : pool.filter(),
+                cap,
+                degree,
+                rate > NEARLY_WHOLE ? 1 : rate,
+                budget),
             baseline::observe);
     SampledCeiling.noteRows(context, draft);
     likes.observe(draft, /* fromRows= */ true);
@@ -99,6 +107,13 @@ final class Sketcher {
     drewRows = true;
 
     return new Turn(draft, new Field.Rows());
+  }
+
+  /// The same with no cap, from now on. Rows are then cut even to a huge pool, since a giant may be
+  /// in no candidate at all.
+  Turn giantRows(Sampler sampler, double degree, double rate) {
+    readsGiants = true;
+    return rows(sampler, degree, rate, rowCap());
   }
 
   /// The share of a target that a first sample of rows takes.
@@ -123,7 +138,7 @@ final class Sketcher {
 
   /// A sample of rows leaves out only giants, each of which would fill a good part of it.
   int rowCap() {
-    return 200 * budgets.leastCap();
+    return readsGiants ? Budgets.MAX_ROW : 200 * budgets.leastCap();
   }
 
   /// A read of every row goes on for longer, as a part of it would be of little use.

@@ -39,12 +39,17 @@ public final class RowGreedy {
         Memory.Use.SAMPLE, (long) Sampler.BYTES_PER_HOUSEHOLD * drawn.sample().numbered());
     observer.accept(drawn.sample(), pile);
     Draft draft =
-        drawn.sample().isWhole() || drawn.sample().staged()
-            ? picksAlone(context, drawn.sample(), pile)
-            : withContenders(context, drawn.sample(), pile);
+        omitsSingles(drawn.sample())
+            ? withContenders(context, drawn.sample(), pile)
+            : picksAlone(context, drawn.sample(), pile);
     context.memory.hold(Memory.Use.SCREEN, 0);
     context.memory.grow(Memory.Use.SAMPLE, draft.list().bytes());
     return draft;
+  }
+
+  /// Whether a segment that is in only one of a sample's rows is never picked on it.
+  public static boolean omitsSingles(Sample sample) {
+    return !sample.isWhole() && !sample.staged();
   }
 
   /// On a list that also has the segments which chance may have held back.

@@ -4,6 +4,8 @@ import java.util.Arrays;
 import reach.plan.Candidates;
 import reach.plan.Context;
 import reach.plan.pick.Draft;
+import reach.plan.pick.RowGreedy;
+import reach.plan.pick.Sample;
 import reach.plan.pick.Shortlist;
 import reach.sketch.Marked;
 
@@ -132,6 +134,17 @@ public record Doubt(double noise, double outside, double tolerance) {
     double unlisted = field instanceof Field.Largest(double size) ? size : Double.MAX_VALUE;
     return Math.min(draft.uncovered(), excess(unlistedSizes(context, draft, unlisted), draft))
         / draft.value();
+  }
+
+  /// The most that filling a draft's spare slots could add. A list from rows may lack the segments
+  /// that show only once, each of which would still fill a slot.
+  public static double unfilled(Context context, Draft draft, Field field) {
+    Sample sample = draft.sample();
+    if (field instanceof Field.Rows && RowGreedy.omitsSingles(sample)) {
+      long open = sample.fixedCovered() + sample.numbered() - draft.covered();
+      return (double) Math.min(open, sample.capped() + draft.spareSlots()) / draft.value();
+    }
+    return bound(context, draft, field);
   }
 
   /// The sampled households that other segments would add in place of the weakest picks.
