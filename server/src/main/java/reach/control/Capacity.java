@@ -100,10 +100,10 @@ final class Capacity {
         load.guessed += counted.isKnown() ? 0 : largest - counted.households();
       }
     }
-    return verdict(loads);
+    return verdict(loads, observation);
   }
 
-  private Verdict verdict(SortedMap<String, Load> loads) {
+  private Verdict verdict(SortedMap<String, Load> loads, Observation observation) {
     String full = null;
     boolean overfull = false;
     boolean mustWait = false;
@@ -122,6 +122,7 @@ final class Capacity {
       }
     }
     anyFull = full != null;
+    full = anyFull ? full : FullDisks.obstacle(observation).orElse(null);
     List<String> warnings = new ArrayList<>();
     if (full != null) {
       warnings.add("No pairs can be added, because " + full);

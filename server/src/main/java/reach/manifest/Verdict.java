@@ -13,6 +13,12 @@ public record Verdict(long firstSnapshot, @Nullable Reason refused, String detai
   /// Nothing stands in the request's way.
   public static final Verdict NEW = new Verdict(0, null, "");
 
+  /// Shard nodes know this and the next by their words, which are therefore a format.
+  public static final Verdict LOAD_ABANDONED = refuse(Reason.CONFLICT, "the load was abandoned");
+
+  public static final Verdict LOAD_EXPIRED =
+      refuse(Reason.LOAD_EXPIRED, "the load expired after six hours without a batch");
+
   /// Returns [#firstSnapshot], or throws the refusal.
   public long orRefuse() {
     if (refused != null) {

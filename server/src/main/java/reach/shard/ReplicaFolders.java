@@ -12,15 +12,18 @@ import reach.runtime.Disk;
 /// The folders under `shards`. A replica's is `<group>-<serial>`, and the highest serial counts. A
 /// new one is filled as `incoming`, which is never read after a restart.
 public final class ReplicaFolders {
+  private static final String ROOT = "shards";
   private static final Pattern NAME = Pattern.compile("(\\d{1,5})-(\\d{1,9})");
 
   private final Disk disk;
+  private final Path data;
   private final Path root;
 
   /// @param data the node's data folder
   public ReplicaFolders(Disk disk, Path data) {
     this.disk = disk;
-    root = data.resolve("shards");
+    this.data = data;
+    root = data.resolve(ROOT);
   }
 
   /// What a group's store files are marked with.
@@ -33,6 +36,11 @@ public final class ReplicaFolders {
     var folders = new TreeMap<Integer, Path>();
     serials().forEach((group, serial) -> folders.put(group, folder(group, serial)));
     return folders;
+  }
+
+  /// As [Disk#spareBytes]. The folders may be on a volume of their own.
+  long spareBytes() throws IOException {
+    return disk.spareBytes(disk.list(data).contains(ROOT) ? root : data);
   }
 
   /// Where a restore keeps the saved group that it is loading. Like a copy that is being made, it

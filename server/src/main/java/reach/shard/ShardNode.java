@@ -51,6 +51,7 @@ public final class ShardNode implements AutoCloseable {
   private final DiskProbe probe;
   private final ReplicaManager manager;
   private final ReplicaSource source;
+  private final AbandonedLoads abandonedLoads;
   private final QueryLanes lanes;
   private final QueryLoad queries;
   private final StepServer stream;
@@ -82,6 +83,7 @@ public final class ShardNode implements AutoCloseable {
         new ShardContext(
             host, manifest, log, diskHealth, lanes, queries, compactionDue, replicas::exhaustHeap);
     manager = new ReplicaManager(context, boot, replicas, opener);
+    abandonedLoads = new AbandonedLoads(context, replicas);
   }
 
   public static ShardNode start(
@@ -91,7 +93,7 @@ public final class ShardNode implements AutoCloseable {
     node.run(new Loop(host.scheduler(), "replica-manager"), node.manager::step);
     node.run(
         new Loop(host.scheduler(), "scrub"), new Scrubber(host.scheduler(), node::scrubs)::turn);
-    node.run(new Loop(host.scheduler(), "leases"), node::expireLeases);
+    node.run(new Loop(host.scheduler(), "leases"), node::freeRoom);
     node.source.serve();
     node.manager.serve();
     host.transport().serve(GroupCall.METHOD, node::dispatch, QueryLanes.skippingLate(node::query));
@@ -222,9 +224,11 @@ public final class ShardNode implements AutoCloseable {
     return replicas.working().stream().map(Replica::scrubs).toList();
   }
 
-  /// Apart from the scrub, which can rest for long, while a lease keeps old files on the disk.
-  private Duration expireLeases() {
+  /// Apart from the scrub, which can rest for long, while a lease or a load keeps files on the
+  /// disk.
+  private Duration freeRoom() throws IOException {
     source.expireLeases();
+    abandonedLoads.dropIfDiskFails();
     return Timing.CHECK_PERIOD;
   }
 

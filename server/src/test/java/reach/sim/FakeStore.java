@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
@@ -52,6 +53,7 @@ class FakeStore implements Store {
   private final List<Path> files = new ArrayList<>();
   BooleanSupplier mergesFail = () -> false;
   LongSupplier householdsPerSlice = () -> 0;
+  Set<Long> loads = Set.of();
   IntConsumer applying = _ -> {};
   private int flushedSlices;
   private long horizon;
@@ -230,6 +232,16 @@ class FakeStore implements Store {
     } finally {
       compacting = false;
     }
+  }
+
+  @Override
+  public Set<Long> openLoads() {
+    return loads;
+  }
+
+  @Override
+  public void forgoLoad(long load) {
+    loads.remove(load);
   }
 
   @Override

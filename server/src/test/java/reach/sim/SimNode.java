@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Member;
@@ -38,6 +39,9 @@ final class SimNode {
 
   /// The replicas' folders in which every merge fails.
   final Set<Path> unmergeable = new HashSet<>();
+
+  /// The loads that its stores claim to have, until they forgo them.
+  final Set<Long> loads = new TreeSet<>();
 
   /// The replicas' folders that a newer build has written.
   final Set<Path> newerFormat = new HashSet<>();
@@ -120,6 +124,7 @@ final class SimNode {
               }
               FakeStore store = cluster.bug.store(disk, folder, identity);
               store.mergesFail = () -> unmergeable.contains(folder);
+              store.loads = loads;
               store.householdsPerSlice = () -> householdsPerSnapshot;
               store.applying =
                   bytes -> {

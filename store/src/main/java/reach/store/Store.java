@@ -5,6 +5,7 @@ import static reach.base.Checks.invariant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import reach.base.Deadline;
 import reach.question.Question;
 import reach.question.Step;
@@ -68,6 +69,15 @@ public interface Store extends AutoCloseable {
   ///
   /// @param horizon snapshots older than this need no longer be readable
   boolean compact(long horizon) throws IOException;
+
+  /// The loads of which it has applied a part, and not flushed the end.
+  default Set<Long> openLoads() {
+    return Set.of();
+  }
+
+  /// Says that a later snapshot abandons a load. [#compact] then deletes its pairs, and no more are
+  /// kept.
+  default void forgoLoad(long load) {}
 
   /// Begins to read every stored byte back and check it.
   Scrub scrub();

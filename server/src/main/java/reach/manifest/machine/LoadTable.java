@@ -122,9 +122,8 @@ final class LoadTable {
     return switch (end.fate()) {
       case COMMITTED ->
           Verdict.refuse(Reason.CONFLICT, "the load was committed at snapshot " + end.snapshot());
-      case ABANDONED -> Verdict.refuse(Reason.CONFLICT, "the load was abandoned");
-      case EXPIRED ->
-          Verdict.refuse(Reason.LOAD_EXPIRED, "the load expired after six hours without a batch");
+      case ABANDONED -> Verdict.LOAD_ABANDONED;
+      case EXPIRED -> Verdict.LOAD_EXPIRED;
     };
   }
 

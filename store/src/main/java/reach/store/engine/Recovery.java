@@ -33,7 +33,6 @@ import reach.store.run.Run;
 import reach.store.table.HouseholdTable;
 import reach.store.table.Tables;
 import reach.store.table.TablesFormat;
-import reach.store.tree.TreeName;
 
 /// Brings a store back to the snapshot of its index: the runs as they are, the tables from their
 /// file and the logs since, and the memtable from the active log.
@@ -109,11 +108,7 @@ public final class Recovery {
         throw generation.log().file().damaged("ends early");
       }
     }
-    Set<Long> loads =
-        index.trees().keySet().stream()
-            .filter(TreeName::isStaged)
-            .map(TreeName::number)
-            .collect(Collectors.toSet());
+    Set<Long> loads = index.loads();
     var none = Recent.since(index.newestBegun());
     var memory =
         new Memory(

@@ -64,7 +64,7 @@ final class Trimmer {
     }
     try {
       if (forgetter.step()) {
-        flusher.flush();
+        flusher.flushToFreeRoom();
         return true;
       }
       return trimInTurn(horizon);
@@ -105,7 +105,7 @@ final class Trimmer {
       return false;
     }
     applier.endGeneration();
-    flusher.flush();
+    flusher.flushToFreeRoom();
     return true;
   }
 

@@ -62,6 +62,11 @@ public final class LogFile {
     return length;
   }
 
+  /// How many bytes wait in memory.
+  public synchronized long unsynced() {
+    return length - synced;
+  }
+
   /// Makes the log durable up to a length that [#append] gave. For one thread at a time.
   public void sync(Disk disk, long through) throws IOException {
     long from;

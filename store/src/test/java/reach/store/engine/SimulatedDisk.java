@@ -94,6 +94,9 @@ public final class SimulatedDisk implements Disk {
   @Override
   public void replace(Path file, byte[] content) throws IOException {
     step.run();
+    if (content.length > freeBytes(folder)) {
+      throw new IOException("No space left on device");
+    }
     Files.write(file, content);
     names.put(file, new Inode());
     names.get(file).synced = content;

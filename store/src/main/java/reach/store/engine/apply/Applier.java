@@ -135,7 +135,13 @@ public final class Applier {
   private void advance(long snapshot, boolean imported, Consumer<Draft> changes) {
     lock.lock();
     try (var draft =
-        new Draft(views, tables, work, folder.limits(), part -> endPart(snapshot, part))) {
+        new Draft(
+            views,
+            tables,
+            work,
+            folder.limits(),
+            flusher.forgone(),
+            part -> endPart(snapshot, part))) {
       if (broken) {
         throw new Refusal(Reason.DAMAGED, folder.identity() + " failed to apply a snapshot");
       }

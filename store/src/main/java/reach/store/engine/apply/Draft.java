@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.roaringbitmap.RoaringBitmap;
@@ -53,6 +54,7 @@ final class Draft implements AutoCloseable {
   private final Tables tables;
   private final HouseholdTable households;
   private final Workspace work;
+  private final Set<Long> forgone;
   private final Consumer<List<LogEntry>> parts;
   private final int partRecords;
 
@@ -79,11 +81,19 @@ final class Draft implements AutoCloseable {
 
   private View view;
 
+  /// @param forgone the loads whose pairs need not be kept
   /// @param parts publishes each part but the last
-  Draft(Views views, Tables tables, Workspace work, Limits limits, Consumer<List<LogEntry>> parts) {
+  Draft(
+      Views views,
+      Tables tables,
+      Workspace work,
+      Limits limits,
+      Set<Long> forgone,
+      Consumer<List<LogEntry>> parts) {
     this.views = views;
     this.tables = tables;
     this.work = work;
+    this.forgone = forgone;
     this.parts = parts;
     partRecords = limits.memtableRecords();
     batchPairs = limits.batchPairs();
@@ -316,7 +326,10 @@ final class Draft implements AutoCloseable {
         }
       }
     }
-    entries.add(new LogEntry.Staged(pairs.load(), pairs.day(), distinct(staged)));
+    // Its households are numbered all the same, as they are in the copies that may mend this one.
+    if (!forgone.contains(pairs.load())) {
+      entries.add(new LogEntry.Staged(pairs.load(), pairs.day(), distinct(staged)));
+    }
   }
 
   /// A staged list has no removals, so one such record marks its segment as declared.

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.store.details.DetailFiles;
@@ -42,6 +44,14 @@ public record Index(
 
   public Tree tree(TreeName name) {
     return trees.getOrDefault(name, Tree.EMPTY);
+  }
+
+  /// The loads that have runs.
+  public Set<Long> loads() {
+    return trees.keySet().stream()
+        .filter(TreeName::isStaged)
+        .map(TreeName::number)
+        .collect(Collectors.toSet());
   }
 
   /// The oldest snapshot that its files can give.

@@ -32,6 +32,7 @@ public final class Committer {
 
   private final Folder folder;
   private final Views views;
+  private final Headroom headroom;
   private final ReentrantLock lock = new ReentrantLock(true);
 
   /// Files to delete after the next commit, unless it names them.
@@ -48,7 +49,12 @@ public final class Committer {
   public Committer(Folder folder, Views views) {
     this.folder = folder;
     this.views = views;
+    headroom = new Headroom(folder);
     cleanThrough = views.index().cleanThrough();
+  }
+
+  Headroom headroom() {
+    return headroom;
   }
 
   /// Does some work while the index stays the view's, apart from the work's own commits.
@@ -73,8 +79,18 @@ public final class Committer {
     if (views.isClosed()) {
       throw new InterruptedIOException("the store was closed before a commit");
     }
-    Index old = views.index();
     Index next = proposed.withCleanThrough();
+    byte[] bytes = IndexFormat.write(next, folder.identity());
+    headroom.releaseForIndex();
+    try {
+      replace(next, bytes, created);
+    } finally {
+      headroom.holdForIndex(bytes.length);
+    }
+  }
+
+  private void replace(Index next, byte[] bytes, NewFiles created) throws IOException {
+    Index old = views.index();
     Set<StoreFile> oldFiles = old.files().keySet();
     Set<StoreFile> nextFiles = next.files().keySet();
     if (!oldFiles.containsAll(nextFiles)) {
@@ -82,7 +98,7 @@ public final class Committer {
       folder.disk().syncFolder(folder.path());
     }
     try {
-      folder.disk().replace(folder.indexFile(), IndexFormat.write(next, folder.identity()));
+      folder.disk().replace(folder.indexFile(), bytes);
     } catch (IOException e) {
       // The new index may be in place all the same. If not, a full disk needs the space back.
       if (!isOnDisk(old)) {

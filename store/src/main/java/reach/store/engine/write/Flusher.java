@@ -2,7 +2,9 @@ package reach.store.engine.write;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,8 @@ import reach.store.tree.TreeName;
 
 /// Makes what has been applied durable. Usually that is one sync of the change log and a new index.
 /// Frozen memtables are also written as runs, and the tables are saved when they are due.
+///
+/// @param forgone the loads whose pairs need not be kept
 public record Flusher(
     Folder folder,
     Views views,
@@ -34,10 +38,21 @@ public record Flusher(
     Committer committer,
     Claims claims,
     Filters filters,
-    DetailStore details) {
+    DetailStore details,
+    Set<Long> forgone) {
 
+  /// Fails if it would take the [Headroom].
   public void flush() throws IOException {
-    boolean _ = committer.exclusively(this::flush);
+    flush(/* leavesHeadroom= */ true);
+  }
+
+  /// A flush after which files can be deleted, and which may therefore fill the disk.
+  public void flushToFreeRoom() throws IOException {
+    flush(/* leavesHeadroom= */ false);
+  }
+
+  private void flush(boolean leavesHeadroom) throws IOException {
+    boolean _ = committer.exclusively(view -> writeOut(view, leavesHeadroom));
     details.dropFlushed();
     filters.trim();
   }
@@ -47,13 +62,35 @@ public record Flusher(
     return views.memory().isFull() || details.unflushedBytes() >= 2 * folder.limits().detailBytes();
   }
 
-  private boolean flush(View view) throws IOException {
+  /// Deletes the runs of forgone loads, which takes no room, and says whether there were any.
+  public boolean dropForgoneLoads() throws IOException {
+    if (Collections.disjoint(forgone, views.index().loads())) {
+      return false;
+    }
+    try (var none = new NewFiles(folder, views::isClosed)) {
+      return committer.exclusively(
+          view -> {
+            SortedMap<TreeName, Tree> trees = new TreeMap<>(view.index().trees());
+            forgone.forEach(load -> TreeName.stagedUnder(load, trees).clear());
+            committer.commit(view.index().with(trees), none);
+            return true;
+          });
+    }
+  }
+
+  private boolean writeOut(View view, boolean leavesHeadroom) throws IOException {
     Index old = view.index();
     Memory memory = view.memory();
     if (memory.totals().equals(old.totals())
         && memory.frozen().isEmpty()
         && memory.tablesDue() == null) {
       return false;
+    }
+    if (leavesHeadroom) {
+      // What is appended to a log stays there, even if the flush then fails.
+      long unwritten =
+          memory.memtables().stream().mapToLong(each -> each.generation().log().unsynced()).sum();
+      committer.headroom().require(unwritten + old.tablesBytes());
     }
     for (Memtable memtable : memory.memtables()) {
       memtable.generation().log().sync(folder.disk(), memtable.generation().logBytes());
@@ -70,7 +107,7 @@ public record Flusher(
                 write(memtable, TreeName.LISTS, trees, created),
                 write(memtable, TreeName.ROWS, trees, created)));
         for (TreeName staged : memtable.staged().keySet()) {
-          if (memory.loads().contains(staged.number())) {
+          if (memory.loads().contains(staged.number()) && !forgone.contains(staged.number())) {
             var _ = write(memtable, staged, trees, created);
           }
         }
@@ -81,7 +118,7 @@ public record Flusher(
         }
       }
       Memtable active = memory.active();
-      committer.commit(
+      var next =
           new Index(
               memory.totals(),
               old.trimmed(),
@@ -95,8 +132,11 @@ public record Flusher(
                   memory.snapshot(),
                   folder.disk(),
                   folder.path(),
-                  () -> created.create(StoreFile.Kind.DETAILS))),
-          created);
+                  () -> created.create(StoreFile.Kind.DETAILS)));
+      if (leavesHeadroom) {
+        committer.headroom().require(0);
+      }
+      committer.commit(next, created);
     }
     return true;
   }

@@ -1,0 +1,64 @@
+package reach.store.engine.write;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import reach.store.engine.state.Folder;
+import reach.store.file.Disk;
+
+/// The room that a store needs in order to give room back. No file goes before a new index is
+/// written, and no change log before the tables are saved. Only for the holder of the [Committer]'s
+/// lock.
+final class Headroom {
+  private static final long MOST_BYTES = 64L << 20;
+  private static final int DISK_PARTS = 32;
+
+  /// A disk is *filling* once it has less free than this many times the headroom.
+  private static final int FILLING = 24;
+
+  private final Folder folder;
+
+  /// Holds the room of the next index on a disk that is filling, against other programs too.
+  private final Path spare;
+
+  private boolean held;
+
+  Headroom(Folder folder) {
+    this.folder = folder;
+    spare = folder.path().resolve("index.room");
+    held = spare.toFile().exists();
+  }
+
+  /// Fails unless the disk has this much free beyond the headroom.
+  void require(long bytes) throws IOException {
+    long free = folder.disk().freeBytes(folder.path());
+    // A disk that does not tell its size does not tell what is free either.
+    if (free - bytes < bytes() && folder.diskBytes() != Long.MAX_VALUE) {
+      throw new IOException(
+          "No space left on the disk of %s: %d bytes are free, and %d must be"
+              .formatted(folder.path(), free, bytes + bytes()));
+    }
+  }
+
+  private long bytes() {
+    return Math.min(MOST_BYTES, folder.diskBytes() / DISK_PARTS);
+  }
+
+  void releaseForIndex() throws IOException {
+    if (held) {
+      folder.disk().delete(spare);
+      held = false;
+    }
+  }
+
+  void holdForIndex(int indexBytes) {
+    if (folder.disk().freeBytes(folder.path()) >= FILLING * bytes()) {
+      return;
+    }
+    held = true;
+    try (Disk.Output out = folder.disk().open(spare, 0)) {
+      out.write(new byte[indexBytes], indexBytes);
+    } catch (IOException _) {
+      // The commit's outcome stands, and the next one tries again.
+    }
+  }
+}
