@@ -50,6 +50,12 @@ record ParquetFile(Ranges bytes, long start, long footerStart, FileMetaData foot
     return footer.row_groups.stream().filter(group -> group.num_rows != 0).toList();
   }
 
+  /// As if it had only this row group.
+  ParquetFile only(RowGroup group) {
+    var one = new FileMetaData(footer.version, footer.schema, group.num_rows, List.of(group));
+    return new ParquetFile(bytes, start, footerStart, one);
+  }
+
   /// The columns that fastparquet notes it has partitioned by. Other writers note none.
   List<String> partitionColumns() {
     for (KeyValue note : requireNonNullElse(footer.key_value_metadata, List.<KeyValue>of())) {

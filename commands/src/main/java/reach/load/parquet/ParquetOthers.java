@@ -1,5 +1,8 @@
 package reach.load.parquet;
 
+import java.util.ArrayList;
+import org.apache.parquet.format.RowGroup;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -11,7 +14,8 @@ import reach.load.input.BadInput;
 import reach.load.row.OtherColumns;
 
 /// Shows [OtherColumns] the names and text in a Parquet file's other columns, at any depth. It
-/// reads one leaf at a time, so a wide file needs no more memory than a narrow one.
+/// reads one leaf at a time, so a wide file needs no more memory than a narrow one. It ends each row
+/// group before the next, so that the bytes are read in their order, and S3 sends them once.
 ///
 /// @param largestPage the most bytes to unpack on the heap
 /// @param atRow is told each row's number before its values are checked
@@ -19,52 +23,68 @@ record ParquetOthers(ParquetFile file, OtherColumns others, long largestPage, Lo
   private static final Set<ParquetType> TEXTS =
       Set.of(ParquetType.BARE, ParquetType.TEXT, ParquetType.JSON);
 
+  /// A column of text to search.
+  private record Leaf(ParquetField field, String path, boolean holdsNames) {}
+
   void check(List<ParquetField> fields) throws IOException {
+    List<Leaf> leaves = new ArrayList<>();
     for (int column = 0; column < fields.size(); column++) {
       if (others.isWatched(column)) {
-        check(fields.get(column), fields.get(column).name());
+        check(fields.get(column), fields.get(column).name(), leaves);
       }
+    }
+    leaves.removeIf(leaf -> !isSearched(leaf.field, leaf.path));
+    long rowsBefore = 0;
+    for (RowGroup group : file.groups()) {
+      for (Leaf leaf : leaves) {
+        read(leaf, file.only(group), rowsBefore);
+      }
+      rowsBefore += group.num_rows;
     }
   }
 
   /// A path leaves out the nodes that only give a list or a map its form.
-  private void check(ParquetField field, String path) throws IOException {
+  private void check(ParquetField field, String path, List<Leaf> leaves) {
     if (field.isLeaf()) {
-      read(field, path, false);
+      leaves.add(new Leaf(field, path, false));
     }
     for (ParquetField child : field.children()) {
       if (field.isMap() && child.repeats() && !child.isLeaf()) {
-        read(child.children().getFirst(), path, true);
+        leaves.add(new Leaf(child.children().getFirst(), path, true));
         for (ParquetField value : child.children().subList(1, child.children().size())) {
-          check(value, path);
+          check(value, path, leaves);
         }
       } else if (field.isList() || (field.repeats() && child.name().matches("element|item"))) {
-        check(child, path);
+        check(child, path, leaves);
       } else {
         Optional<String> inner = others.checkField(path, child.name());
         if (inner.isPresent()) {
-          check(child, inner.get());
+          check(child, inner.get(), leaves);
         }
       }
     }
   }
 
-  private void read(ParquetField leaf, String path, boolean holdsNames) throws IOException {
+  private boolean isSearched(ParquetField leaf, String path) {
     if (!leaf.isLeaf()
         || leaf.element().type != Type.BYTE_ARRAY
         || !TEXTS.contains(ParquetType.of(leaf.element()))
         || isEncrypted(leaf)) {
-      return;
+      return false;
     }
     if (file.groups().stream()
         .anyMatch(
             group -> group.columns.get(leaf.column()).meta_data.codec == CompressionCodec.LZO)) {
       throw unsearched(path, "it is compressed with LZO");
     }
+    return true;
+  }
+
+  private void read(Leaf leaf, ParquetFile group, long rowsBefore) throws IOException {
     try (var memory = new PageMemory(largestPage)) {
-      scan(ParquetColumn.ofText(file, leaf, memory), path, holdsNames);
+      scan(ParquetColumn.ofText(group, leaf.field, memory), leaf, rowsBefore, group.rows());
     } catch (OutOfMemoryError _) {
-      throw unsearched(path, "it needs more memory, as from REACH_JAVA_OPTIONS=-Xmx16g");
+      throw unsearched(leaf.path, "it needs more memory, as from REACH_JAVA_OPTIONS=-Xmx16g");
     }
   }
 
@@ -75,14 +95,14 @@ record ParquetOthers(ParquetFile file, OtherColumns others, long largestPage, Lo
             .formatted(name, cause, name));
   }
 
-  private void scan(ParquetColumn column, String path, boolean holdsNames) throws IOException {
-    for (long row = 1, rows = file.rows(); row <= rows; row++) {
-      atRow.accept(row);
+  private void scan(ParquetColumn column, Leaf leaf, long rowsBefore, long rows) throws IOException {
+    for (long row = 1; row <= rows; row++) {
+      atRow.accept(rowsBefore + row);
       for (String value : column.next()) {
-        if (holdsNames) {
-          var _ = others.checkField(path, value);
+        if (leaf.holdsNames) {
+          var _ = others.checkField(leaf.path, value);
         } else {
-          others.checkValue(path, value);
+          others.checkValue(leaf.path, value);
         }
       }
     }

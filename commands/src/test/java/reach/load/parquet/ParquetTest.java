@@ -1,5 +1,8 @@
 package reach.load.parquet;
 
+import reach.load.input.Input;
+import reach.load.row.Schema;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -40,6 +43,29 @@ class ParquetTest {
     Path parquet = write("SELECT 'a' AS segment, 123 AS household", "");
     Path csv = Files.writeString(folder.resolve("a.csv"), "segment,household\na,123\n");
     assertThat(Loaded.files(parquet, csv).saved()).containsExactly("a>123", "a>123");
+  }
+
+  @Test
+  void otherColumnsAreSearchedInOnePassThroughTheFile() throws Exception {
+    String wide = "SELECT *, md5(household::TEXT) AS a, md5(a) AS b, md5(b) AS c FROM (" + MANY + ")";
+    var bytes = ByteBuffer.wrap(Files.readAllBytes(write(wide, ", ROW_GROUP_SIZE 2048")));
+    List<Long> offsets = new ArrayList<>();
+    Ranges noting =
+        (offset, into) -> {
+          offsets.add(offset);
+          Ranges.of(bytes).read(offset, into);
+        };
+    ParquetFile file = ParquetFile.allIn(noting, bytes.limit()).getFirst();
+    List<ParquetField> fields = ParquetField.allIn(file.footer().schema);
+    var columns =
+        new Schema(new Input.Held("wide", bytes), Loaded.options())
+            .require(fields.stream().map(ParquetField::name).toList());
+    offsets.clear();
+
+    new ParquetOthers(file, columns.others(), Long.MAX_VALUE, _ -> {}).check(fields);
+
+    assertThat(file.groups()).hasSize(3);
+    assertThat(offsets).hasSizeGreaterThan(9).isSorted();
   }
 
   @Test

@@ -1,5 +1,8 @@
 package reach.io.s3;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.NonWritableChannelException;
@@ -12,6 +15,10 @@ final class ObjectChannel implements SeekableByteChannel {
 
   private final S3Entry object;
   private final BlockCache blocks;
+
+  /// By each place where a read has ended, the bytes that were read in a row up to it.
+  private final Long2LongMap stretches = new Long2LongOpenHashMap();
+
   private long position;
   private boolean open = true;
 
@@ -25,13 +32,18 @@ final class ObjectChannel implements SeekableByteChannel {
     if (position >= object.size()) {
       return -1;
     }
-    if (position >= GLANCE_BYTES) {
-      blocks.prefetch(object, position, position + BlockCache.AHEAD_BYTES);
+    long stretch = stretches.remove(position);
+    if (stretch >= GLANCE_BYTES) {
+      // One that began in the middle, as in a column of Parquet, may end soon.
+      long ahead =
+          stretch == position ? BlockCache.AHEAD_BYTES : Math.min(stretch, BlockCache.AHEAD_BYTES);
+      blocks.prefetch(object, position, position + ahead);
     }
     ByteBuffer bytes = blocks.read(object, position);
     int count = Math.min(into.remaining(), bytes.remaining());
     into.put(bytes.limit(bytes.position() + count));
     position += count;
+    stretches.put(position, stretch + count);
     return count;
   }
 
