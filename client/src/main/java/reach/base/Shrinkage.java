@@ -8,13 +8,26 @@ public final class Shrinkage {
 
   private Shrinkage() {}
 
+  public static boolean isTooMuch(long distinctPairs, long pairsBefore) {
+    return pairsBefore >= FEWEST_PAIRS && 3 * distinctPairs < 2 * pairsBefore;
+  }
+
   /// @param waiver how the user says that it is meant
   public static void check(long distinctPairs, long pairsBefore, String waiver) {
-    if (pairsBefore >= FEWEST_PAIRS && 3 * distinctPairs < 2 * pairsBefore) {
+    refuse(distinctPairs, pairsBefore, "", waiver);
+  }
+
+  /// Judges one segment, whose export can fail while the others' succeed.
+  public static void checkSegment(String id, long distinctPairs, long pairsBefore, String waiver) {
+    refuse(distinctPairs, pairsBefore, " of the segment " + Words.quoted(id, id.length()), waiver);
+  }
+
+  private static void refuse(long distinctPairs, long pairsBefore, String whose, String waiver) {
+    if (isTooMuch(distinctPairs, pairsBefore)) {
       throw new Refusal(
           Reason.CONFLICT,
-          "%s distinct rows would replace %s pairs, which is under two thirds, so a part of the export may be missing; if it is whole, %s"
-              .formatted(Words.grouped(distinctPairs), Words.grouped(pairsBefore), waiver));
+          "%s distinct rows would replace %s pairs%s, which is under two thirds, so a part of the export may be missing or have expired; if it is whole, %s"
+              .formatted(Words.grouped(distinctPairs), Words.grouped(pairsBefore), whose, waiver));
     }
   }
 }

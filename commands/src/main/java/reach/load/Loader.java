@@ -1,5 +1,7 @@
 package reach.load;
 
+import java.util.stream.Stream;
+
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -83,6 +85,12 @@ public final class Loader {
     }
     pairs.values().removeIf(count -> count > 0);
     return List.copyOf(pairs.keySet());
+  }
+
+  List<Path> files() {
+    return inputs.stream()
+        .flatMap(input -> input instanceof Input.Stored file ? Stream.of(file.path()) : Stream.of())
+        .toList();
   }
 
   private Optional<String> segmentOf(Input input) {

@@ -133,6 +133,8 @@ public final class Replacer {
   /// What those parts hold. No two have a segment in common, so their counts add up.
   private long distinctPairs;
 
+  private LoadSize.@Nullable Shrunk shrunk;
+
   private @Nullable PrefixRefresh refresh;
   private final List<String> retired = new ArrayList<>();
   private long segmentsEmptied;
@@ -172,7 +174,7 @@ public final class Replacer {
     try {
       parts = sendAll(read.pairs());
       if (!allowShrink) {
-        Shrinkage.check(distinctPairs, pairsBefore, "pass --allow-shrink");
+        checkShrinking();
       }
       committing = true;
       long snapshot = 0;
@@ -190,6 +192,15 @@ public final class Replacer {
     } finally {
       abandonOpen();
     }
+  }
+
+  private void checkShrinking() {
+    String waiver = "pass --allow-shrink";
+    Shrinkage.check(distinctPairs, pairsBefore, waiver);
+    if (shrunk != null) {
+      Shrinkage.checkSegment(shrunk.segment(), shrunk.distinctPairs(), shrunk.pairsBefore(), waiver);
+    }
+    MissingParts.check(loader.files(), distinctPairs, pairsBefore);
   }
 
   /// Until then, a failure has changed nothing.
@@ -225,6 +236,7 @@ public final class Replacer {
           pairsBefore += size.pairsBefore();
           segmentsEmptied += size.segmentsEmptied();
           distinctPairs += size.distinctPairs();
+          shrunk = shrunk == null ? size.mostShrunk() : shrunk;
         } else {
           long oldPairs =
               part.load().equals(first.load())

@@ -1,5 +1,13 @@
 package reach.load;
 
+import org.jspecify.annotations.Nullable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -35,6 +43,7 @@ class ReplacerTest implements Replacer.Cluster {
   private int failingCommit = -1;
   private boolean batchesFail;
   private boolean allowShrink;
+  private LoadSize.@Nullable Shrunk shrunk;
 
   /// Whether the replacement is of the prefix `s`, and the load that carries it.
   private boolean refreshes;
@@ -101,7 +110,8 @@ class ReplacerTest implements Replacer.Cluster {
         pairs,
         pairs - rows,
         emptiedBy(load).size(),
-        segments.size() <= 1 || pairs <= LIMIT);
+        segments.size() <= 1 || pairs <= LIMIT,
+ shrunk);
   }
 
   @Override
@@ -160,6 +170,35 @@ class ReplacerTest implements Replacer.Cluster {
     allowShrink = true;
     assertThat(replace(pairs(200, 30)).commits()).isGreaterThan(1);
     assertThat(live).isEqualTo(bySegment(pairs(200, 30)));
+  }
+
+  @Test
+  void oneSegmentThatShrinksTooMuchStopsEveryCommit() {
+    shrunk = new LoadSize.Shrunk("s1", 1, 12_000);
+    assertThatThrownBy(() -> replace(pairs(10, 30)))
+        .hasMessageContainingAll("segment \"s1\"", "--allow-shrink", "Nothing was changed");
+    assertThat(live).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"part-0000%d-9f3c-c000.csv", "000%d_part_00.csv", "data_%d.csv", "pairs-00000000000%d.csv"})
+  void aGapInThePartsIsRefusedOnlyIfItsPairsAreMissingToo(String name, @TempDir Path folder)
+      throws IOException {
+    List<String> all = pairs(4, 10);
+    for (int part : List.of(0, 1, 3)) {
+      String rows = String.join("\n", all.subList(10 * part, 10 * part + 10)).replace('>', ',');
+      Files.writeString(folder.resolve(name.formatted(part)), "segment,household\n" + rows + "\n");
+    }
+    var loader = new Loader(List.of(folder), InputStream.nullInputStream(), Loaded.options());
+    for (int day = 0; day < 2; day++) {
+      commits = 0;
+      assertThat(new Replacer(loader, this, 3, Progress.NONE).run(false).commits()).isOne();
+    }
+
+    commits = 0;
+    live.putAll(bySegment(all));
+    assertThatThrownBy(() -> new Replacer(loader, this, 3, Progress.NONE).run(false))
+        .hasMessageContainingAll("no part 2", "Nothing was changed");
   }
 
   @Test

@@ -66,47 +66,46 @@ public record Dating(ExpiryClient expiry, Dictionary dictionary, int groups) {
         : (Change.Pairs) SliceFormat.read(slice).getFirst();
   }
 
-  /// Commits a load by the rules as they are now. Its batches may have become due since they came.
+  /// The rules that a load would be committed by now.
+  public LoadRules rulesFor(LoadContents contents, Deadline deadline) {
+    Expiry state = expiry.read(deadline);
+    dictionary.sync(deadline);
+    RoaringBitmap segments = contents.readSegments();
+    SortedMap<Integer, RoaringBitmap> byDays = new TreeMap<>();
+    if (!RoaringBitmap.intersects(segments, coverageOf(state).all())) {
+      return new LoadRules(state, state.terms().forLoadOf(contents.rows()), byDays);
+    }
+    state = expiry.dated(deadline);
+    Coverage coverage = coverageOf(state);
+    for (int segment : RoaringBitmap.and(segments, coverage.all())) {
+      byDays.computeIfAbsent(coverage.daysOf(segment), _ -> new RoaringBitmap()).add(segment);
+    }
+    return new LoadRules(state, state.datedTerms().forLoadOf(contents.rows()), byDays);
+  }
+
+  /// Commits a load. Its batches may have become due since they came.
   ///
-  /// @param emptied other segments, which lose all their pairs in the same snapshot. That comes
-  ///   first, so one that a last batch has named meanwhile still gets the load's pairs.
+  /// @param emptied other segments, which lose all their pairs in the same snapshot
   /// @param resetsDays whether a pair that stays takes the load's day, even if its own is later
-  public DatedParts commit(
-      long load,
-      LoadContents contents,
-      RoaringBitmap emptied,
-      boolean resetsDays,
-      Deadline deadline) {
+  public DatedParts commit(long load, LoadRules rules, RoaringBitmap emptied, boolean resetsDays) {
     List<Change> changes = new ArrayList<>();
     if (!emptied.isEmpty()) {
       changes.add(new Change.Delete(emptied));
     }
-    Expiry state = expiry.known();
-    if (state.rules().isEmpty()) {
+    RoaringBitmap segments = rules.expiring();
+    if (segments.isEmpty()) {
       changes.add(new Change.Commit(load));
-      return sharing(changes, state.terms());
+      return sharing(changes, rules.terms());
     }
-    dictionary.sync(deadline);
-    RoaringBitmap segments = contents.readSegments();
-    if (!RoaringBitmap.intersects(segments, coverageOf(state).all())) {
-      changes.add(new Change.Commit(load));
-      return sharing(changes, state.terms().forLoadOf(contents.rows()));
-    }
-    state = expiry.dated(deadline);
-    Coverage coverage = coverageOf(state);
-    segments.and(coverage.all());
-    SortedMap<Integer, RoaringBitmap> byDays = new TreeMap<>();
-    for (int segment : segments) {
-      byDays.computeIfAbsent(coverage.daysOf(segment), _ -> new RoaringBitmap()).add(segment);
-    }
+    Expiry state = rules.state();
     if (resetsDays) {
       // The load's days raise this one. Over no day at all, a replica of 0.7.0 would lose them.
       changes.add(new Change.Redate(dueUnderAnyRule(state), segments));
     }
     int today = state.today();
     changes.add(new Change.Commit(load, today, segments));
-    byDays.forEach((days, some) -> changes.add(new Change.Expire(today, days, some)));
-    return sharing(changes, state.datedTerms().forLoadOf(contents.rows()));
+    rules.byDays().forEach((days, some) -> changes.add(new Change.Expire(today, days, some)));
+    return sharing(changes, rules.terms());
   }
 
   private DatedParts sharing(List<Change> changes, Expiry.Terms terms) {

@@ -1,5 +1,7 @@
 package reach.gateway;
 
+import java.util.function.Function;
+
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -31,9 +33,7 @@ record DeletionRoute(Backend backend, Sharding sharding, LargeChanges large) {
         idempotency.settled(() -> delete(selection, knownOnly, idempotency, exchange.deadline())));
   }
 
-  /// A segment can get its first pairs until the deletion commits, so empty ones are listed too. A
-  /// name that has no number cannot be. The deletion then holds only if no pairs come meanwhile,
-  /// and otherwise it numbers the name and tries again.
+  /// A segment can get its first pairs until the deletion commits, so empty ones are listed too.
   private Saved delete(
       Selection selection, boolean knownOnly, Idempotency idempotency, Deadline deadline) {
     ChangeRequest request = idempotency.request(null, ChangeRequest.Kind.REMOVES);
@@ -44,28 +44,17 @@ record DeletionRoute(Backend backend, Sharding sharding, LargeChanges large) {
       return new Saved(first, true);
     }
     ChosenSegments chosen = find(selection, knownOnly, deadline);
-    List<String> unknown = chosen.unknownIds();
-    if (!unknown.isEmpty()) {
-      try {
-        return append(chosen, request.unlessAddedSince(judged.number()), idempotency, deadline);
-      } catch (Refusal refusal) {
-        if (refusal.reason() != Reason.STALE) {
-          throw refusal;
-        }
-        number(unknown, deadline);
-      }
-    }
-    return append(chosen, request, idempotency, deadline);
-  }
-
-  private Saved append(
-      ChosenSegments chosen, ChangeRequest request, Idempotency idempotency, Deadline deadline) {
-    long pairs = measure(chosen, deadline);
-    RoaringBitmap matches = chosen.numbers();
-    matches.runOptimize();
-    var parts = BlockParts.sharing(sharding.groups(), new Change.Delete(matches));
+    Function<RoaringBitmap, ListingChange> deleting =
+        matches -> {
+          matches.runOptimize();
+          return new ListingChange(
+              BlockParts.sharing(sharding.groups(), new Change.Delete(matches)), request);
+        };
     return large.inTurn(
-        pairs, idempotency, deadline, () -> idempotency.append(parts, request, deadline));
+        measure(chosen, deadline),
+        idempotency,
+        deadline,
+        () -> ListingChange.save(chosen, deleting, backend, idempotency, deadline));
   }
 
   private ChosenSegments find(Selection selection, boolean knownOnly, Deadline deadline) {
@@ -74,18 +63,6 @@ record DeletionRoute(Backend backend, Sharding sharding, LargeChanges large) {
       chosen.refuseUnknown("deleted");
     }
     return chosen;
-  }
-
-  private void number(List<String> ids, Deadline deadline) {
-    var list = new NameList();
-    for (Iterator<String> each = ids.iterator(); each.hasNext(); ) {
-      list.add(each.next());
-      if (list.full() || !each.hasNext()) {
-        backend.dictionary().intern(list, deadline);
-        list = new NameList();
-      }
-    }
-    backend.dictionary().sync(deadline);
   }
 
   /// How many pairs the segments have. It refuses too many.

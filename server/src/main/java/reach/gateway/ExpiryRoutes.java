@@ -1,5 +1,7 @@
 package reach.gateway;
 
+import reach.manifest.ChangeRequest.Kind;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -35,16 +37,17 @@ record ExpiryRoutes(Backend backend, Sharding sharding) {
     body.require("days");
     var rule = new ExpiryRule(body.prefix("prefix"), (int) body.whole("days", 0));
     Deadline deadline = exchange.deadline();
-    Supplier<Saved> attempt = () -> set(rule, idempotency, deadline);
+    Supplier<Saved> attempt = () -> ListingChange.save(() -> setting(rule, idempotency, deadline), backend, idempotency, deadline);
     return Idempotency.reply(
         idempotency.settled(() -> backend.dating().expiry().onCurrentTerms(attempt, deadline)));
   }
 
-  private Saved set(ExpiryRule rule, Idempotency idempotency, Deadline deadline) {
+  /// A rule changes the days of pairs or removes them, so its order among adds matters.
+  private ListingChange setting(ExpiryRule rule, Idempotency idempotency, Deadline deadline) {
     DatedParts dated = backend.dating().rule(rule, segments -> fit(segments, deadline), deadline);
     ChangeRequest request =
-        idempotency.request(new ChangeRequest.SetRule(rule), ChangeRequest.Kind.SETS);
-    return idempotency.append(dated.parts(), request.on(dated.terms()), deadline);
+        idempotency.request(new ChangeRequest.SetRule(rule), Kind.SETS, Kind.REMOVES);
+    return new ListingChange(dated.parts(), request.on(dated.terms()));
   }
 
   private boolean fit(RoaringBitmap segments, Deadline deadline) {

@@ -134,7 +134,7 @@ final class Idempotency {
   /// One of the steps that prepare this request's change, and that no answer shows. Its key is the
   /// same in every copy of the request, so they share the work, and a repeat goes on with it.
   ChangeRequest step(String stepName, ChangeRequest.@Nullable Effect effect) {
-    IdempotencyKey own = requireNonNullElse(key(), new IdempotencyKey(unique, 0, 0));
+    IdempotencyKey own = anyKey();
     HashValue128 hash =
         Hashing.xxh3_128()
             .hashStream()
@@ -147,6 +147,11 @@ final class Idempotency {
         new IdempotencyKey(
             hash.getMostSignificantBits(), hash.getLeastSignificantBits(), own.digest());
     return exchange.caller().sending(new ChangeRequest(key, effect, List.of(), null, null));
+  }
+
+  /// The catalog's form of [#keyOrUnique].
+  IdempotencyKey anyKey() {
+    return requireNonNullElse(key(), new IdempotencyKey(unique, 0, 0));
   }
 
   /// Makes this request stand for an earlier one under its key, and returns that with this fence.

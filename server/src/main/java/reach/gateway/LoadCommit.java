@@ -1,5 +1,10 @@
 package reach.gateway;
 
+import java.util.List;
+import java.util.stream.Stream;
+import reach.api.Selection;
+import reach.expiry.LoadRules;
+
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -15,17 +20,22 @@ import reach.manifest.LoadContents;
 
 /// One attempt to commit a load.
 ///
-/// @param emptied the segments that the load does not name, and that are to lose their pairs
+/// @param emptied those of these segments that the load does not name lose their pairs
 /// @param resetsDays see [reach.expiry.Dating#commit]
 record LoadCommit(
-    CloseLoad closing, LoadContents contents, RoaringBitmap emptied, boolean resetsDays) {
+    CloseLoad closing, LoadContents contents, LoadRules rules, Selection emptied, boolean resetsDays) {
+  /// The segments under a load's prefix, if it has one.
+  static Selection emptiedBy(LoadContents contents) {
+    return new Selection(Stream.ofNullable(contents.prefix()).toList(), List.of());
+  }
+
   /// A commit may undo an add or a removal, and either may undo it.
   static ChangeRequest request(@Nullable CloseLoad closing, Idempotency idempotency) {
     return idempotency.request(closing, Kind.ADDS, Kind.REMOVES);
   }
 
   /// Makes an attempt again if the rules of expiry, the date or the load change meanwhile.
-  static Saved retrying(Supplier<Saved> attempt, Backend backend, Deadline deadline) {
+  static Saved retrying(Supplier<Saved> attempt, Deadline deadline) {
     while (true) {
       try {
         return attempt.get();
@@ -34,16 +44,23 @@ record LoadCommit(
           throw refusal;
         }
         deadline.check("the load's last batch");
-        backend.dating().expiry().read(deadline);
       }
     }
   }
 
   Saved append(Backend backend, Idempotency idempotency, Deadline deadline) {
-    emptied.runOptimize();
-    DatedParts dated =
-        backend.dating().commit(closing.load(), contents, emptied, resetsDays, deadline);
-    return idempotency.append(
-        dated.parts(), request(closing, idempotency).on(dated.terms()), deadline);
+    return ListingChange.save(
+        ChosenSegments.find(emptied, backend, deadline),
+        chosen -> emptying(chosen, backend, idempotency),
+        backend,
+        idempotency,
+        deadline);
+  }
+
+  private ListingChange emptying(RoaringBitmap chosen, Backend backend, Idempotency idempotency) {
+    RoaringBitmap unnamed = RoaringBitmap.andNot(chosen, contents.readSegments());
+    unnamed.runOptimize();
+    DatedParts dated = backend.dating().commit(closing.load(), rules, unnamed, resetsDays);
+    return new ListingChange(dated.parts(), request(closing, idempotency).on(dated.terms()));
   }
 }

@@ -1,5 +1,12 @@
 package reach.gateway;
 
+import reach.wire.FormatLevel;
+
+import reach.base.Scope;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.expiry.LoadRules;
+
 import static java.util.Objects.requireNonNull;
 import static reach.base.Checks.require;
 
@@ -55,13 +62,29 @@ record LoadRoutes(Backend backend, Sharding sharding, LargeChanges large, Change
   }
 
   Reply measure(Exchange exchange) {
-    return Reply.ok(measure(load(exchange), exchange.deadline()));
+    return Reply.ok(measure(load(exchange), exchange.caller().scope(), exchange.deadline()));
   }
 
-  private LoadSize measure(long load, Deadline deadline) {
+  private LoadSize measure(long load, Scope scope, Deadline deadline) {
     var commit = new ChangeRequest(null, new CloseLoad(load, Fate.COMMITTED));
-    LoadContents contents = requireNonNull(backend.manifest().judge(commit, deadline).load());
-    return sizeOf(contents, unnamed(contents, deadline), deadline);
+    LoadContents contents = contentsIn(backend.manifest().judge(commit, deadline), scope, deadline);
+    LoadRules rules = backend.dating().rulesFor(contents, deadline);
+    return new LoadGauge(backend, sharding, contents, deadline).count(rules.lastingPairs(load));
+  }
+
+  /// A token without prefixes may add any row to a team's load.
+  private LoadContents contentsIn(Outcome judged, Scope scope, Deadline deadline) {
+    LoadContents contents = requireNonNull(judged.load());
+    if (!scope.isAll()) {
+      var own = ChosenSegments.find(new Selection(scope.prefixes(), List.of()), backend, deadline);
+      if (!own.numbers().contains(contents.readSegments())) {
+        throw new Refusal(
+            Reason.FORBIDDEN,
+            "another token has given the load a segment outside this one's prefixes (%s); abandon it, and send it again"
+                .formatted(scope));
+      }
+    }
+    return contents;
   }
 
   Reply commit(Exchange exchange) throws IOException {
@@ -71,8 +94,9 @@ record LoadRoutes(Backend backend, Sharding sharding, LargeChanges large, Change
     idempotency.skipBody();
     Deadline deadline = exchange.deadline();
     var figure = new AtomicLong();
-    Supplier<Saved> attempt = () -> commitOnce(load, allowShrink, figure, idempotency, deadline);
-    Saved saved = idempotency.settled(() -> LoadCommit.retrying(attempt, backend, deadline));
+    Scope scope = exchange.caller().scope();
+    Supplier<Saved> attempt = () -> commitOnce(load, scope, allowShrink, figure, idempotency, deadline);
+    Saved saved = idempotency.settled(() -> LoadCommit.retrying(attempt, deadline));
     long both = saved.replayed() ? idempotency.agreed(0) : figure.get();
     return Idempotency.reply(
         saved,
@@ -82,24 +106,28 @@ record LoadRoutes(Backend backend, Sharding sharding, LargeChanges large, Change
   /// @param figure gets what the commit keeps beside its key
   private Saved commitOnce(
       long load,
+      Scope scope,
       boolean allowShrink,
       AtomicLong figure,
       Idempotency idempotency,
       Deadline deadline) {
     ChangeRequest request = LoadCommit.request(new CloseLoad(load, Fate.COMMITTED), idempotency);
     Outcome judged =
-        idempotency.judge(request, () -> check(measure(load, deadline), allowShrink), deadline);
+        idempotency.judge(request, () -> check(measure(load, scope, deadline), allowShrink), deadline);
     long first = judged.verdicts().getFirst().firstSnapshot();
     if (first > 0) {
       return new Saved(first, true);
     }
-    LoadContents contents = requireNonNull(judged.load());
-    RoaringBitmap unnamed = unnamed(contents, deadline);
-    LoadSize size = sizeOf(contents, unnamed, deadline);
+    LoadContents contents = contentsIn(judged, scope, deadline);
+    LoadRules rules = backend.dating().rulesFor(contents, deadline);
+    var gauge = new LoadGauge(backend, sharding, contents, deadline);
+    LoadSize size = allowShrink ? gauge.estimate() : gauge.count(rules.lastingPairs(load));
     check(size, allowShrink);
     figure.set(size.pairsBefore() << SEGMENT_BITS | size.segmentsEmptied());
-    var closing = new CloseLoad(load, Fate.COMMITTED, figure.get());
-    var commit = new LoadCommit(closing, contents, unnamed, /* resetsDays= */ false);
+    Integer segments =
+        FormatLevel.current() < FormatLevel.SECOND ? null : Math.toIntExact(size.segments());
+    var closing = new CloseLoad(load, Fate.COMMITTED, figure.get(), segments);
+    var commit = new LoadCommit(closing, contents, rules, LoadCommit.emptiedBy(contents), /* resetsDays= */ false);
     return large.inTurn(
         size.pairs(), idempotency, deadline, () -> commit.append(backend, idempotency, deadline));
   }
@@ -108,10 +136,11 @@ record LoadRoutes(Backend backend, Sharding sharding, LargeChanges large, Change
     new ChangeSize(size.segments() + size.segmentsEmptied(), size.pairs(), sharding)
         .check("the load, which stays open,");
     if (!allowShrink) {
-      Shrinkage.check(
-          size.distinctPairs(),
-          size.pairsBefore(),
-          "commit the load, which stays open, with allow_shrink=true");
+      String waiver = "commit the load, which stays open, with allow_shrink=true";
+      Shrinkage.check(size.distinctPairs(), size.pairsBefore(), waiver);
+      if (size.mostShrunk() instanceof LoadSize.Shrunk(String segment, long kept, long before)) {
+        Shrinkage.checkSegment(segment, kept, before, waiver);
+      }
     }
   }
 
@@ -122,36 +151,6 @@ record LoadRoutes(Backend backend, Sharding sharding, LargeChanges large, Change
     ChangeRequest request = idempotency.request(new CloseLoad(load, Fate.ABANDONED));
     return Idempotency.reply(
         idempotency.append(parts(new Change.Abandon(load)), request, exchange.deadline()));
-  }
-
-  /// The segments under a load's prefix that it does not name. Empty ones are among them, since
-  /// they can get pairs until the commit.
-  private RoaringBitmap unnamed(LoadContents contents, Deadline deadline) {
-    if (contents.prefix() == null) {
-      return new RoaringBitmap();
-    }
-    var chosen =
-        ChosenSegments.find(
-            new Selection(List.of(contents.prefix()), List.of()), backend, deadline);
-    return RoaringBitmap.andNot(chosen.numbers(), contents.readSegments());
-  }
-
-  /// Every old pair may go, and every row may be new.
-  private LoadSize sizeOf(LoadContents contents, RoaringBitmap unnamed, Deadline deadline) {
-    RoaringBitmap named = contents.readSegments();
-    SizeQuery.Total old = backend.queries().total(RoaringBitmap.or(named, unnamed), deadline);
-    long emptied = RoaringBitmap.andCardinality(old.present(), unnamed);
-    var size =
-        new ChangeSize(
-            named.getLongCardinality() + emptied, old.pairs() + contents.rows(), sharding);
-    return new LoadSize(
-        contents.rows(),
-        contents.distinctPairs(),
-        named.getLongCardinality(),
-        size.pairs(),
-        old.pairs(),
-        emptied,
-        size.fits());
   }
 
   private long load(Exchange exchange) {

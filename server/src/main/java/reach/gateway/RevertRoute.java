@@ -1,5 +1,7 @@
 package reach.gateway;
 
+import reach.expiry.LoadRules;
+
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -45,7 +47,7 @@ final class RevertRoute {
   /// @param contents what the load holds once it has every page
   /// @param pairs the most that may change
   private record Work(
-      List<RevertPage> pages, LoadContents contents, RoaringBitmap emptied, long pairs) {}
+      List<RevertPage> pages, LoadContents contents, long pairs) {}
 
   private final Backend backend;
   private final Sharding sharding;
@@ -106,16 +108,18 @@ final class RevertRoute {
       exchange.moveTo(bulkWork);
     }
     var closing = new CloseLoad(load.fill(order.snapshot, work.pages), Fate.COMMITTED);
-    var commit = new LoadCommit(closing, work.contents, work.emptied, /* resetsDays= */ true);
     Deadline committing = exchange.deadline();
     // Filling the load may have taken minutes.
     exchange.checkToken(committing);
-    Supplier<Saved> attempt = () -> commit.append(backend, idempotency, committing);
+    Supplier<Saved> attempt = () -> {
+ LoadRules rules = backend.dating().rulesFor(work.contents, committing);
+ return new LoadCommit(closing, work.contents, rules, order.selection, /* resetsDays= */ true).append(backend, idempotency, committing);
+};
     return large.inTurn(
         work.pairs,
         idempotency,
         committing,
-        () -> LoadCommit.retrying(attempt, backend, committing));
+        () -> LoadCommit.retrying(attempt, committing));
   }
 
   private Work measure(Order order, Deadline deadline) {
@@ -137,7 +141,6 @@ final class RevertRoute {
     return new Work(
         pages,
         LoadContents.of(rows, restored),
-        RoaringBitmap.andNot(segments, restored),
         rows + now.pairs());
   }
 

@@ -14,7 +14,7 @@ import reach.base.DigestCases;
 /// @param effect absent if the request changes only pairs
 /// @param kinds what it does that another change could undo. Absent before release 0.6.0.
 /// @param noAddsSince a mark of the [reach.manifest.machine.FenceTable]. The request is `STALE` if
-///   pairs were added since.
+///   pairs were added since. Only releases before 0.8.0 send it.
 /// @param waitedAt a mark at which its gateway had it already, since it was waiting for a
 ///   [reach.manifest.machine.Turn]
 /// @param digests what release 0.6.0 stored in place of `digestUse`
@@ -76,9 +76,9 @@ public record ChangeRequest(
     }
   }
 
-  public ChangeRequest unlessAddedSince(long mark) {
+  public ChangeRequest under(IdempotencyKey its) {
     return new ChangeRequest(
-        key, effect, kinds, fence, mark, waitedAt, digests, digestUse, expiry, bearer);
+        its, effect, kinds, fence, noAddsSince, waitedAt, digests, digestUse, expiry, bearer);
   }
 
   public ChangeRequest behind(@Nullable Fence renewed) {
@@ -134,10 +134,12 @@ public record ChangeRequest(
   /// Ends an open load.
   ///
   /// @param figure is kept beside the request's key, as by [Command.NoteFigure]
+  /// @param segments how many the load had when its commit was judged. A batch whose rows have all
+  ///   expired changes nothing else. Absent below format level 8.
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  public record CloseLoad(long load, Fate fate, @Nullable Long figure) implements Effect {
+  public record CloseLoad(long load, Fate fate, @Nullable Long figure, @Nullable Integer segments) implements Effect {
     public CloseLoad(long load, Fate fate) {
-      this(load, fate, null);
+      this(load, fate, null, null);
     }
   }
 

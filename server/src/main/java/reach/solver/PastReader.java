@@ -14,8 +14,8 @@ import reach.question.Segments;
 import reach.question.Tally;
 import reach.sketch.Sketch;
 
-/// Asks the shards what a revert needs to know of earlier snapshots. It needs no table of sizes,
-/// and no more memory than its caller holds, so it waits in no queue.
+/// Asks the shards what a revert needs to know of earlier snapshots, and a commit of its load. It
+/// needs no table of sizes, and no more memory than its caller holds, so it waits in no queue.
 ///
 /// @param rounds gives the rounds to every group at a snapshot
 public record PastReader(ManifestReader manifest, BiFunction<Long, Deadline, Gather> rounds) {
@@ -32,13 +32,21 @@ public record PastReader(ManifestReader manifest, BiFunction<Long, Deadline, Gat
 
   /// The sizes of those segments that had pairs.
   public Tally sizes(long snapshot, RoaringBitmap segments, Deadline deadline) {
+    var growth = new Question.Growth(0, new Segments.Pool(segments));
+    return sum(snapshot, growth, /* background= */ false, deadline);
+  }
 
+  public Tally staged(long snapshot, Question.Staged question, Deadline deadline) {
+    return sum(snapshot, question, /* background= */ true, deadline);
+  }
+
+  private Tally sum(long snapshot, Question question, boolean background, Deadline deadline) {
     var sum = new AtomicReference<>(Tally.EMPTY);
     rounds
         .apply(snapshot, deadline)
-        .addGrowth(
-            0,
-            new Segments.Pool(segments),
+        .addUp(
+            question,
+            background,
             some -> sum.updateAndGet(soFar -> Tally.sum(List.of(soFar, some))));
     return requireNonNull(sum.get());
   }

@@ -155,6 +155,23 @@ class TeamTokensTest extends WithGateway {
   }
 
   @Test
+  void aTeamCommitsNoRowThatAWiderTokenPutOutsideItsPrefixesEvenAtTheLastMoment() {
+    String token = team("producer");
+    String load = open(token);
+    json(call("POST /v1/batches?load=" + load, token, PAIRS + "acme/1,h\n"), 200);
+    server.beforeAppend =
+        () -> {
+          server.beforeAppend = () -> {};
+          json(server.post("/v1/batches?load=" + load, PAIRS + "zenith/1,h\n"), 200);
+        };
+
+    assertThat(problem(call("POST /v1/loads/" + load + "/commit", token, ""), 403))
+        .doesNotContain("zenith");
+    problem(call("GET /v1/loads/" + load, token, ""), 403);
+    json(call("DELETE /v1/loads/" + load, token, ""), 200);
+  }
+
+  @Test
   void aTeamsKeysAreItsOwn() {
     List<String> tokens = List.of(TestGateway.TOKEN, team("producer"), team("producer"));
     List<JsonNode> answers = new ArrayList<>();

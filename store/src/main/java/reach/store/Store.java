@@ -121,6 +121,13 @@ public interface Store extends AutoCloseable {
     throw new UnsupportedOperationException("this kind of store gives no past pairs");
   }
 
+  /// Answers a [Question.Staged].
+  ///
+  /// @param checkpoint runs between short stretches of work, and may throw to end it
+  default Tally staged(Question.Staged asked, Runnable checkpoint) {
+    throw new UnsupportedOperationException("this kind of store counts no loads");
+  }
+
   /// Answers a [Question.Turnover]. The snapshot before must still be readable.
   default Tally turnover(long snapshot) {
     throw new UnsupportedOperationException("this kind of store counts no changes");

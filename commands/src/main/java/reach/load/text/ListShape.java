@@ -48,6 +48,12 @@ public final class ListShape {
   /// A long number that starts with no year, after any word. No tool names a column so.
   private static final Pattern NUMBERED_ID = Pattern.compile("[\\p{L}_-]+(?!20)\\d{4,}");
 
+  private static final Pattern PROPER_NAME =
+      Pattern.compile("(?:[\\p{Lu}\\d][\\p{L}\\d.'-]*+ ?)++");
+
+  /// The start of XML or HTML.
+  private static final Pattern MARKUP = Pattern.compile("(?i)<(\\?xml|!doctype|html|(\\w+)>.*</\\2>).*");
+
   private final int size;
   private final int codes;
   private final boolean hasZero;
@@ -103,6 +109,21 @@ public final class ListShape {
               && !(count(IdShape.WORD) > codes && NAME.matcher(id).matches());
       case COMMENT -> count(shape) < size && (id.startsWith("#") || !isAsRandom(id));
     };
+  }
+
+  /// Whether all the lines of a list may be what a failed export wrote in its place. No line of such
+  /// a file stands out, since it has no IDs.
+  ///
+  /// @param trustsNames whether `Jo Lee` and `12 Main St` are IDs, though `Not Found` looks alike
+  static boolean mayBeMessage(List<String> lines, boolean trustsNames) {
+    if (!lines.isEmpty() && MARKUP.matcher(lines.getFirst()).matches()) {
+      return true;
+    }
+    var shape = new ListShape(new LinkedHashSet<>(lines));
+    return lines.size() <= MOST_PHRASES
+        && shape.codes == 0
+        && 2 * lines.stream().filter(line -> line.contains(" ")).count() >= Math.max(1, lines.size())
+        && !(trustsNames && lines.stream().allMatch(PROPER_NAME.asMatchPredicate()));
   }
 
   /// Whether the first cell of a column may be its name, such as `email`, `0`, `V1` or `_col0`.

@@ -72,6 +72,18 @@ final class StrayLines {
     }
   }
 
+  /// Judges a list that has no header, and all of whose lines are in the sample.
+  void checkWhole(TextHeader header) {
+    if (header.line() == 0
+        && header.names().size() == 1
+        && !(options.verbatimIds || options.mixedIds || options.erasing)
+        && ListShape.mayBeMessage(header.cells(0), !options.replacing)) {
+      throw new BadInput(
+          "it starts with %s and has no line like an ID, so it may be the message of a failed export; export it again, or pass --mixed-ids if its lines are IDs"
+              .formatted(BadInput.quote(header.cells(0).getFirst())));
+    }
+  }
+
   /// @param written the row's household
   /// @param segment its cell for the segment, or the one that the path or an option gives
   /// @param isLast may wait for a stream's next row, so it is asked only of a likely trailer

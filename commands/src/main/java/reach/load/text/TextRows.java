@@ -80,8 +80,11 @@ public final class TextRows {
   public static void read(LineEnd in, int sampleBytes, Schema schema, RowSink sink)
       throws IOException {
     byte[] start = in.readNBytes(Math.min(TextHeader.SAMPLE_BYTES, sampleBytes));
-    new TextRows(TextHeader.find(start, schema, sink), schema, sink)
-        .readRows(new SequenceInputStream(new ByteArrayInputStream(start), in), in);
+    var rows = new TextRows(TextHeader.find(start, schema, sink), schema, sink);
+    if (start.length < Math.min(TextHeader.SAMPLE_BYTES, sampleBytes)) {
+      rows.strays.checkWhole(rows.header);
+    }
+    rows.readRows(new SequenceInputStream(new ByteArrayInputStream(start), in), in);
   }
 
   private void readRows(InputStream in, LineEnd end) throws IOException {

@@ -111,7 +111,7 @@ final class CaseTable {
             new DigestCases(matched(earlier.checked().bits(), own.checked().bits())),
             new DigestCases(extended(earlier.added().bits(), own.added().bits())));
       }
-      case CloseLoad(long load, Fate fate, _) when fate == Fate.COMMITTED ->
+      case CloseLoad(long load, Fate fate, _, _) when fate == Fate.COMMITTED ->
           staged.getOrDefault(load, Digests.NONE);
       case null, default -> own;
     };

@@ -102,7 +102,7 @@ final class DigestTable {
   private @Nullable DigestUse stagedBefore(ChangeRequest request) {
     return switch (request.effect()) {
       case Stage(long load, _) -> staged.get(load);
-      case CloseLoad(long load, Fate fate, _) when fate == Fate.COMMITTED -> staged.get(load);
+      case CloseLoad(long load, Fate fate, _, _) when fate == Fate.COMMITTED -> staged.get(load);
       case null, default -> null;
     };
   }

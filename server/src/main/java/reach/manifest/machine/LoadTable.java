@@ -109,6 +109,9 @@ final class LoadTable {
     if (load == null) {
       return notOpen(closing.load());
     }
+    if (closing.segments() != null && closing.segments() != load.segments.getCardinality()) {
+      return Verdict.refuse(Reason.STALE, "the load has had a batch meanwhile");
+    }
     return closing.fate() == Fate.EXPIRED && !isIdle(load, nowMillis)
         ? Verdict.refuse(Reason.CONFLICT, "the load has had a batch meanwhile")
         : Verdict.NEW;

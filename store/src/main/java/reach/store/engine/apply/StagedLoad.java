@@ -1,5 +1,7 @@
 package reach.store.engine.apply;
 
+import java.util.function.IntUnaryOperator;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +55,17 @@ final class StagedLoad {
   /// Its pairs and declarations, whatever their days.
   RecordSource lists() {
     return Merge.UNION.of(parts.stream().map(part -> part.lists.get()).toList(), sizes());
+  }
+
+  /// Its pairs, less those that it has only for days before their segment's first.
+  RecordSource lasting(IntUnaryOperator firstDayOf) {
+    List<RecordSource> sources = new ArrayList<>();
+    for (Part part : parts) {
+      LongPredicate lasts =
+          record -> part.day == Days.NONE || part.day >= firstDayOf.applyAsInt(Records.major(record));
+      sources.add(part.lists.get().filtered(record -> Records.sign(record) > 0 && lasts.test(record)));
+    }
+    return Merge.UNION.of(sources, sizes());
   }
 
   /// Raises each wanted pair's day to the greatest that the load has for it.

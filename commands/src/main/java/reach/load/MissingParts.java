@@ -1,0 +1,72 @@
+package reach.load;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.base.Words;
+import reach.load.input.FileNames;
+
+/// Refuses a replacement whose parts' numbers have a gap, if it also lacks about as many pairs as
+/// those parts would hold. A gap alone proves nothing, since some writers skip empty parts.
+final class MissingParts {
+  /// As Spark, Hive, Redshift, BigQuery and DuckDB number their parts.
+  private static final Pattern PART =
+      Pattern.compile(
+          "(?:part[-_.](?:[mr]-)?|data_|.*\\D(?=0{7})|(?=0\\d{3}))0*(\\d{1,5})(?:[-_.].*)?");
+
+  /// A smaller loss is a day's ordinary change, whatever the names are.
+  private static final double LEAST_SHARE = 0.05;
+
+  private MissingParts() {}
+
+  static void check(List<Path> files, long distinctPairs, long pairsBefore) {
+    Map<String, NavigableSet<Integer>> byFolder = new TreeMap<>();
+    for (Path file : files) {
+      Matcher name = PART.matcher(FileNames.name(file));
+      if (name.matches()) {
+        byFolder
+            .computeIfAbsent(exportOf(file), _ -> new TreeSet<>())
+            .add(Integer.valueOf(name.group(1)));
+      }
+    }
+    List<String> missing =
+        byFolder.entrySet().stream()
+            .flatMap(
+                export ->
+                    gaps(export.getValue())
+                        .mapToObj(number -> "part %d of %s".formatted(number, export.getKey())))
+            .toList();
+    int present = byFolder.values().stream().mapToInt(NavigableSet::size).sum();
+    double share = (double) missing.size() / (missing.size() + present);
+    if (!missing.isEmpty()
+        && pairsBefore - distinctPairs > Math.max(LEAST_SHARE, share / 2) * (double) pairsBefore) {
+      throw new Refusal(
+          Reason.CONFLICT,
+          "%s distinct rows would replace %s pairs, and there is no %s, so it may be missing; if the export is whole, pass --allow-shrink"
+              .formatted(
+                  Words.grouped(distinctPairs), Words.grouped(pairsBefore), missing.getFirst()));
+    }
+  }
+
+  /// The partitions of an export share one series of numbers.
+  private static String exportOf(Path file) {
+    Path folder = file.toAbsolutePath().getParent();
+    while (folder != null && FileNames.name(folder).contains("=")) {
+      folder = folder.getParent();
+    }
+    return String.valueOf(folder);
+  }
+
+  /// Some writers count from 1.
+  private static IntStream gaps(NavigableSet<Integer> numbers) {
+    return IntStream.range(1, numbers.last()).filter(number -> !numbers.contains(number));
+  }
+}

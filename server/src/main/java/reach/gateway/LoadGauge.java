@@ -1,0 +1,74 @@
+package reach.gateway;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import reach.api.LoadSize;
+import reach.api.LoadSize.Shrunk;
+import reach.base.Deadline;
+import reach.base.Shrinkage;
+import reach.manifest.LoadContents;
+import reach.plan.Names;
+import reach.plan.SizeQuery;
+import reach.question.Question;
+import reach.question.Tally;
+import reach.sketch.Sharding;
+import reach.wire.FormatLevel;
+
+/// Measures what the commit of an open load would do.
+record LoadGauge(Backend backend, Sharding sharding, LoadContents contents, Deadline deadline) {
+  /// From what the catalog knows of the load. Every old pair may go, and every row may be new.
+  LoadSize estimate() {
+    RoaringBitmap named = contents.readSegments();
+    RoaringBitmap others =
+        ChosenSegments.find(LoadCommit.emptiedBy(contents), backend, deadline).numbers();
+    SizeQuery.Total old = backend.queries().total(RoaringBitmap.or(named, others), deadline);
+    long emptied = RoaringBitmap.andNotCardinality(old.present(), named);
+    var size =
+        new ChangeSize(
+            named.getLongCardinality() + emptied, old.pairs() + contents.rows(), sharding);
+    return new LoadSize(
+        contents.rows(),
+        contents.distinctPairs(),
+        named.getLongCardinality(),
+        size.pairs(),
+        old.pairs(),
+        emptied,
+        size.fits());
+  }
+
+  /// With the shards' own count of the pairs that would last. They are spared that for a load that
+  /// cannot be committed, and those of release 0.7.0 cannot give it.
+  LoadSize count(Question.Staged lasting) {
+    LoadSize size = estimate();
+    if (!size.fits() || FormatLevel.current() < FormatLevel.SECOND) {
+      return size;
+    }
+    long snapshot = backend.manifest().head(deadline).snapshot();
+    Tally after = backend.past().staged(snapshot, lasting, deadline);
+    Tally before = backend.past().sizes(snapshot, contents.readSegments(), deadline);
+    return size.counted(after.total(), mostShrunk(before, after));
+  }
+
+  private @Nullable Shrunk mostShrunk(Tally before, Tally after) {
+    var kept = new Int2IntOpenHashMap();
+    after.forEach(kept::put);
+    Names names = backend.dictionary().names();
+    List<Shrunk> shrunk = new ArrayList<>();
+    before.forEach(
+        (segment, pairs) -> {
+          if (Shrinkage.isTooMuch(kept.get(segment), pairs)) {
+            shrunk.add(new Shrunk(names.name(segment), kept.get(segment), pairs));
+          }
+        });
+    return shrunk.stream()
+        .min(
+            Comparator.comparingDouble(
+                    (Shrunk each) -> (double) each.distinctPairs() / (double) each.pairsBefore())
+                .thenComparing(Shrunk::segment))
+        .orElse(null);
+  }
+}

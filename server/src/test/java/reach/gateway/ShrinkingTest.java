@@ -1,0 +1,107 @@
+package reach.gateway;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static reach.gateway.TestGateway.json;
+import static reach.gateway.TestGateway.problem;
+
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import reach.wire.FormatLevel;
+import tools.jackson.databind.JsonNode;
+
+/// The guard against shrinking judges what a commit would leave, in all and in each segment.
+class ShrinkingTest extends WithStores {
+  private static final int SIZE = 10_000;
+
+  private String load = "";
+
+  @BeforeEach
+  void fillASegmentAndOpenALoad() {
+    FormatLevel.learn(FormatLevel.SECOND);
+    change("/v1/expiry", "{'prefix': 'web/', 'days': 30}");
+    change("/v1/batches", rows("web/cars", SIZE));
+    server.segmentSize = SIZE;
+    load = change("/v1/loads", "{'mode': 'replace'}").get("load").asString();
+  }
+
+  private static String rows(String segment, int households) {
+    return IntStream.range(0, households)
+        .mapToObj(number -> segment + ",h" + number + "\n")
+        .collect(joining("", "segment,household\n", ""));
+  }
+
+  private void stage(String segment, int households, int daysAgo) {
+    change(
+        "/v1/batches?load=" + load + "&day=" + server.today.minusDays(daysAgo),
+        rows(segment, households));
+  }
+
+  private JsonNode size() {
+    return json(server.get("/v1/loads/" + load), 200);
+  }
+
+  private HttpResponse<String> commitAfter(Runnable lastMoment) {
+    server.beforeAppend =
+        () -> {
+          server.beforeAppend = () -> {};
+          lastMoment.run();
+        };
+    return server.post("/v1/loads/" + load + "/commit", "");
+  }
+
+  @Test
+  void rowsThatBecomeDueAtMidnightNoLongerCount() {
+    stage("web/cars", 100, 0);
+    stage("web/cars", SIZE, 29);
+    assertThat(size().get("distinct_pairs").asInt()).isEqualTo(SIZE);
+
+    server.today = server.today.plusDays(1);
+
+    assertThat(problem(commitAfter(() -> {}), 409)).startsWith("100 distinct rows");
+  }
+
+  @Test
+  void aRuleThatIsShortenedJustBeforeTheCommitIsJudgedToo() {
+    stage("web/cars", SIZE, 10);
+    problem(commitAfter(() -> change("/v1/expiry", "{'prefix': 'web/', 'days': 10}")), 409);
+  }
+
+  @Test
+  void droppedRowsHideNoRepeats() {
+    stage("web/cars", SIZE, 40);
+    IntStream.range(0, 5).forEach(daysAgo -> stage("web/cars", 2_000, daysAgo));
+    assertThat(problem(commitAfter(() -> {}), 409)).startsWith("2,000 distinct rows");
+  }
+
+  @Test
+  void eachSegmentIsCountedByItsOwnRule() throws IOException {
+    change("/v1/expiry", "{'prefix': 'app/', 'days': 90}");
+    stage("web/cars", SIZE, 29);
+    stage("app/games", SIZE, 89);
+    stage("crm/owners", SIZE, 400);
+
+    assertThat(size().get("distinct_pairs").asInt()).isEqualTo(3 * SIZE);
+    json(commitAfter(() -> {}), 200);
+    assertThat(contents(stores)).hasSize(3 * SIZE);
+  }
+
+  @Test
+  void aSegmentIsJudgedByItselfThoughTheTotalHolds() {
+    stage("web/bikes", 2 * SIZE, 0);
+    stage("web/cars", 1, 0);
+
+    assertThat(size().at("/most_shrunk/segment").asString()).isEqualTo("web/cars");
+    assertThat(problem(commitAfter(() -> {}), 409)).contains("segment \"web/cars\"");
+    change("/v1/loads/" + load + "/commit?allow_shrink=true", "");
+  }
+
+  @Test
+  void aLastBatchOfOnlyExpiredRowsCannotEmptyASegmentUnjudged() {
+    stage("web/bikes", 2 * SIZE, 0);
+    problem(commitAfter(() -> stage("web/cars", 1, 40)), 409);
+  }
+}
