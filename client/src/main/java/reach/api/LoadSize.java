@@ -24,12 +24,20 @@ public record LoadSize(
   public record Shrunk(String segment, long distinctPairs, long pairsBefore) {}
 
   /// With no segment that shrinks too much.
-  public LoadSize(long rows, long distinctPairs, long segments, long pairs, long pairsBefore, long segmentsEmptied, boolean fits) {
+  public LoadSize(
+      long rows,
+      long distinctPairs,
+      long segments,
+      long pairs,
+      long pairsBefore,
+      long segmentsEmptied,
+      boolean fits) {
     this(rows, distinctPairs, segments, pairs, pairsBefore, segmentsEmptied, fits, null);
   }
 
   /// With what a count of its pairs has found.
   public LoadSize counted(long distinct, @Nullable Shrunk shrunk) {
-    return new LoadSize(rows, distinct, segments, pairs, pairsBefore, segmentsEmptied, fits, shrunk);
+    return new LoadSize(
+        rows, distinct, segments, pairs, pairsBefore, segmentsEmptied, fits, shrunk);
   }
 }

@@ -1,7 +1,5 @@
 package reach.load;
 
-import java.util.stream.Stream;
-
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import reach.load.folder.Inputs;
 import reach.load.input.BadInput;
 import reach.load.input.Input;

@@ -198,7 +198,8 @@ public final class Replacer {
     String waiver = "pass --allow-shrink";
     Shrinkage.check(distinctPairs, pairsBefore, waiver);
     if (shrunk != null) {
-      Shrinkage.checkSegment(shrunk.segment(), shrunk.distinctPairs(), shrunk.pairsBefore(), waiver);
+      Shrinkage.checkSegment(
+          shrunk.segment(), shrunk.distinctPairs(), shrunk.pairsBefore(), waiver);
     }
     MissingParts.check(loader.files(), distinctPairs, pairsBefore);
   }

@@ -1,18 +1,13 @@
 package reach.load;
 
-import org.jspecify.annotations.Nullable;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +19,11 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
 import reach.api.SegmentList;
@@ -111,7 +110,7 @@ class ReplacerTest implements Replacer.Cluster {
         pairs - rows,
         emptiedBy(load).size(),
         segments.size() <= 1 || pairs <= LIMIT,
- shrunk);
+        shrunk);
   }
 
   @Override
@@ -181,7 +180,13 @@ class ReplacerTest implements Replacer.Cluster {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"part-0000%d-9f3c-c000.csv", "000%d_part_00.csv", "data_%d.csv", "pairs-00000000000%d.csv"})
+  @ValueSource(
+      strings = {
+        "part-0000%d-9f3c-c000.csv",
+        "000%d_part_00.csv",
+        "data_%d.csv",
+        "pairs-00000000000%d.csv"
+      })
   void aGapInThePartsIsRefusedOnlyIfItsPairsAreMissingToo(String name, @TempDir Path folder)
       throws IOException {
     List<String> all = pairs(4, 10);

@@ -46,7 +46,7 @@ public final class Controller implements AutoCloseable {
     loop = new Loop(host.scheduler(), "controller");
     expiry =
         LoadExpiry.start(
-            host, manifest, () -> isLeader.getAsBoolean() ? machine.idleLoads() : List.of());
+            host, manifest, () -> isLeader.getAsBoolean() ? machine.dueEndings() : List.of());
   }
 
   /// @param machine the one that this node's catalog server applies commands to

@@ -10,7 +10,8 @@ import reach.question.Question;
 /// the load have changed.
 ///
 /// @param byDays the load's segments that expire, by their rules' days
-public record LoadRules(Expiry state, Expiry.Terms terms, SortedMap<Integer, RoaringBitmap> byDays) {
+public record LoadRules(
+    Expiry state, Expiry.Terms terms, SortedMap<Integer, RoaringBitmap> byDays) {
   RoaringBitmap expiring() {
     return RoaringBitmap.or(byDays.values().iterator());
   }

@@ -1,22 +1,16 @@
 package reach.gateway;
 
-import java.util.function.Function;
-
-import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.Selection;
 import reach.base.Deadline;
-import reach.base.Reason;
-import reach.base.Refusal;
 import reach.change.Change;
 import reach.gateway.JsonBody.Fields;
 import reach.log.BlockParts;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.Outcome;
-import reach.names.NameList;
 import reach.plan.SizeQuery;
 import reach.sketch.Sharding;
 

@@ -1,7 +1,5 @@
 package reach.gateway;
 
-import reach.manifest.ChangeRequest.Kind;
-
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +14,7 @@ import reach.gateway.JsonBody.Text;
 import reach.gateway.JsonBody.Whole;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
+import reach.manifest.ChangeRequest.Kind;
 import reach.plan.SizeQuery;
 import reach.sketch.Sharding;
 
@@ -37,7 +36,10 @@ record ExpiryRoutes(Backend backend, Sharding sharding) {
     body.require("days");
     var rule = new ExpiryRule(body.prefix("prefix"), (int) body.whole("days", 0));
     Deadline deadline = exchange.deadline();
-    Supplier<Saved> attempt = () -> ListingChange.save(() -> setting(rule, idempotency, deadline), backend, idempotency, deadline);
+    Supplier<Saved> attempt =
+        () ->
+            ListingChange.save(
+                () -> setting(rule, idempotency, deadline), backend, idempotency, deadline);
     return Idempotency.reply(
         idempotency.settled(() -> backend.dating().expiry().onCurrentTerms(attempt, deadline)));
   }

@@ -131,24 +131,6 @@ final class Idempotency {
     return exchange.caller().sending(new ChangeRequest(key(), effect, List.of(kinds), fence, null));
   }
 
-  /// One of the steps that prepare this request's change, and that no answer shows. Its key is the
-  /// same in every copy of the request, so they share the work, and a repeat goes on with it.
-  ChangeRequest step(String stepName, ChangeRequest.@Nullable Effect effect) {
-    IdempotencyKey own = anyKey();
-    HashValue128 hash =
-        Hashing.xxh3_128()
-            .hashStream()
-            .putLong(own.high())
-            .putLong(own.low())
-            .putLong(own.digest())
-            .putString(stepName)
-            .get();
-    var key =
-        new IdempotencyKey(
-            hash.getMostSignificantBits(), hash.getLeastSignificantBits(), own.digest());
-    return exchange.caller().sending(new ChangeRequest(key, effect, List.of(), null, null));
-  }
-
   /// The catalog's form of [#keyOrUnique].
   IdempotencyKey anyKey() {
     return requireNonNullElse(key(), new IdempotencyKey(unique, 0, 0));

@@ -1,9 +1,8 @@
 package reach.gateway;
 
 import java.util.function.Function;
-import org.roaringbitmap.RoaringBitmap;
-
 import java.util.function.Supplier;
+import org.roaringbitmap.RoaringBitmap;
 import reach.api.Fence;
 import reach.base.Deadline;
 import reach.base.Reason;
@@ -17,8 +16,8 @@ import reach.manifest.Command;
 /// or prefix. A segment can be first named, and get pairs, between the listing and the commit.
 ///
 /// So it goes behind a fence whose mark was read before the listing. A batch's names are committed
-/// before the catalog hears of it, so any batch with names that the list lacks bars the change. That
-/// then gets a turn, in which adds wait, and is listed again.
+/// before the catalog hears of it, so any batch with names that the list lacks bars the change.
+/// That then gets a turn, in which adds wait, and is listed again.
 ///
 /// @param request of the kind `REMOVES`
 record ListingChange(BlockParts parts, ChangeRequest request) {

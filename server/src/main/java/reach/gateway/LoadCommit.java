@@ -1,17 +1,15 @@
 package reach.gateway;
 
 import java.util.List;
-import java.util.stream.Stream;
-import reach.api.Selection;
-import reach.expiry.LoadRules;
-
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import reach.api.Selection;
 import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.expiry.DatedParts;
+import reach.expiry.LoadRules;
 import reach.log.Saved;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeRequest.CloseLoad;
@@ -23,10 +21,15 @@ import reach.manifest.LoadContents;
 /// @param emptied those of these segments that the load does not name lose their pairs
 /// @param resetsDays see [reach.expiry.Dating#commit]
 record LoadCommit(
-    CloseLoad closing, LoadContents contents, LoadRules rules, Selection emptied, boolean resetsDays) {
+    CloseLoad closing,
+    LoadContents contents,
+    LoadRules rules,
+    Selection emptied,
+    boolean resetsDays) {
   /// The segments under a load's prefix, if it has one.
   static Selection emptiedBy(LoadContents contents) {
-    return new Selection(Stream.ofNullable(contents.prefix()).toList(), List.of());
+    String prefix = contents.prefix();
+    return prefix == null ? Selection.NONE : new Selection(List.of(prefix), List.of());
   }
 
   /// A commit may undo an add or a removal, and either may undo it.

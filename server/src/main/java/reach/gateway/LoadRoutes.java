@@ -1,12 +1,5 @@
 package reach.gateway;
 
-import reach.wire.FormatLevel;
-
-import reach.base.Scope;
-import reach.base.Reason;
-import reach.base.Refusal;
-import reach.expiry.LoadRules;
-
 import static java.util.Objects.requireNonNull;
 import static reach.base.Checks.require;
 
@@ -15,14 +8,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.roaringbitmap.RoaringBitmap;
 import reach.api.CommitReceipt;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
 import reach.api.Selection;
 import reach.base.Deadline;
+import reach.base.Reason;
+import reach.base.Refusal;
+import reach.base.Scope;
 import reach.base.Shrinkage;
 import reach.change.Change;
+import reach.expiry.LoadRules;
 import reach.gateway.JsonBody.Fields;
 import reach.log.BlockParts;
 import reach.log.Saved;
@@ -31,8 +27,8 @@ import reach.manifest.ChangeRequest.CloseLoad;
 import reach.manifest.ChangeRequest.Fate;
 import reach.manifest.LoadContents;
 import reach.manifest.Outcome;
-import reach.plan.SizeQuery;
 import reach.sketch.Sharding;
+import reach.wire.FormatLevel;
 
 /// Opens, measures and ends loads, each of which replaces whole segments. [Ingest] takes their
 /// batches.
@@ -95,7 +91,8 @@ record LoadRoutes(Backend backend, Sharding sharding, LargeChanges large, Change
     Deadline deadline = exchange.deadline();
     var figure = new AtomicLong();
     Scope scope = exchange.caller().scope();
-    Supplier<Saved> attempt = () -> commitOnce(load, scope, allowShrink, figure, idempotency, deadline);
+    Supplier<Saved> attempt =
+        () -> commitOnce(load, scope, allowShrink, figure, idempotency, deadline);
     Saved saved = idempotency.settled(() -> LoadCommit.retrying(attempt, deadline));
     long both = saved.replayed() ? idempotency.agreed(0) : figure.get();
     return Idempotency.reply(
@@ -113,7 +110,8 @@ record LoadRoutes(Backend backend, Sharding sharding, LargeChanges large, Change
       Deadline deadline) {
     ChangeRequest request = LoadCommit.request(new CloseLoad(load, Fate.COMMITTED), idempotency);
     Outcome judged =
-        idempotency.judge(request, () -> check(measure(load, scope, deadline), allowShrink), deadline);
+        idempotency.judge(
+            request, () -> check(measure(load, scope, deadline), allowShrink), deadline);
     long first = judged.verdicts().getFirst().firstSnapshot();
     if (first > 0) {
       return new Saved(first, true);
@@ -127,7 +125,9 @@ record LoadRoutes(Backend backend, Sharding sharding, LargeChanges large, Change
     Integer segments =
         FormatLevel.current() < FormatLevel.SECOND ? null : Math.toIntExact(size.segments());
     var closing = new CloseLoad(load, Fate.COMMITTED, figure.get(), segments);
-    var commit = new LoadCommit(closing, contents, rules, LoadCommit.emptiedBy(contents), /* resetsDays= */ false);
+    var commit =
+        new LoadCommit(
+            closing, contents, rules, LoadCommit.emptiedBy(contents), /* resetsDays= */ false);
     return large.inTurn(
         size.pairs(), idempotency, deadline, () -> commit.append(backend, idempotency, deadline));
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
+import reach.base.Deadline;
 import reach.base.Refusal;
 import reach.change.Change;
 import reach.change.SliceFormat;
@@ -25,17 +26,14 @@ import reach.runtime.Timing;
 /// The load that one revert fills with an earlier snapshot's pairs.
 ///
 /// The pairs go through the log like a producer's, so a replica needs no old snapshot to apply the
-/// revert, however late it does. Each [step][Idempotency#step] has a key, so all copies of the
-/// request fill one load, at whichever gateways they are.
+/// revert, however late it does.
 record RevertLoad(
-    Backend backend, int groups, SendWindow window, Exchange exchange, Idempotency idempotency) {
+    Backend backend, int groups, SendWindow window, Exchange exchange, RevertSteps steps) {
   /// One page is read while another is written.
   private static final int PAGES_AT_ONCE = 2;
 
   /// A pair takes 16 bytes at most, and is held a few times over on its way into a block.
   private static final int BYTES_PER_PAIR = 48;
-
-  private static final String OPENING = "open";
 
   /// A page, and the request that stages it.
   private record Step(RevertPage page, ChangeRequest request) {}
@@ -46,28 +44,32 @@ record RevertLoad(
     return Math.min(pages.size(), PAGES_AT_ONCE) * largest * BYTES_PER_PAIR;
   }
 
-  /// Returns the load's number once it has every page.
-  long fill(long snapshot, List<RevertPage> pages) {
-    ChangeRequest opening = idempotency.step(OPENING, new ChangeRequest.OpenLoad());
+  /// Returns the load's number.
+  long open(ChangeRequest opening) {
     long opened = madeAt(opening);
-    long load = opened > 0 ? opened : append(BlockParts.sharing(groups), opening).snapshot();
-    List<Step> steps =
-        pages.stream().map(page -> stepFor(page, load)).collect(toCollection(ArrayList::new));
-    // The last page is staged after all the others, so its key shows that the load is whole.
-    if (!steps.isEmpty() && madeAt(steps.getLast().request) == 0) {
-      Step last = steps.removeLast();
-      // Copies that run at once then seldom work on the same page.
-      Collections.shuffle(steps);
-      stageAll(new ConcurrentLinkedQueue<>(steps), snapshot, load);
-      stage(last, snapshot, load);
-    }
-    return load;
+    return opened > 0 ? opened : append(BlockParts.sharing(groups), opening).snapshot();
   }
 
-  /// Ends the load if it is open. If that fails, the load expires like any other.
+  /// Returns once the load has every page.
+  void fill(long load, long snapshot, List<RevertPage> pages) {
+    List<Step> left =
+        pages.stream().map(page -> stepFor(page, load)).collect(toCollection(ArrayList::new));
+    // The last page is staged after all the others, so its key shows that the load is whole.
+    if (!left.isEmpty() && madeAt(left.getLast().request) == 0) {
+      Step last = left.removeLast();
+      // Copies that run at once then seldom work on the same page.
+      Collections.shuffle(left);
+      stageAll(new ConcurrentLinkedQueue<>(left), snapshot, load);
+      stage(last, snapshot, load);
+    }
+  }
+
+  /// Ends the load if it is open. If that fails, the load ends once its snapshot has expired.
   void abandon() {
+    // The request's own time may be what ran out.
+    Deadline deadline = Deadline.after(Timing.BRIEF_TIMEOUT);
     try {
-      long load = madeAt(idempotency.step(OPENING, null));
+      long load = steps.madeAt(steps.opening(deadline), deadline);
       if (load > 0) {
         backend
             .blocks()
@@ -75,7 +77,7 @@ record RevertLoad(
                 BlockParts.sharing(groups, new Change.Abandon(load)),
                 new ChangeRequest(null, new CloseLoad(load, Fate.ABANDONED)),
                 () -> false,
-                exchange.deadline().atMost(Timing.BRIEF_TIMEOUT));
+                deadline);
       }
     } catch (Refusal _) {
       // The client must hear why the revert itself was refused.
@@ -84,7 +86,7 @@ record RevertLoad(
 
   private Step stepFor(RevertPage page, long load) {
     var stage = new ChangeRequest.Stage(load, LoadContents.of(page.pairs(), page.segments()));
-    return new Step(page, idempotency.step(load + " " + page.name(), stage));
+    return new Step(page, steps.step(load + " " + page.name(), stage));
   }
 
   private void stageAll(Queue<Step> left, long snapshot, long load) {
@@ -117,17 +119,12 @@ record RevertLoad(
     }
   }
 
-  /// The snapshot that a step has made, or 0.
   private long madeAt(ChangeRequest step) {
-    return backend
-        .manifest()
-        .judge(step, exchange.deadline())
-        .verdicts()
-        .getFirst()
-        .firstSnapshot();
+    return steps.madeAt(step, exchange.deadline());
   }
 
   private Saved append(BlockParts parts, ChangeRequest step) {
-    return backend.blocks().append(parts, step, exchange::senderHasGone, exchange.deadline());
+    ChangeRequest own = exchange.caller().sending(step);
+    return backend.blocks().append(parts, own, exchange::senderHasGone, exchange.deadline());
   }
 }

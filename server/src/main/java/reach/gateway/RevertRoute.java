@@ -1,7 +1,5 @@
 package reach.gateway;
 
-import reach.expiry.LoadRules;
-
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -13,8 +11,10 @@ import reach.base.Deadline;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.Role;
+import reach.expiry.LoadRules;
 import reach.gateway.JsonBody.Fields;
 import reach.log.Saved;
+import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeRequest.CloseLoad;
 import reach.manifest.ChangeRequest.Fate;
 import reach.manifest.LoadContents;
@@ -46,8 +46,7 @@ final class RevertRoute {
 
   /// @param contents what the load holds once it has every page
   /// @param pairs the most that may change
-  private record Work(
-      List<RevertPage> pages, LoadContents contents, long pairs) {}
+  private record Work(List<RevertPage> pages, LoadContents contents, long pairs) {}
 
   private final Backend backend;
   private final Sharding sharding;
@@ -71,7 +70,8 @@ final class RevertRoute {
     body.require("snapshot");
     var order =
         new Order(body.whole("snapshot", 0), ChosenSegments.selectionIn(body, "revert"), knownOnly);
-    var load = new RevertLoad(backend, sharding.groups(), window, exchange, idempotency);
+    var steps = new RevertSteps(backend.manifest(), order.snapshot, order.selection);
+    var load = new RevertLoad(backend, sharding.groups(), window, exchange, steps);
     Saved saved;
     try {
       saved = idempotency.settled(() -> revert(order, load, exchange, idempotency));
@@ -93,33 +93,53 @@ final class RevertRoute {
             : new RevertReceipt(saved.snapshot(), both >>> Integer.SIZE, both & MOST_COUNTED));
   }
 
+  /// Starts again if another request for the same revert ends their load.
   private Saved revert(Order order, RevertLoad load, Exchange exchange, Idempotency idempotency) {
-    Deadline deadline = exchange.deadline();
-    Outcome judged =
-        idempotency.judge(
-            LoadCommit.request(null, idempotency), () -> measure(order, deadline), deadline);
-    long first = judged.verdicts().getFirst().firstSnapshot();
-    if (first > 0) {
-      return new Saved(first, true);
+    long requestBytes = exchange.reservation().bytes();
+    while (true) {
+      Deadline deadline = exchange.deadline();
+      // This comes first, so that no new load is opened once a copy of this request has committed.
+      ChangeRequest opening = load.steps().opening(deadline);
+      Outcome judged =
+          idempotency.judge(
+              LoadCommit.request(null, idempotency), () -> measure(order, deadline), deadline);
+      long first = judged.verdicts().getFirst().firstSnapshot();
+      if (first > 0) {
+        return new Saved(first, true);
+      }
+      Work work = measure(order, deadline);
+      exchange.reservation().growTo(requestBytes + RevertLoad.bytesFor(work.pages));
+      if (work.pages.size() > 1) {
+        exchange.moveTo(bulkWork);
+      }
+      long number = load.open(opening);
+      try {
+        load.fill(number, order.snapshot, work.pages);
+        return commit(number, order, work, exchange, idempotency);
+      } catch (Refusal refusal) {
+        if (refusal.reason() != Reason.CONFLICT
+            || load.steps().isOpen(number, exchange.deadline())) {
+          throw refusal;
+        }
+      }
     }
-    Work work = measure(order, deadline);
-    exchange.reservation().growTo(exchange.reservation().bytes() + RevertLoad.bytesFor(work.pages));
-    if (work.pages.size() > 1) {
-      exchange.moveTo(bulkWork);
-    }
-    var closing = new CloseLoad(load.fill(order.snapshot, work.pages), Fate.COMMITTED);
+  }
+
+  private Saved commit(
+      long load, Order order, Work work, Exchange exchange, Idempotency idempotency) {
+    var closing = new CloseLoad(load, Fate.COMMITTED);
     Deadline committing = exchange.deadline();
     // Filling the load may have taken minutes.
     exchange.checkToken(committing);
-    Supplier<Saved> attempt = () -> {
- LoadRules rules = backend.dating().rulesFor(work.contents, committing);
- return new LoadCommit(closing, work.contents, rules, order.selection, /* resetsDays= */ true).append(backend, idempotency, committing);
-};
+    Supplier<Saved> attempt =
+        () -> {
+          LoadRules rules = backend.dating().rulesFor(work.contents, committing);
+          return new LoadCommit(
+                  closing, work.contents, rules, order.selection, /* resetsDays= */ true)
+              .append(backend, idempotency, committing);
+        };
     return large.inTurn(
-        work.pairs,
-        idempotency,
-        committing,
-        () -> LoadCommit.retrying(attempt, committing));
+        work.pairs, idempotency, committing, () -> LoadCommit.retrying(attempt, committing));
   }
 
   private Work measure(Order order, Deadline deadline) {
@@ -138,10 +158,7 @@ final class RevertRoute {
     new ChangeSize(
             RoaringBitmap.orCardinality(restored, now.present()), rows + now.pairs(), sharding)
         .check("the revert");
-    return new Work(
-        pages,
-        LoadContents.of(rows, restored),
-        rows + now.pairs());
+    return new Work(pages, LoadContents.of(rows, restored), rows + now.pairs());
   }
 
   /// A commit has a snapshot to itself, so all that the snapshot changed is the revert's doing.

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import reach.change.Change;
 import reach.manifest.ChangeRequest;
+import reach.manifest.ChangeRequest.CloseLoad;
 import reach.manifest.client.ManifestClient;
 import reach.runtime.Host;
 import reach.runtime.Loop;
@@ -19,30 +20,29 @@ public final class LoadExpiry implements AutoCloseable {
 
   private final Host host;
   private final BlockCommitter committer;
-  private final Supplier<List<Long>> idleLoads;
+  private final Supplier<List<CloseLoad>> endings;
   private final Loop loop;
 
-  private LoadExpiry(Host host, ManifestClient manifest, Supplier<List<Long>> idleLoads) {
+  private LoadExpiry(Host host, ManifestClient manifest, Supplier<List<CloseLoad>> endings) {
     this.host = host;
-    this.idleLoads = idleLoads;
+    this.endings = endings;
     committer = new BlockCommitter(host, manifest);
     loop = new Loop(host.scheduler(), "load-expiry");
   }
 
-  /// @param idleLoads may be out of date, since the catalog rejects the expiry of any other load
+  /// @param endings may be out of date, since the catalog rejects the expiry of a load in use
   public static LoadExpiry start(
-      Host host, ManifestClient manifest, Supplier<List<Long>> idleLoads) {
-    var expiry = new LoadExpiry(host, manifest, idleLoads);
+      Host host, ManifestClient manifest, Supplier<List<CloseLoad>> endings) {
+    var expiry = new LoadExpiry(host, manifest, endings);
     expiry.loop.start(expiry::step);
     return expiry;
   }
 
   private Duration step() {
-    for (long load : idleLoads.get()) {
-      var expire = new ChangeRequest.CloseLoad(load, ChangeRequest.Fate.EXPIRED);
+    for (CloseLoad ending : endings.get()) {
       committer.commit(
-          BlockParts.sharing(host.config().sharding().groups(), new Change.Abandon(load)),
-          List.of(new ChangeRequest(null, expire)),
+          BlockParts.sharing(host.config().sharding().groups(), new Change.Abandon(ending.load())),
+          List.of(new ChangeRequest(null, ending)),
           () -> true,
           host.scheduler().after(Timing.LONG_TIMEOUT));
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reach.api.ExpiryRule;
 import reach.api.Fence;
+import reach.api.IdLimits;
 import reach.base.DigestCases;
 
 /// What the catalog must know of one request in a block, since it never reads the block itself. The
@@ -123,6 +124,10 @@ public record ChangeRequest(
   /// @param prefix of all its segments, if its commit is to empty the others that have it
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record OpenLoad(@Nullable String prefix) implements Effect {
+    /// Its prefix is longer than any ID, or than a client's. It marks a load that is of no use once
+    /// the snapshots before it have expired.
+    public static final OpenLoad OF_REVERT = new OpenLoad("-".repeat(IdLimits.BYTES + 1));
+
     public OpenLoad() {
       this(null);
     }
@@ -137,7 +142,8 @@ public record ChangeRequest(
   /// @param segments how many the load had when its commit was judged. A batch whose rows have all
   ///   expired changes nothing else. Absent below format level 8.
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  public record CloseLoad(long load, Fate fate, @Nullable Long figure, @Nullable Integer segments) implements Effect {
+  public record CloseLoad(long load, Fate fate, @Nullable Long figure, @Nullable Integer segments)
+      implements Effect {
     public CloseLoad(long load, Fate fate) {
       this(load, fate, null, null);
     }
@@ -172,9 +178,12 @@ public record ChangeRequest(
     EXPIRED
   }
 
-  /// Whether it is a batch that adds pairs, at once or to a load.
+  /// Whether it is a batch that adds pairs, at once or to a load. A revert's page, which has no
+  /// count of distinct pairs, holds only households that the shards still know.
   public boolean bringsHouseholds() {
-    return effect == null ? kinds != null && kinds.contains(Kind.ADDS) : effect instanceof Stage;
+    return effect == null
+        ? kinds != null && kinds.contains(Kind.ADDS)
+        : effect instanceof Stage stage && stage.batch.distinct() != null;
   }
 
   /// A part of a backup that has details.

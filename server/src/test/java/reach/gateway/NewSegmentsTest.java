@@ -60,7 +60,10 @@ class NewSegmentsTest extends WithStores {
     String fence = "seen=%d, began=%d, overtaken=0, sender=7".formatted(mark, mark);
     beforeCommit(
         0,
-        () -> json(server.send(keyed("b", "/v1/batches", LATE_BATCH).header("Reach-Fence", fence)), 200));
+        () ->
+            json(
+                server.send(keyed("b", "/v1/batches", LATE_BATCH).header("Reach-Fence", fence)),
+                200));
     problem(server.send(keyed("c", commit, "").header("Reach-Fence", fence)), 412);
   }
 

@@ -18,6 +18,9 @@ import reach.base.Reason;
 import reach.base.Refusal;
 import reach.change.Change;
 import reach.gateway.TestGateway.Pair;
+import reach.manifest.ChangeRequest;
+import reach.manifest.ChangeRequest.CloseLoad;
+import reach.manifest.ChangeRequest.Fate;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.question.Question;
@@ -87,6 +90,73 @@ class RevertsTest extends WithStores {
     assertThat(json(revert("k", TO_FIRST), 200).get("added").asInt()).isEqualTo(first.size());
     assertThat(pagesRead).hasValue(4);
     assertThat(contents(stores)).isEqualTo(first);
+  }
+
+  private void stopARevertJustBeforeItsCommit() {
+    add("a/1,x\n");
+    add("a/1,y\n");
+    beforePage(_ -> {});
+    server.beforeAppend =
+        () -> {
+          if (snapshot() == 4) {
+            throw new Refusal(Reason.UNAVAILABLE, "the client closed its connection");
+          }
+        };
+    problem(revert("k", TO_FIRST), 503);
+    server.beforeAppend = () -> {};
+  }
+
+  @Test
+  void aRepeatWithAnotherKeyFinishesAStoppedRevertsLoadAndALaterOneStartsAnew() throws IOException {
+    stopARevertJustBeforeItsCommit();
+
+    json(revert("second", TO_FIRST), 200);
+    assertThat(pagesRead).hasValue(1);
+    assertThat(server.changes()).endsWith(new Change.Commit(3));
+
+    add("a/1,z\n");
+    json(revert("third", TO_FIRST), 200);
+    assertThat(contents(stores)).containsOnlyKeys(Pair.of("a/1", "x"));
+  }
+
+  @Test
+  void aRevertWhoseLoadAnotherRequestCommitsStillTakesEffect() throws IOException {
+    add("a/1,x\n");
+    beforePage(
+        page -> {
+          if (page == 1) {
+            json(revert("other", TO_FIRST), 200);
+            add("a/1,y\n");
+          }
+        });
+
+    json(revert("k", TO_FIRST), 200);
+    assertThat(contents(stores)).containsOnlyKeys(Pair.of("a/1", "x"));
+  }
+
+  @Test
+  void aStoppedRevertsLoadEndsWithItsSnapshotAndAProducersDoesNot() {
+    stopARevertJustBeforeItsCommit();
+    change("/v1/loads", "{'mode': 'replace'}");
+    pass(1);
+    pass(3_000);
+    assertThat(server.machine.dueEndings()).isEmpty();
+
+    server.machine.restore(server.machine.save());
+    pass(700);
+    assertThat(server.machine.dueEndings()).containsExactly(new CloseLoad(3, Fate.ABANDONED));
+  }
+
+  @Test
+  void aRevertNeedsNoRoomForHouseholds() {
+    add("a/1,x\n");
+    String load = change("/v1/loads", "{'mode': 'replace'}").get("load").asString();
+    change("/v1/batches?load=" + load, "segment,household\na/1,y\n");
+    assertThat(server.requests).filteredOn(ChangeRequest::bringsHouseholds).hasSize(2);
+    server.requests.clear();
+
+    json(revert("k", TO_FIRST), 200);
+    assertThat(server.requests).hasSize(3).noneMatch(ChangeRequest::bringsHouseholds);
   }
 
   @Test

@@ -107,6 +107,7 @@ final class TestGateway implements AutoCloseable, Queries {
   final AtomicBoolean ready = new AtomicBoolean(true);
   final List<Object> asked = new CopyOnWriteArrayList<>();
   final List<BlockParts> blocks = new CopyOnWriteArrayList<>();
+  final List<ChangeRequest> requests = new CopyOnWriteArrayList<>();
   volatile Optional<String> obstacle = Optional.empty();
   volatile Optional<String> history = Optional.of("first");
   final List<Deadline> deadlines = new CopyOnWriteArrayList<>();
@@ -410,6 +411,7 @@ final class TestGateway implements AutoCloseable, Queries {
         Versioned.read(machine.apply(Versioned.write(new Envelope(0, commit))), Outcome.class);
     if (outcome.verdicts().isEmpty()) {
       blocks.add(parts);
+      requests.add(request);
       onCommit.accept(parts, outcome.number());
       return new Saved(outcome.number(), false);
     }

@@ -1,21 +1,20 @@
 package reach.load.parquet;
 
-import java.util.ArrayList;
-import org.apache.parquet.format.RowGroup;
-
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Type;
 import reach.load.input.BadInput;
 import reach.load.row.OtherColumns;
 
 /// Shows [OtherColumns] the names and text in a Parquet file's other columns, at any depth. It
-/// reads one leaf at a time, so a wide file needs no more memory than a narrow one. It ends each row
-/// group before the next, so that the bytes are read in their order, and S3 sends them once.
+/// reads one leaf at a time, so a wide file needs no more memory than a narrow one. It ends each
+/// row group before the next, so that the bytes are read in their order, and S3 sends them once.
 ///
 /// @param largestPage the most bytes to unpack on the heap
 /// @param atRow is told each row's number before its values are checked
@@ -95,7 +94,8 @@ record ParquetOthers(ParquetFile file, OtherColumns others, long largestPage, Lo
             .formatted(name, cause, name));
   }
 
-  private void scan(ParquetColumn column, Leaf leaf, long rowsBefore, long rows) throws IOException {
+  private void scan(ParquetColumn column, Leaf leaf, long rowsBefore, long rows)
+      throws IOException {
     for (long row = 1; row <= rows; row++) {
       atRow.accept(rowsBefore + row);
       for (String value : column.next()) {

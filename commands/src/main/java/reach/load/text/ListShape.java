@@ -52,7 +52,8 @@ public final class ListShape {
       Pattern.compile("(?:[\\p{Lu}\\d][\\p{L}\\d.'-]*+ ?)++");
 
   /// The start of XML or HTML.
-  private static final Pattern MARKUP = Pattern.compile("(?i)<(\\?xml|!doctype|html|(\\w+)>.*</\\2>).*");
+  private static final Pattern MARKUP =
+      Pattern.compile("(?i)<(\\?xml|!doctype|html|(\\w+)>.*</\\2>).*");
 
   private final int size;
   private final int codes;
@@ -111,8 +112,8 @@ public final class ListShape {
     };
   }
 
-  /// Whether all the lines of a list may be what a failed export wrote in its place. No line of such
-  /// a file stands out, since it has no IDs.
+  /// Whether all the lines of a list may be what a failed export wrote in its place. No line of
+  /// such a file stands out, since it has no IDs.
   ///
   /// @param trustsNames whether `Jo Lee` and `12 Main St` are IDs, though `Not Found` looks alike
   static boolean mayBeMessage(List<String> lines, boolean trustsNames) {
@@ -122,7 +123,8 @@ public final class ListShape {
     var shape = new ListShape(new LinkedHashSet<>(lines));
     return lines.size() <= MOST_PHRASES
         && shape.codes == 0
-        && 2 * lines.stream().filter(line -> line.contains(" ")).count() >= Math.max(1, lines.size())
+        && 2 * lines.stream().filter(line -> line.contains(" ")).count()
+            >= Math.max(1, lines.size())
         && !(trustsNames && lines.stream().allMatch(PROPER_NAME.asMatchPredicate()));
   }
 

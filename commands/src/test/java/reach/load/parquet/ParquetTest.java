@@ -1,8 +1,5 @@
 package reach.load.parquet;
 
-import reach.load.input.Input;
-import reach.load.row.Schema;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,8 +24,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reach.load.Loaded;
+import reach.load.input.Input;
 import reach.load.input.Ranges;
 import reach.load.row.OtherColumns;
+import reach.load.row.Schema;
 
 class ParquetTest {
   private static final String MANY =
@@ -47,7 +46,8 @@ class ParquetTest {
 
   @Test
   void otherColumnsAreSearchedInOnePassThroughTheFile() throws Exception {
-    String wide = "SELECT *, md5(household::TEXT) AS a, md5(a) AS b, md5(b) AS c FROM (" + MANY + ")";
+    String wide =
+        "SELECT *, md5(household::TEXT) AS a, md5(a) AS b, md5(b) AS c FROM (" + MANY + ")";
     var bytes = ByteBuffer.wrap(Files.readAllBytes(write(wide, ", ROW_GROUP_SIZE 2048")));
     List<Long> offsets = new ArrayList<>();
     Ranges noting =

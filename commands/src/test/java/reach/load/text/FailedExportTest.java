@@ -23,7 +23,8 @@ class FailedExportTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"h1\n", "alice\nbob\n", "Jo Lee\nAl O'Neil\n", "12 Main St\n7 Oak Ave.\n"})
+  @ValueSource(
+      strings = {"h1\n", "alice\nbob\n", "Jo Lee\nAl O'Neil\n", "12 Main St\n7 Oak Ave.\n"})
   void aShortListOfIdsIsNot(String text) {
     assertThat(Loaded.text(text, "--segment", "pets").saved()).hasSize((int) text.lines().count());
   }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -17,6 +18,7 @@ import reach.base.Words;
 import reach.change.DistinctPairs;
 import reach.manifest.ChangeRequest;
 import reach.manifest.ChangeRequest.Fate;
+import reach.manifest.ChangeRequest.OpenLoad;
 import reach.manifest.LoadContents;
 import reach.manifest.Verdict;
 import reach.wire.WireReader;
@@ -30,6 +32,9 @@ import reach.wire.WireWriter;
 final class LoadTable {
   /// A load that has had no batch for this long may be expired.
   static final long IDLE_MILLIS = Duration.ofHours(6).toMillis();
+
+  /// A revert that has staged its last page commits within this time.
+  private static final long COMMIT_MILLIS = Duration.ofMinutes(1).toMillis();
 
   private static final int MAX_OPEN = 10_000;
   private static final int MAX_ENDED = 20_000;
@@ -172,6 +177,15 @@ final class LoadTable {
   List<Long> idle(long nowMillis) {
     return open.entrySet().stream()
         .filter(load -> isIdle(load.getValue(), nowMillis))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /// The loads of reverts that have stopped, and cannot go on since their snapshots have expired.
+  List<Long> ofSpentReverts(long horizon, long nowMillis) {
+    return open.headMap(horizon, true).entrySet().stream()
+        .filter(load -> Objects.equals(load.getValue().prefix, OpenLoad.OF_REVERT.prefix()))
+        .filter(load -> nowMillis - load.getValue().lastUsedMillis > COMMIT_MILLIS)
         .map(Map.Entry::getKey)
         .toList();
   }

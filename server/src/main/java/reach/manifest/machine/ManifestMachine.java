@@ -30,6 +30,8 @@ import reach.manifest.Audit;
 import reach.manifest.Block;
 import reach.manifest.BlockPage;
 import reach.manifest.ChangeRequest;
+import reach.manifest.ChangeRequest.CloseLoad;
+import reach.manifest.ChangeRequest.Fate;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.manifest.Expiry;
@@ -717,6 +719,15 @@ public final class ManifestMachine implements StateMachine {
   /// The open loads that have had no batch for so long that they may be expired.
   public synchronized List<Long> idleLoads() {
     return requests.loads().idle(timeline.timeMillis());
+  }
+
+  /// How to end those, and the loads of reverts that can no longer be finished.
+  public synchronized List<CloseLoad> dueEndings() {
+    List<Long> spent = requests.loads().ofSpentReverts(timeline.horizon(), timeline.timeMillis());
+    return Stream.concat(
+            idleLoads().stream().map(load -> new CloseLoad(load, Fate.EXPIRED)),
+            spent.stream().map(load -> new CloseLoad(load, Fate.ABANDONED)))
+        .toList();
   }
 
   /// The newest erasure that is not marked as purged although these findings cover it, or 0.

@@ -1,10 +1,9 @@
 package reach.store.engine.apply;
 
-import java.util.function.IntUnaryOperator;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import reach.change.Days;
@@ -62,8 +61,10 @@ final class StagedLoad {
     List<RecordSource> sources = new ArrayList<>();
     for (Part part : parts) {
       LongPredicate lasts =
-          record -> part.day == Days.NONE || part.day >= firstDayOf.applyAsInt(Records.major(record));
-      sources.add(part.lists.get().filtered(record -> Records.sign(record) > 0 && lasts.test(record)));
+          record ->
+              part.day == Days.NONE || part.day >= firstDayOf.applyAsInt(Records.major(record));
+      sources.add(
+          part.lists.get().filtered(record -> Records.sign(record) > 0 && lasts.test(record)));
     }
     return Merge.UNION.of(sources, sizes());
   }
