@@ -17,6 +17,11 @@ public interface Shards {
   /// One round: exactly one reply from each group, or a refusal.
   List<Reply> ask(List<Question> questions);
 
+  /// The same for a long job, which other queries must not wait for.
+  default List<Reply> askInBackground(Question question) {
+    return ask(List.of(question));
+  }
+
   /// One round that passes on tallies whose sum is the answer, however many groups there are.
   ///
   /// @param background whether it is part of a long job, which other queries must not wait for
@@ -35,6 +40,11 @@ public interface Shards {
   /// Stands between a query and other shards.
   interface Filter extends Shards {
     Shards shards();
+
+    @Override
+    default List<Reply> askInBackground(Question question) {
+      return shards().askInBackground(question);
+    }
 
     @Override
     default int groups() {

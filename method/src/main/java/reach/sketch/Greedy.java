@@ -16,6 +16,16 @@ public final class Greedy {
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
   public record Pick(int column, float gain, int[] households) {}
 
+  /// Some first steps, and how many households each column adds after them.
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  public record Start(List<Pick> picks, int[] gainsLeft) {}
+
+  /// Says whether greedy may go on with a column that adds so many households.
+  @FunctionalInterface
+  public interface Permit {
+    boolean allows(int column, int households);
+  }
+
   /// A gain's *band* is its float without these low bits, so each doubling has four.
   private static final int BAND_SHIFT = 21;
 
@@ -44,7 +54,12 @@ public final class Greedy {
   private final int[] nextWaiting;
   private final List<Pick> picks = new ArrayList<>();
 
-  private Greedy(Lists columns, float[] weights, int households, IntComparator tieOrder) {
+  private final Permit permit;
+  private boolean stopped;
+
+  private Greedy(
+      Lists columns, float[] weights, int households, IntComparator tieOrder, Permit permit) {
+    this.permit = permit;
     starts = columns.starts();
     ends = Arrays.copyOfRange(starts, 1, starts.length);
     open = columns.entries();
@@ -66,11 +81,33 @@ public final class Greedy {
   /// @param tieOrder of columns with equal gains, the first in this order is taken
   public static List<Pick> pick(
       Lists columns, float[] weights, int households, int k, IntComparator tieOrder) {
-    Greedy greedy = new Greedy(columns, weights, households, tieOrder);
-    while (greedy.picks.size() < k && greedy.fillQueue()) {
-      greedy.takeBest(k);
+    return new Greedy(columns, weights, households, tieOrder, (_, _) -> true).run(k);
+  }
+
+  /// The same with no weights, up to the first step that is not permitted.
+  public static Start pickWhile(
+      Lists columns, int households, int k, IntComparator tieOrder, Permit permit) {
+    float[] weights = new float[columns.size()];
+    Arrays.fill(weights, 1);
+    Greedy greedy = new Greedy(columns, weights, households, tieOrder, permit);
+    List<Pick> picks = greedy.run(k);
+    int[] left = new int[columns.size()];
+    for (int column = 0; column < left.length; column++) {
+      greedy.dropCovered(column);
+      left[column] = greedy.ends[column] - greedy.starts[column];
     }
-    return greedy.picks;
+    return new Start(picks, left);
+  }
+
+  private List<Pick> run(int k) {
+    while (goesOn(k) && fillQueue()) {
+      takeBest(k);
+    }
+    return picks;
+  }
+
+  private boolean goesOn(int k) {
+    return !stopped && k > picks.size();
   }
 
   /// Tests the next bands until some column is queued, and says whether one is.
@@ -122,13 +159,13 @@ public final class Greedy {
     while (bestBound() == best) {
       tied.add((int) byGain.dequeueLong());
     }
-    while (picks.size() < k && !tied.isEmpty()) {
+    while (goesOn(k) && !tied.isEmpty()) {
       tied.removeIf((int column) -> !stillGains(column, best));
       dropEqualSingles(tied);
       var inOrder = new IntHeapPriorityQueue(tied.elements(), tied.size(), tieOrder);
       // The tie order is dear to compare, so once many have fallen behind all are tested at once.
       int missesLeft = tied.size() / 16 + 8;
-      while (picks.size() < k && !inOrder.isEmpty() && missesLeft > 0) {
+      while (goesOn(k) && !inOrder.isEmpty() && missesLeft > 0) {
         int column = inOrder.dequeueInt();
         if (stillGains(column, best)) {
           take(column);
@@ -180,6 +217,10 @@ public final class Greedy {
   }
 
   private void take(int column) {
+    if (!permit.allows(column, ends[column] - starts[column])) {
+      stopped = true;
+      return;
+    }
     int[] households = Arrays.copyOfRange(open, starts[column], ends[column]);
     for (int household : households) {
       covered[household] = 1;

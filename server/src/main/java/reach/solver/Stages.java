@@ -1,5 +1,6 @@
 package reach.solver;
 
+import java.util.function.Supplier;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
 import java.util.List;
@@ -67,9 +68,18 @@ final class Stages {
 
       @Override
       public List<Reply> ask(List<Question> questions) {
+        return timed(() -> shards.ask(questions));
+      }
+
+      @Override
+      public List<Reply> askInBackground(Question question) {
+        return timed(() -> shards.askInBackground(question));
+      }
+
+      private List<Reply> timed(Supplier<List<Reply>> round) {
         ended("solving");
         limit.checkpoint();
-        List<Reply> replies = shards.ask(questions);
+        List<Reply> replies = round.get();
         ended("shards");
         return replies;
       }

@@ -1,6 +1,7 @@
 package reach.plan.check;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -134,9 +135,27 @@ final class Contenders {
 
   /// The listed segments that may be as good as `last`, or the best `count` of them. In no order.
   int[] upTo(Entry last, int count) {
-    int[] all = places().filter(place -> order.compare(at(place), last) <= 0).toArray();
+    int[] all = placesUpTo(last);
     int[] chosen = all.length <= count ? all : first(count, IntStream.of(all));
     return IntStream.of(chosen).map(segments::getInt).toArray();
+  }
+
+  /// The best listed segments up to `last` whose bounds add up to at most `pairs`. Ascending.
+  List<Entry> holding(long pairs, Entry last) {
+    int[] all = placesUpTo(last);
+    long sum = IntStream.of(all).mapToLong(gains::getLong).sum();
+    int count = all.length;
+    if (sum > pairs) {
+      IntArrays.quickSort(all, this::compareAt);
+    }
+    while (sum > pairs) {
+      sum -= gains.getLong(all[--count]);
+    }
+    return Arrays.stream(all, 0, count).sorted().mapToObj(this::at).toList();
+  }
+
+  private int[] placesUpTo(Entry last) {
+    return places().filter(place -> order.compare(at(place), last) <= 0).toArray();
   }
 
   /// The best `count` of some segments, of those that are listed and may add over `least`.

@@ -17,18 +17,19 @@ import reach.plan.Outcome;
 import reach.plan.Problem;
 import reach.plan.ReachCounter;
 import reach.plan.SegmentLists;
+import reach.plan.Source;
 import reach.plan.check.Contenders.Entry;
 import reach.question.Audience;
 import reach.question.Question;
 import reach.question.Segments;
 
-/// Exact greedy across the groups, which send counts and no pairs, and keep nothing. For one plan.
+/// Exact greedy across the groups, which keep nothing. For one plan.
 ///
-/// Each [Heat] sends a draft of the next picks and the best [Contenders], and settles some steps.
-/// When a segment that is not listed might be next, a *census* counts the whole pool. The race ends
-/// once greedy's picks so far, and the largest gains that are left, show that a plan is good
-/// enough. What it asks depends on the snapshot alone, and not on the time, the groups or segments'
-/// numbers.
+/// Each [Heat] sends a draft of the next picks and the best [Contenders], and settles some steps by
+/// counts. Where heats settle too few, a [Sprint] fetches those contenders' pairs. When a segment
+/// that is not listed might be next, a *census* counts the whole pool. The race ends once greedy's
+/// picks so far, and the largest gains that are left, show that a plan is good enough. What it asks
+/// depends on the snapshot alone, and not on the time, the groups or segments' numbers.
 ///
 /// A race never gives up. That of a beaten plan starts *short*: it runs as other queries do, and
 /// asks for all of greedy's reach. Any other is *long*: it runs in the background, and asks only
@@ -92,6 +93,8 @@ public final class Race {
   /// Greedy's picks so far, in the order in which they were settled.
   private final List<Entry> taken = new ArrayList<>();
 
+  private final Pace pace = new Pace();
+
   private Contenders contenders;
   private long included;
   private long covered;
@@ -154,6 +157,10 @@ public final class Race {
         }
         continue;
       }
+      if (pace.wantsSprint() && sprint(least, unsettled)) {
+        continue;
+      }
+      double spentBefore = spent;
       Question.Shares question =
           nextHeat(draft, Collections.max(List.of(best, horizon), contenders.order));
       Optional<Qualifier> qualifier = qualify(question);
@@ -166,6 +173,7 @@ public final class Race {
           run(
               new Question.Shares(question.audience(), question.draft(), others, context.circle),
               qualifier);
+      pace.noteHeat(taken.size() - before, spent - spentBefore + costOfRound());
       List<Entry> guess = heat.guess(Math.min(unsettled, MAX_STEPS));
       draft = guess.stream().mapToInt(Entry::segment).toArray();
       int ahead = STEPS_AHEAD + GROWTH * (taken.size() - before);
@@ -181,6 +189,35 @@ public final class Race {
         draft = SegmentLists.first(joined, MAX_STEPS);
       }
     }
+  }
+
+  /// Returns false if not even the best contender can be held.
+  ///
+  /// @param least see [#lowGain]
+  private boolean sprint(long least, int unsettled) {
+    Sprint sprint = new Sprint(context, contenders, lastOfField(least));
+    if (sprint.segments().length == 0) {
+      return false;
+    }
+    double cost = cost(sprint.segments()) + sprint.extraCost() + costOfRound();
+    if (charge(cost)) {
+      prepare(sprint.segments().length);
+      Source source = isLong ? context.source.inBackground() : context.source;
+      List<Entry> picks = sprint.run(source, open(), unsettled);
+      picks.forEach(this::take);
+      pace.noteSprint(picks.size(), cost);
+    }
+    return true;
+  }
+
+  /// No later contender is likely to be picked soon.
+  private Entry lastOfField(long least) {
+    return Entry.above((long) (NEAR * (double) Math.min(least, contenders.best().gain())));
+  }
+
+  private void take(Entry pick) {
+    taken.add(pick);
+    covered += pick.gain();
   }
 
   /// Whether the plan is proved without exact counts. Each sample is several times the last, so
@@ -214,7 +251,8 @@ public final class Race {
 
   /// As much of the draft as fits beside the contenders that may be as good as `horizon`. The
   /// others keep their old bounds, as in lazy greedy.
-  private Question.Shares nextHeat(int[] draft, Entry horizon) {
+  private Question.Shares nextHeat(int[] guessed, Entry horizon) {
+    int[] draft = SegmentLists.without(guessed, segmentsOf(taken));
     int[] chosen = contenders.upTo(horizon, MAX_RACERS);
     int steps = draft.length;
     while ((steps + 1L) * (steps + chosen.length) > Question.Shares.MAX_LABELS) {
@@ -245,10 +283,7 @@ public final class Race {
   private Heat run(Question.Shares question, Optional<Qualifier> qualifier) {
     Heat heat = new Heat(question, ask(question), problem.byName());
 
-    for (Entry pick : heat.take(outsiderOf(heat, qualifier), contenders.order)) {
-      taken.add(pick);
-      covered += pick.gain();
-    }
+    heat.take(outsiderOf(heat, qualifier), contenders.order).forEach(this::take);
     for (int place = 0; place < heat.racers.length; place++) {
       contenders.lower(heat.racers[place], heat.gains[place]);
     }
@@ -289,12 +324,17 @@ public final class Race {
     return Math.min(Question.Shares.MAX_LABELS, context.budgets.pageWeight());
   }
 
-  private long[] ask(Question.Shares question) {
+  /// Comes before each round.
+  private void prepare(int racers) {
     if (isLong) {
       context.memory.moveToBackground();
     }
     long listed = Math.max(contenders.size(), 2L * context.budgets.hugePool());
-    context.memory.hold(Memory.Use.RACE, Contenders.BYTES_EACH * (listed + question.racers()));
+    context.memory.hold(Memory.Use.RACE, Contenders.BYTES_EACH * (listed + racers));
+  }
+
+  private long[] ask(Question.Shares question) {
+    prepare(question.racers());
     int groups = context.source.groups();
     double atOnce = Math.min(HOUSEHOLDS_PER_ROUND, groups * HOUSEHOLDS_PER_CALL);
     // Each part looks up every list again, so only the pairs are worth spreading.
@@ -327,6 +367,11 @@ public final class Race {
   /// About how many pairs a round goes through, by the racers' lists or by the open rows.
   private double cost(int[] racers) {
     return Math.min(sizeOf(racers) + LIST_COST * racers.length, costOfRows());
+  }
+
+  /// Each round also goes through the picks so far.
+  private double costOfRound() {
+    return (double) (context.budgets.cheapPairs() + covered) + LIST_COST * taken.size();
   }
 
   private double costOfCensus() {

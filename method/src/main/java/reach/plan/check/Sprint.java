@@ -1,0 +1,139 @@
+package reach.plan.check;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import reach.plan.Context;
+import reach.plan.Memory;
+import reach.plan.Source;
+import reach.plan.Stretch;
+import reach.plan.check.Contenders.Entry;
+import reach.question.Audience;
+import reach.question.Question;
+import reach.sketch.Greedy;
+import reach.sketch.Lists;
+import reach.sketch.Marked;
+import reach.sketch.Sketch;
+
+/// Fetches the open households of a [Race]'s best contenders, and follows greedy on them here,
+/// until another segment might be next. For one thread, and one run.
+///
+/// Where each pick decides the next, as among overlapping bands, a [Heat] settles only a step or
+/// two. This settles any number, at the cost of moving the pairs.
+final class Sprint {
+  /// Fetching a pair and picking on it costs as much as counting this many on the shards.
+  private static final double PAIR_COST = 5;
+
+  /// Greedy's gains are floats, which hold no larger whole number.
+  private static final int MAX_PAIRS = 1 << 24;
+
+  /// A column's start and end, and what greedy keeps of it.
+  private static final int BYTES_PER_COLUMN = 48;
+
+  private final Context context;
+  private final Contenders contenders;
+
+  /// Ascending, each with a bound on its gain.
+  private final List<Entry> racers;
+
+  private final long pairs;
+  private int households;
+
+  /// Takes as many of the best contenders up to `last` as a plan may hold.
+  Sprint(Context context, Contenders contenders, Entry last) {
+    this.context = context;
+    this.contenders = contenders;
+    racers = contenders.holding(Math.min(MAX_PAIRS, context.budgets.heldPairs()), last);
+    pairs = racers.stream().mapToLong(Entry::gain).sum();
+  }
+
+  int[] segments() {
+    return racers.stream().mapToInt(Entry::segment).toArray();
+  }
+
+  /// No segment that it leaves out comes before this.
+  Entry outsider() {
+    return contenders.bestBeside(segments());
+  }
+
+  /// What it costs beyond a count of the same segments, in pairs.
+  double extraCost() {
+    return PAIR_COST * (double) pairs;
+  }
+
+  /// Returns up to `steps` of greedy's next picks, and notes what its racers add after those.
+  List<Entry> run(Source source, Audience open, int steps) {
+    int[] segments = segments();
+    Entry outsider = outsider();
+    Lists columns = read(source, open, segments);
+    context.memory.checkpoint();
+    Greedy.Start start =
+        Greedy.pickWhile(
+            columns,
+            households,
+            steps,
+            (a, b) -> context.problem.byName().compare(segments[a], segments[b]),
+            (place, gain) ->
+                contenders.order.compare(new Entry(segments[place], gain), outsider) < 0);
+    context.memory.hold(Memory.Use.SAMPLE, 0);
+    IntStream.range(0, segments.length)
+        .forEach(place -> contenders.lower(segments[place], start.gainsLeft()[place]));
+    return start.picks().stream()
+        .map(pick -> new Entry(segments[pick.column()], pick.households().length))
+        .toList();
+  }
+
+  /// The bounds say how much room each column needs, so small pages go straight into one array.
+  private Lists read(Source source, Audience open, int[] segments) {
+    long most = Math.min(pairs, (long) context.problem.targetBound());
+    long bytes = Integer.BYTES * pairs + (long) BYTES_PER_COLUMN * segments.length;
+    context.memory.hold(Memory.Use.SAMPLE, bytes);
+    Lists room = Lists.ofLengths(racers.stream().mapToInt(racer -> (int) racer.gain()).toArray());
+    int[] ends = Arrays.copyOf(room.starts(), segments.length);
+    long weight = Sketch.weightOf(pairs, most);
+    List<Stretch> pages =
+        new Stretch(context.circle, (on, max) -> new Question.ColumnsOf(open, segments, on, max))
+            .split((int) (weight / context.budgets.pageWeight()) + 1);
+    for (Stretch page : pages) {
+      source.read(
+          page,
+          (double) weight / pages.size(),
+          /* close= */ true,
+          (_, sheaf) -> {
+            sheaf.sketches().forEach(part -> append(part, room, ends));
+            return true;
+          });
+    }
+    context.memory.hold(Memory.Use.REPLIES, 0);
+    // Greedy marks each household, and lists it under the pick that covers it.
+    context.memory.hold(Memory.Use.SAMPLE, bytes + (1L + Integer.BYTES) * households);
+    return closedUp(room, ends);
+  }
+
+  private void append(Marked part, Lists room, int[] ends) {
+    int[] from = part.lists().entries();
+    int[] to = room.entries();
+    for (int place = 0; place < ends.length; place++) {
+      int at = ends[place];
+      if (at + part.lists().length(place) > room.end(place)) {
+        throw new IllegalStateException("a racer has more households than its bound");
+      }
+      for (int i = part.lists().start(place), end = part.lists().end(place); i < end; i++) {
+        to[at++] = households + from[i];
+      }
+      ends[place] = at;
+    }
+    households += part.marks().length;
+  }
+
+  /// Moves the columns together, over the room that they did not need.
+  private static Lists closedUp(Lists room, int[] ends) {
+    int[] starts = new int[ends.length + 1];
+    for (int place = 0; place < ends.length; place++) {
+      int length = ends[place] - room.start(place);
+      System.arraycopy(room.entries(), room.start(place), room.entries(), starts[place], length);
+      starts[place + 1] = starts[place] + length;
+    }
+    return new Lists(starts, room.entries());
+  }
+}
