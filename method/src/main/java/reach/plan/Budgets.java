@@ -14,6 +14,7 @@ import reach.sketch.SketchSpec;
 /// @param pageWeight half of the heaviest sketch that is fetched at once, unless it is one row
 /// @param leaders how many of a huge pool's largest segments have their sizes noted
 /// @param hugePool a pool with more segments than this is not sent to the shards
+/// @param trialPairs a plan that only ties put in doubt is raced if a round reads fewer pairs
 public record Budgets(
     int leastCovered,
     double coveredPerPick,
@@ -23,9 +24,51 @@ public record Budgets(
     int maxCovered,
     int pageWeight,
     int leaders,
-    int hugePool) {
+    int hugePool,
+    long trialPairs) {
   /// The longest row that a plan will read.
   public static final int MAX_ROW = 4_000_000;
+
+  private static final long CHEAP_READS_IN_A_TRIAL = 50;
+
+  /// With trials in proportion to `cheapPairs`.
+  public Budgets(
+      int leastCovered,
+      double coveredPerPick,
+      int leastCap,
+      int cheapPairs,
+      int heldPairs,
+      int maxCovered,
+      int pageWeight,
+      int leaders,
+      int hugePool) {
+    this(
+        leastCovered,
+        coveredPerPick,
+        leastCap,
+        cheapPairs,
+        heldPairs,
+        maxCovered,
+        pageWeight,
+        leaders,
+        hugePool,
+        CHEAP_READS_IN_A_TRIAL * cheapPairs);
+  }
+
+  /// Makes a study of little data plan as if no trial could be afforded.
+  public Budgets withoutTrials() {
+    return new Budgets(
+        leastCovered,
+        coveredPerPick,
+        leastCap,
+        cheapPairs,
+        heldPairs,
+        maxCovered,
+        pageWeight,
+        leaders,
+        hugePool,
+        0);
+  }
 
   public static Budgets of(SketchSpec spec) {
     return new Budgets(

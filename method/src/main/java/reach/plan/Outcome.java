@@ -4,15 +4,28 @@ import java.util.stream.IntStream;
 
 /// A finished plan's picks and their gains, with the size of the sketch that chose them.
 ///
-/// @param beaten whether a challenge showed that its ties matter, so that it must be raced
+/// @param standing what a challenge showed of it
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-public record Outcome(int[] picks, Counts counts, int households, int pairs, boolean beaten) {
-  public Outcome(int[] picks, Counts counts, int households, int pairs) {
-    this(picks, counts, households, pairs, /* beaten= */ false);
+public record Outcome(int[] picks, Counts counts, int households, int pairs, Standing standing) {
+  public enum Standing {
+    /// Nothing suggests that exact greedy is far ahead.
+    SOUND,
+    /// Its ties leave room for a family that no sample shows.
+    TIED,
+    /// A challenger showed that its ties matter, so it must be raced.
+    BEATEN
   }
 
-  public Outcome asBeaten() {
-    return new Outcome(picks, counts, households, pairs, /* beaten= */ true);
+  public Outcome(int[] picks, Counts counts, int households, int pairs) {
+    this(picks, counts, households, pairs, Standing.SOUND);
+  }
+
+  public Outcome with(Standing other) {
+    return new Outcome(picks, counts, households, pairs, other);
+  }
+
+  public boolean beaten() {
+    return standing == Standing.BEATEN;
   }
 
   /// Without the picks that were not seen to add anyone. The others' gains stay as they are.
@@ -27,6 +40,6 @@ public record Outcome(int[] picks, Counts counts, int households, int pairs, boo
         counts.only(kept),
         households,
         pairs,
-        beaten);
+        standing);
   }
 }

@@ -1,12 +1,12 @@
 package reach.solver;
 
-import java.util.function.Supplier;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import reach.plan.Shards;
 import reach.plan.WorkLimit;
 import reach.question.Question;

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.PlanRequest;
 import reach.study.Lab;
 
@@ -30,6 +31,7 @@ class HardCatalogTest {
         for (long seed = 0; seed < SEEDS; seed++) {
           expectThePromise(lab, question.request(), seed);
         }
+        expectItOfTheDefaultPlan(lab, question.request(), 0);
       }
     }
   }
@@ -132,16 +134,51 @@ class HardCatalogTest {
     }
   }
 
-  /// The manual's limit: no pick need be in the family, and its crowd is too large to read.
+  /// No pick need be in the family, and its crowd is too large for the challenge.
   @Test
-  void familyThatNoSampleShowsIsLeftUnprovedUnlessAProofIsAskedFor() throws IOException {
+  void familyThatNoSampleShowsIsFoundByATrial() throws IOException {
     PlanRequest request = addHiddenFamily(/* graded= */ 30);
+    PlanRequest noDecoys = withoutDecoys();
+
     try (Lab lab = new Lab(data.source(), dir)) {
-      Lab.Score usual = lab.score(request, Ask.seeded(0));
+      for (long seed = 0; seed < 8; seed++) {
+        expectItOfTheDefaultPlan(lab, request, seed);
+        expectItOfTheDefaultPlan(lab, noDecoys, seed);
+      }
+      expectItOfTheDefaultPlan(lab, request.withProof(), 0);
+    }
+  }
+
+  @Test
+  void familyInACrowdTooDearForATrialIsLeftUnprovedUnlessAProofIsAskedFor() throws IOException {
+    PlanRequest request = addHiddenFamily(/* graded= */ 30);
+
+    try (Lab lab = new Lab(data.source(), dir)) {
+      Lab.Score usual = Untried.score(lab, request, Ask.seeded(0));
+
       assertThat(usual.answer().qualityFloor()).isLessThanOrEqualTo(usual.quality());
       assertThat(usual.answer().proved()).isFalse();
       expectThePromise(lab, request.withProof(), 0);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A trial of so many pairs would make plans too slow",
+      withExceptions = AssertionError.class)
+  void familyInACrowdTooDearForATrialIsFound() throws IOException {
+    addHiddenFamily(/* graded= */ 30);
+
+    try (Lab lab = new Lab(data.source(), dir)) {
+      for (long seed = 0; seed < 8; seed++) {
+        assertThat(Untried.score(lab, withoutDecoys(), Ask.seeded(seed)).quality())
+            .isGreaterThanOrEqualTo(0.95);
+      }
+    }
+  }
+
+  private static PlanRequest withoutDecoys() {
+    return HardCatalog.from(60).barring("m/decoy/").noneOf("bought").request();
   }
 
   private PlanRequest addHiddenFamily(int graded) {
@@ -152,8 +189,16 @@ class HardCatalogTest {
     return HardCatalog.from(66).noneOf("bought").request();
   }
 
+  /// The challenge must keep it by itself.
   private static void expectThePromise(Lab lab, PlanRequest request, long seed) {
-    Lab.Score score = lab.score(request, Ask.seeded(seed));
+    expectThePromise(Untried.score(lab, request, Ask.seeded(seed)), request, seed);
+  }
+
+  private static void expectItOfTheDefaultPlan(Lab lab, PlanRequest request, long seed) {
+    expectThePromise(lab.score(request, Ask.seeded(seed)), request, seed);
+  }
+
+  private static void expectThePromise(Lab.Score score, PlanRequest request, long seed) {
     String where = "seed %d, %s".formatted(seed, request);
     assertThat(score.quality()).as("quality at %s", where).isGreaterThanOrEqualTo(0.95);
     assertThat(score.error()).as("error at %s", where).isBetween(-0.02, 0.02);

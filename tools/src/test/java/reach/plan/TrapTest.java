@@ -33,7 +33,7 @@ class TrapTest {
     PlanRequest request = trap.build(data).request();
     try (Lab lab = new Lab(data.source(), dir, fingerprint)) {
       for (long seed = 0; seed < 3; seed++) {
-        Lab.Score score = lab.score(request, Ask.seeded(seed));
+        Lab.Score score = Untried.score(lab, request, Ask.seeded(seed));
         assertThat(score.quality()).as("quality at seed %d", seed).isGreaterThan(0.97);
         if (score.answer().segments().size() < request.k()) {
           assertThat(score.quality()).as("a short plan at seed %d", seed).isGreaterThan(0.995);

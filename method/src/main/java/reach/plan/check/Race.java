@@ -31,15 +31,19 @@ import reach.question.Segments;
 /// picks so far, and the largest gains that are left, show that a plan is good enough. What it asks
 /// depends on the snapshot alone, and not on the time, the groups or segments' numbers.
 ///
-/// A race never gives up. That of a beaten plan starts *short*: it runs as other queries do, and
-/// asks for all of greedy's reach. Any other is *long*: it runs in the background, and asks only
-/// for the share that its caller needs. A [SampledRace] may show that first. See journal/proof.md.
+/// The race of a beaten plan starts *short*: it runs as other queries do, and asks for all of
+/// greedy's reach. It turns *long*, as a proof's is: it then runs in the background, and asks only
+/// for the share that its caller needs. A [SampledRace] may show that first. Neither gives up. A
+/// *trial* is a short race of a plan that only ties put in doubt, and does. See journal/proof.md.
 public final class Race {
   /// A short race may cost this many times [Budgets#cheapPairs], which is a few seconds of one
   /// core.
   private static final double SHORT_COST = 1_000;
 
-  /// It may also have this many rounds, which each wait for the slowest group.
+  /// A trial may cost this many times [Budgets#trialPairs], as many ordinary plans get one.
+  private static final double TRIAL_COST = 8;
+
+  /// Either may also have this many rounds, which each wait for the slowest group.
   private static final int SHORT_ROUNDS = 60;
 
   /// Fewer than this many rounds would settle too little to better a plan.
@@ -100,6 +104,7 @@ public final class Race {
   private long covered;
   private double spent;
   private int rounds;
+  private boolean isTrial;
   private boolean isLong;
   private boolean hadCensus;
 
@@ -119,12 +124,22 @@ public final class Race {
     return cost >= DEAR_HEAT * context.budgets.cheapPairs();
   }
 
+  /// The plan or greedy's picks, whichever reaches more, as far as a trial can tell.
+  public Outcome trial(Outcome plan) {
+    long least = lowGain(plan);
+    double firstRound =
+        cost(contenders.upTo(Entry.above(least - 1), MAX_RACERS))
+            + (restGain() >= least ? costOfCensus() : 0);
+    isTrial = true;
+    boolean affordable =
+        firstRound < (double) context.budgets.trialPairs()
+            && staysShort(FEWEST_ROUNDS * costOfTarget());
+    return affordable && !isProved(plan) ? follow(plan, Proof.PROMISED) : plan;
+  }
+
   /// The plan if it reaches `share` of what greedy does, and otherwise greedy's picks.
   public Outcome against(Outcome plan, double share) {
-    int first = problem.include().length;
-    int[] picks = Arrays.copyOfRange(plan.picks(), first, plan.picks().length);
-    long least = lowGain(plan);
-    Entry horizon = Entry.above(least - 1);
+    Entry horizon = Entry.above(lowGain(plan) - 1);
     int[] field = contenders.upTo(horizon, MAX_RACERS);
     isLong = !plan.beaten();
     if (isLong || !staysShort(FEWEST_ROUNDS * cost(field))) {
@@ -133,20 +148,34 @@ public final class Race {
       }
       isLong = true;
     }
+    return follow(plan, share);
+  }
+
+  private boolean isProved(Outcome plan) {
+    return Proof.of(context, plan.picks(), plan.counts()).proved();
+  }
+
+  private Outcome follow(Outcome plan, double share) {
+    int first = problem.include().length;
+    int[] picks = Arrays.copyOfRange(plan.picks(), first, plan.picks().length);
+    long least = lowGain(plan);
+    Entry horizon = Entry.above(least - 1);
     Outcome counted = plan.counts().exact() ? plan : counted(plan.picks(), plan);
     included = Arrays.stream(counted.counts().gains(), 0, first).sum();
     covered = included;
     long reach = counted.counts().reach();
     int[] draft = SegmentLists.first(picks, MAX_STEPS);
-    while (true) {
+    // A trial ends where another race would turn long.
+    while (!(isTrial && isLong)) {
       context.ceiling.limitBest((double) (covered + mostOf(LongStream.empty(), restGain())));
       context.ceiling.limitGreedy((double) mostGreedy(restGain()));
-      double wanted = isLong ? share : 1;
-      if (wanted * context.ceiling.greedy() <= (double) reach) {
-        return counted;
-      }
+      double wanted = isLong || isTrial ? share : 1;
       Entry best = contenders.best();
       int unsettled = unsettled(best);
+      boolean outrun = isTrial && unsettled == 0 && context.ceiling.greedy() > (double) reach;
+      if (wanted * context.ceiling.greedy() <= (double) reach && !outrun) {
+        return counted;
+      }
       if (unsettled == 0) {
         return greedy(counted);
       }
@@ -189,6 +218,7 @@ public final class Race {
         draft = SegmentLists.first(joined, MAX_STEPS);
       }
     }
+    return counted;
   }
 
   /// Returns false if not even the best contender can be held.
@@ -230,7 +260,7 @@ public final class Race {
     while (rate * whole > FIRST_SAMPLE_COST * context.budgets.cheapPairs()) {
       rate /= SAMPLE_GROWTH;
     }
-    boolean proved = Proof.of(context, plan.picks(), plan.counts()).proved();
+    boolean proved = isProved(plan);
     for (; !proved && rate < 1; rate *= SAMPLE_GROWTH) {
       proved = race.proves(context.circle.atRate(rate));
     }
@@ -263,10 +293,12 @@ public final class Race {
     return new Question.Shares(open(), Arrays.copyOf(draft, steps), others, context.circle);
   }
 
-  /// Asks a dear question of a sample first, unless looking its lists up again would cost much.
+  /// Asks a dear question of a sample first, unless looking its lists up again would cost much. A
+  /// trial asks none, as that round could take it past its bound.
   private Optional<Qualifier> qualify(Question.Shares question) {
     double whole = cost(SegmentLists.join(question.draft(), question.others()));
-    if (question.draft().length == 0
+    if (isTrial
+        || question.draft().length == 0
         || !isDear(whole)
         || LIST_COST * question.racers() > whole / 4) {
       return Optional.empty();
@@ -361,7 +393,11 @@ public final class Race {
   }
 
   private boolean staysShort(double cost) {
-    return spent + cost <= SHORT_COST * context.budgets.cheapPairs() && rounds < SHORT_ROUNDS;
+    double allowed =
+        isTrial
+            ? TRIAL_COST * (double) context.budgets.trialPairs()
+            : SHORT_COST * context.budgets.cheapPairs();
+    return spent + cost <= allowed && rounds < SHORT_ROUNDS;
   }
 
   /// About how many pairs a round goes through, by the racers' lists or by the open rows.
@@ -372,6 +408,12 @@ public final class Race {
   /// Each round also goes through the picks so far.
   private double costOfRound() {
     return (double) (context.budgets.cheapPairs() + covered) + LIST_COST * taken.size();
+  }
+
+  /// What it costs a round to find the households that the included segments leave of the target.
+  private double costOfTarget() {
+    return (problem.audience().isEveryone() ? 0 : problem.targetBound())
+        + sizeOf(problem.include());
   }
 
   private double costOfCensus() {

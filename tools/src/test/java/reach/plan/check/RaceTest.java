@@ -14,6 +14,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 import reach.api.PlanRequest;
 import reach.bench.exact.ExactGreedy;
@@ -52,10 +55,14 @@ import reach.study.SourceNames;
 class RaceTest {
   private static final int CATALOGS = Integer.getInteger("catalogs", 20);
 
+  private static final int NO_SPRINTS = 0;
+
   @TempDir Path dir;
 
-  @Test
-  void aRaceTakesExactGreedysPicksInTheirOrder() throws IOException {
+  /// A sprint can hold no contender, a few, or all.
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_000, 300_000})
+  void aRaceTakesExactGreedysPicksInTheirOrder(int heldPairs) throws IOException {
     for (long seed = 0; seed < CATALOGS; seed++) {
       TinyCatalog catalog = new TinyCatalog(seed);
       ExactGreedy exact = new ExactGreedy(new PairIndex(catalog.source));
@@ -66,7 +73,7 @@ class RaceTest {
               new Raced<>(
                   request,
                   new SourceNames(catalog.source),
-                  TinyCatalog.BUDGETS,
+                  holding(heldPairs, TinyCatalog.BUDGETS),
                   RaceTest::toTheEnd);
           Outcome outcome = product.answer(race, Ask.seeded(seed)).outcome();
           ExactGreedy.Plan greedy = exact.plan(request);
@@ -90,7 +97,7 @@ class RaceTest {
         data.add("s/%d/%d".formatted(link, chain), Arrays.copyOfRange(households, from, from + 5));
       }
     }
-    assertThat(roundsToFollowGreedy(data, 10_000)).isLessThan(40);
+    assertThat(roundsToFollowGreedy(data, 10_000, NO_SPRINTS)).isLessThan(40);
   }
 
   /// Drafts get the towns' order wrong. Keeping only the steps before the first mistake takes 29.
@@ -104,7 +111,20 @@ class RaceTest {
         data.add("s/%d/%d".formatted(town, i), SetSystem.some(households, 40, random));
       }
     }
-    assertThat(roundsToFollowGreedy(data, 2_000)).isLessThan(20);
+    assertThat(roundsToFollowGreedy(data, 2_000, NO_SPRINTS)).isLessThan(20);
+  }
+
+  /// Each pick decides the next, so heats alone take a round for nearly every one.
+  @ParameterizedTest
+  @CsvSource({"10, 16000000", "10, 100000", "2, 500000"})
+  void overlappingBandsTakeFewRounds(int stride, int heldPairs) throws IOException {
+    SetSystem data = new SetSystem();
+    int[] ranked = data.fresh(60_000);
+    for (int from = 0; from + 60 <= ranked.length; from += stride) {
+      data.add("s/%05d".formatted(from), Arrays.copyOfRange(ranked, from, from + 60));
+    }
+
+    assertThat(roundsToFollowGreedy(data, 1_000, heldPairs)).isLessThan(20);
   }
 
   /// Each town has three segments that tie, and many smaller ones that its first pick swallows.
@@ -206,13 +226,29 @@ class RaceTest {
     return new Outcome(include, counter.exactly(new Segments.Ranked(include)), 0, 0);
   }
 
-  private int roundsToFollowGreedy(SetSystem data, int k) throws IOException {
+  private static Budgets holding(int pairs, Budgets other) {
+    return new Budgets(
+        other.leastCovered(),
+        other.coveredPerPick(),
+        other.leastCap(),
+        other.cheapPairs(),
+        pairs,
+        other.maxCovered(),
+        other.pageWeight(),
+        other.leaders(),
+        other.hugePool());
+  }
+
+  private int roundsToFollowGreedy(SetSystem data, int k, int heldPairs) throws IOException {
     PairSource source = data.source();
     PlanRequest request = Ask.plan(k).request();
     try (OneProcess product = load(source, dir)) {
       var race =
           new Raced<>(
-              request, new SourceNames(source), Budgets.of(Ask.seeded(0)), RaceTest::toTheEnd);
+              request,
+              new SourceNames(source),
+              holding(heldPairs, Budgets.of(Ask.seeded(0))),
+              RaceTest::toTheEnd);
       Raced.Result<Outcome> result = product.answer(race, Ask.seeded(0));
       assertThat(result.outcome().picks())
           .isEqualTo(new ExactGreedy(new PairIndex(source)).plan(request).picks().toIntArray());
@@ -233,7 +269,7 @@ class RaceTest {
     return product;
   }
 
-  /// A proof asks the shards for nothing but counts, and its heats as background work.
+  /// A proof asks for all but its plain counts as background work.
   private record CountsOnly(Shards shards) implements Shards.Filter {
     @Override
     public List<Reply> ask(List<Question> questions) {
