@@ -36,6 +36,11 @@ public record VoterSet(
     return all().stream().anyMatch(voter -> voter.name().equals(node));
   }
 
+  /// Whether the node has a vote both before the present step and after it.
+  public boolean keeps(String node) {
+    return includes(node) && !changing().equals(Optional.of(node));
+  }
+
   /// The voter that joins or leaves in the present step.
   public Optional<String> changing() {
     return Optional.ofNullable(joining == null ? leaving : joining.name());

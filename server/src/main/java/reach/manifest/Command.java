@@ -9,6 +9,7 @@ import reach.api.DigestSettings;
 import reach.api.ExpiryRule;
 import reach.base.Reason;
 import reach.cluster.Member;
+import reach.cluster.VoterSet;
 import reach.sketch.SketchSpec;
 import reach.wire.FormatLevel;
 
@@ -211,15 +212,22 @@ public sealed interface Command {
   /// Ends the present history at the newest snapshot, and begins this one with a [Skip]. A repeat
   /// does nothing.
   ///
-  /// @param knownVoters the version of the [reach.cluster.VoterSet] that the voters restarted
-  ///   under. If the log has lost it, the log's set gets a later version, so that nodes go back to
-  ///   that.
+  /// @param knownVoters the version of the [VoterSet] that the voters restarted under. If the log
+  ///   has lost it, the log's set gets a later version, so that nodes go back to that.
   record Fork(String history, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long knownVoters)
       implements Command {
     public Fork(String history) {
       this(history, null);
     }
   }
+
+  /// Takes the voters that Raft goes by, where the log lacks the changes that led to them. Sent
+  /// before a [Found] or a [Fork], and only by nodes that have format level 8.
+  record SeatVoters(VoterSet voters) implements Command {}
+
+  /// Begins a rebuilt cluster with the nodes that were added, and places nothing on the founders
+  /// that are `gone`. Sent before a [Found], after which it does nothing.
+  record BeginWith(List<Member> added, List<String> gone) implements Command {}
 
   /// Begins to fill an empty cluster from a backup, or drops an unfinished restore of another
   /// backup for this one. It names the view that it was decided on, so that a late repeat cannot

@@ -52,18 +52,23 @@ public final class Layout {
   /// never change for a given configuration.
   public static Layout first(NodeConfig config) {
     var unplaced = new Layout(config.founders(), View.first(List.of()));
+    return unplaced.with(View.first(unplaced.spread(config.sharding().groups())));
+  }
+
+  /// Where groups that hold nothing yet go.
+  public List<Placement> spread(int groups) {
     var placements = new ArrayList<Placement>();
-    List<Member> ring = unplaced.ring(Role.SHARD);
+    List<Member> ring = ring(Role.SHARD);
     // By load and then by place in the ring, which is the order of preference.
     int[] load = new int[ring.size()];
     var free =
         new TreeSet<Integer>(
             Comparator.<Integer>comparingInt(at -> load[at]).thenComparingInt(at -> at));
     IntStream.range(0, ring.size()).forEach(free::add);
-    for (int group = 0; group < config.sharding().groups(); group++) {
+    for (int group = 0; group < groups; group++) {
       var chosen = new ArrayList<Integer>();
       var domains = new HashSet<String>();
-      while (chosen.size() < unplaced.copies(Role.SHARD)) {
+      while (chosen.size() < copies(Role.SHARD)) {
         int next =
             free.stream()
                 .filter(at -> !domains.contains(ring.get(at).domain()))
@@ -77,7 +82,7 @@ public final class Layout {
       free.addAll(chosen);
       placements.add(Placement.settled(chosen.stream().map(at -> ring.get(at).name()).toList()));
     }
-    return unplaced.with(View.first(placements));
+    return placements;
   }
 
   public Layout with(View changed) {

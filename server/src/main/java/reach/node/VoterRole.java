@@ -1,5 +1,7 @@
 package reach.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOError;
 import java.io.IOException;
@@ -8,6 +10,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Optional;
 import reach.base.Checks;
+import reach.base.Refusal;
 import reach.catalog.recovery.history.HistoryCoordinator;
 import reach.catalog.recovery.history.IncarnationTracker;
 import reach.catalog.recovery.history.LossRecorder;
@@ -21,6 +24,7 @@ import reach.cluster.NodeConfig;
 import reach.cluster.VoterSet;
 import reach.control.Controller;
 import reach.expiry.DateVote;
+import reach.manifest.client.Administration;
 import reach.manifest.client.ManifestClient;
 import reach.manifest.machine.ManifestMachine;
 import reach.rpc.Transport;
@@ -55,7 +59,12 @@ final class VoterRole implements AutoCloseable {
   }
 
   void start() throws IOException {
-    if (anyIncarnation.voters().includesSelf() || Voter.hasFiles(config)) {
+    tracker
+        .transport()
+        .serve(Administration.OBJECTION_TO_A_VOTE, (_, _) -> objectionToAVote().getBytes(UTF_8));
+    VoterSet set = anyIncarnation.voters().get();
+    if (set.keeps(anyIncarnation.name())
+        || (!set.includes(anyIncarnation.name()) && Voter.hasFiles(config))) {
       startParts();
     }
     watch.start(this::startIfGivenAVote);
@@ -63,10 +72,19 @@ final class VoterRole implements AutoCloseable {
 
   /// A voter that is joining or leaving does not keep the node's other roles from serving.
   boolean ready() {
-    VoterSet set = anyIncarnation.voters().get();
-    return !set.includes(anyIncarnation.name())
-        || set.changing().equals(Optional.of(anyIncarnation.name()))
+    return !anyIncarnation.voters().get().keeps(anyIncarnation.name())
         || started.filter(Voter::ready).isPresent();
+  }
+
+  private String objectionToAVote() {
+    try {
+      tracker.checkFitToVote();
+      return "";
+    } catch (IOException unwritable) {
+      return String.valueOf(unwritable.getMessage());
+    } catch (Refusal misplaced) {
+      return misplaced.detail();
+    }
   }
 
   private Duration startIfGivenAVote() throws IOException {

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.ratis.client.impl.ClientProtoUtils;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -16,21 +17,23 @@ import org.apache.ratis.util.ProtoUtils;
 import reach.cluster.NodeConfig;
 
 /// Keeps a voter from standing or leading under any voters but the last that its own log names.
-/// Ratis can have others in two ways.
+/// Ratis can have others in three ways.
 ///
 /// - It neither votes nor changes its term if it starts outside its configuration, as a new voter
 ///   does, whose vote may be needed before any leader calls. So it is given a *stand-in* with
 ///   itself in it, just past the log's end, which the first entry that it receives replaces.
 /// - It does not read the voters from a fetched checkpoint, so it is told them.
+/// - A catalog that goes on without the entries that changed its voters gets the present ones as a
+///   stand-in. Its first leader writes those to the log.
 final class ConfigurationGuard {
   private static final long NO_STAND_IN = Long.MIN_VALUE;
 
   private final NodeConfig config;
   private final RatisStateMachine state;
   private final Set<RaftPeer> initial;
-  private final boolean namedByLog;
-  private final long standIn;
-  private final Set<String> standInVoters;
+  private volatile StandIn standIn;
+
+  private record StandIn(long index, Set<String> voters, boolean mayStand) {}
 
   /// Call this before Ratis starts, and after `state` has loaded the checkpoint.
   ConfigurationGuard(NodeConfig config, RaftLogCheck log, RatisStateMachine state)
@@ -47,14 +50,14 @@ final class ConfigurationGuard {
             logged.map(last -> ProtoUtils.toRaftPeers(last.getPeersList())).orElse(checkpointed));
     List<RaftPeer> before =
         logged.map(last -> ProtoUtils.toRaftPeers(last.getOldPeersList())).orElse(List.of());
-    namedByLog = !voters.add(self);
-    standInVoters = RaftPeers.names(voters);
-    standIn =
+    boolean namedByLog = !voters.add(self);
+    long index =
         namedByLog && (before.isEmpty() || before.contains(self))
             ? NO_STAND_IN
             : log.logged().head().index() + 1;
-    if (standIn != NO_STAND_IN) {
-      log.seedConfiguration(entry(standIn, voters));
+    standIn = new StandIn(index, RaftPeers.names(voters), namedByLog);
+    if (index != NO_STAND_IN) {
+      log.seedConfiguration(entry(index, voters));
     }
   }
 
@@ -68,6 +71,24 @@ final class ConfigurationGuard {
             .setLastRaftConfigurationLogEntryProto(
                 entry(installed.at().index(), RaftPeers.stored(installed.voters(), config)))
             .build());
+  }
+
+  /// Makes these the voters, and lets this one stand. No Raft message may have passed yet.
+  void impose(RaftServer.Division division, List<RaftPeer> voters) throws IOException {
+    long index = RaftMessageFilter.lastEntry(division).index() + 1;
+    // Ratis refuses a notice of no term, but takes its voters.
+    division
+        .getRaftServer()
+        .installSnapshot(
+            InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(
+                    ClientProtoUtils.toRaftRpcRequestProtoBuilder(
+                        division.getMemberId(), division.getId()))
+                .setLeaderTerm(-1)
+                .setNotification(InstallSnapshotRequestProto.NotificationProto.getDefaultInstance())
+                .setLastRaftConfigurationLogEntryProto(entry(index, voters))
+                .build());
+    standIn = new StandIn(index, RaftPeers.names(voters), true);
   }
 
   private static LogEntryProto entry(long index, Collection<RaftPeer> voters) {
@@ -87,7 +108,7 @@ final class ConfigurationGuard {
   boolean mayStand(RaftServer.Division division) {
     RatisStateMachine.Configured applied = state.configured();
     RaftConfiguration inForce = division.getRaftConf();
-    return isStandIn(inForce, applied) ? namedByLog : isOwn(inForce, applied, division);
+    return isStandIn(inForce, applied) ? standIn.mayStand() : isOwn(inForce, applied, division);
   }
 
   boolean needsNewStart(RaftServer.Division division) {
@@ -97,9 +118,10 @@ final class ConfigurationGuard {
   }
 
   private boolean isStandIn(RaftConfiguration inForce, RatisStateMachine.Configured applied) {
-    return inForce.getLogEntryIndex() == standIn
-        && applied.at().index() < standIn
-        && RaftPeers.names(inForce.getCurrentPeers()).equals(standInVoters);
+    StandIn given = standIn;
+    return inForce.getLogEntryIndex() == given.index()
+        && applied.at().index() < given.index()
+        && RaftPeers.names(inForce.getCurrentPeers()).equals(given.voters());
   }
 
   private boolean isOwn(

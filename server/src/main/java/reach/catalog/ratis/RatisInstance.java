@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -54,6 +55,7 @@ import reach.catalog.storage.Checkpoint;
 import reach.catalog.storage.NameLog;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
+import reach.cluster.VoterSet;
 import reach.rpc.Refusals;
 import reach.runtime.Timing;
 
@@ -228,6 +230,25 @@ public final class RatisInstance implements Closeable {
       disk.markCaughtUp();
     }
     filter.join(server, bounds);
+  }
+
+  /// Has Raft go by this set, if this voter could lead but its log names other voters, which may be
+  /// gone. Call it only once every voter of the set has shown its log, and all else is given up.
+  public void impose(VoterSet set, RecoveryBounds bounds) throws IOException {
+    List<RaftPeer> seated = RaftPeers.of(set.seated());
+    boolean fits =
+        configuration.mayStand(division)
+            && Stream.of(seated, RaftPeers.of(set.target()))
+                .map(RaftPeers::names)
+                .anyMatch(voters()::equals);
+    if (fits || !RaftMessageFilter.lastEntry(division).atLeast(bounds.last())) {
+      return;
+    }
+    if (hasBounds()) {
+      throw new IOException("its log lacks a change of voters");
+    }
+    boolean isSeated = RaftPeers.names(seated).contains(server.getId().toString());
+    configuration.impose(division, isSeated ? seated : RaftPeers.of(set.all()));
   }
 
   /// Counts the voter as caught up once everything that this voter may have acknowledged is applied

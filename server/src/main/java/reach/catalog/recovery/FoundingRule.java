@@ -21,7 +21,7 @@ public final class FoundingRule {
   /// The cluster has had a history, which this node remembers.
   public record Remembered(String node) implements Verdict {}
 
-  /// Too many nodes are silent, and any of them may remember one.
+  /// A voter or too many nodes are silent, and any of them may remember one.
   public record Silent(List<String> nodes) implements Verdict {}
 
   /// Nothing but the order is missing.
@@ -32,7 +32,7 @@ public final class FoundingRule {
   /// @param members the names of those that are not drained
   /// @param histories what each node that answered follows, drained or not; empty for none
   public static Verdict decide(
-      boolean ordered, List<String> members, Map<String, String> histories) {
+      boolean ordered, List<String> members, List<String> voters, Map<String, String> histories) {
     Optional<String> remembers =
         histories.entrySet().stream()
             .filter(node -> !node.getValue().isEmpty())
@@ -44,6 +44,10 @@ public final class FoundingRule {
     List<String> silent = members.stream().filter(name -> !histories.containsKey(name)).toList();
     if (silent.size() > members.size() / MEMBERS_PER_SILENT) {
       return new Silent(silent);
+    }
+    List<String> missing = voters.stream().filter(name -> !histories.containsKey(name)).toList();
+    if (!missing.isEmpty()) {
+      return new Silent(missing);
     }
     return ordered ? new Found() : new Unordered();
   }

@@ -62,6 +62,11 @@ public final class RecoveryProtocol {
     return waiting;
   }
 
+  /// Whether the last attempt joined only because the operator has accepted a loss.
+  public boolean hasAcceptedLoss() {
+    return waiting.equals(Optional.of(ACCEPTED));
+  }
+
   /// The bounds within which the voter may join, or empty if it must try again.
   ///
   /// @param voters the set that `poll` asks

@@ -170,6 +170,8 @@ record RecoveryRules(int voters, Optional<String> changing, long version, boolea
   private static long newestVoters(Stream<Witness> nodes, Line line) {
     return nodes
         .filter(node -> !node.isForeignTo(line.origin()))
+        // What a blank node has kept counts only towards a rebuild.
+        .filter(node -> !node.history().isEmpty() || line.origin().history().isEmpty())
         .mapToLong(Witness::votersVersion)
         .max()
         .orElse(0);

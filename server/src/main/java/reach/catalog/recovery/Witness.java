@@ -13,7 +13,8 @@ import reach.cluster.VoterSet;
 /// @param history the newest that it knows its disk to belong to; empty on a blank disk
 /// @param ended the earlier histories that an accepted loss led from to that one
 /// @param seen its commit mark in that history
-/// @param voters the newest set on its disk; absent for the founders'
+/// @param voters the newest set on its disk; absent for the founders'. On a blank disk, the one
+///   that it has kept outside its data folder.
 public record Witness(
     String node,
     boolean votes,

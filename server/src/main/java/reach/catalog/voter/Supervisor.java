@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reach.base.Deadline;
+import reach.catalog.LogPosition;
 import reach.catalog.StateMachine;
 import reach.catalog.ratis.RatisInstance;
 import reach.catalog.ratis.VoterDisk;
@@ -27,6 +28,7 @@ import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.VoterSet;
 import reach.runtime.Timing;
+import reach.wire.FormatLevel;
 
 /// Takes a voter through its states, and starts it over after any fault of its disk or of Ratis.
 ///
@@ -146,7 +148,7 @@ final class Supervisor implements Runnable {
     Optional<RecoveryBounds> bounds = Optional.empty();
     Deadline waitForAll = Deadline.after(settings.waitForAll());
     while (config.firstVoters().size() == 1 && bounds.isEmpty()) {
-      bounds = attempt(recovery, disk::report, waitForAll, disk);
+      bounds = attempt(recovery, others.known().get(), disk::report, waitForAll, disk);
       if (bounds.isEmpty() && !rest(Timing.URGENT_PERIOD)) {
         return;
       }
@@ -175,9 +177,13 @@ final class Supervisor implements Runnable {
       // died since the poll.
       if (!hadBounds
           || ((isJoining() ? patience : waitForAll).passed() && ratis.leader().isEmpty())) {
+        VoterSet polled = others.known().get();
         Optional<RecoveryBounds> bounds =
-            attempt(recovery, ratis::report, waitForAll, ratis.disk());
+            attempt(recovery, polled, ratis::report, waitForAll, ratis.disk());
         if (bounds.isPresent()) {
+          if (mayLackTheVoters(polled, recovery, bounds.get())) {
+            ratis.impose(polled, bounds.get());
+          }
           ratis.join(bounds.get());
         }
         if (hadBounds || bounds.isPresent()) {
@@ -190,14 +196,22 @@ final class Supervisor implements Runnable {
     } while (!ratis.isCaughtUp() && restAsVoter());
   }
 
+  /// Whether the catalog is about to go on from logs that may lack the changes that led to this
+  /// set. Blank voters agree on a changed set only in a cluster that had reached format level 8.
+  private boolean mayLackTheVoters(VoterSet set, RecoveryProtocol recovery, RecoveryBounds bounds) {
+    boolean rebuilt = bounds.last().equals(LogPosition.NONE) && witness().history().isEmpty();
+    return set.version() > 0
+        && (rebuilt || (recovery.hasAcceptedLoss() && FormatLevel.current() >= FormatLevel.SECOND));
+  }
+
   /// @param self describes this voter, after moving it to the given term if that is later
   private Optional<RecoveryBounds> attempt(
       RecoveryProtocol recovery,
+      VoterSet voters,
       IOBiFunction<Long, Witness, VoterReport> self,
       Deadline waitForAll,
       VoterDisk disk)
       throws IOException {
-    VoterSet voters = others.known().get();
     RecoveryProtocol.Poll poll =
         minimumTerm -> {
           List<VoterReport> reports = new ArrayList<>(others.poll(voters.all(), minimumTerm));

@@ -1,5 +1,6 @@
 package reach.manifest.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -22,6 +23,7 @@ import reach.base.Json;
 import reach.base.Reason;
 import reach.base.Refusal;
 import reach.cluster.IssuedSecrets;
+import reach.cluster.Member;
 import reach.cluster.Secrets;
 import reach.cluster.VoterSet;
 import reach.manifest.ChangeRequest;
@@ -40,6 +42,9 @@ import reach.sketch.SketchSpec;
 /// What an operator asks of the catalog: rollouts, tokens, drains and the cluster's status.
 public record Administration(ManifestClient manifest, @Nullable Sender sender) {
   private static final Logger LOG = LoggerFactory.getLogger(Administration.class);
+
+  /// Nothing in, and out why the node could not run a voter, or nothing if it could.
+  public static final String OBJECTION_TO_A_VOTE = "voter.objection";
 
   private static final String UNMARKED =
       "the change is in force, but voters on old disks could undo it. Repeat it";
@@ -260,9 +265,26 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
           if (known.voters().changing().isEmpty()) {
             VoterChanges.requireQuorum(next, down(deadline));
           }
+          Member joining = next.joining();
+          if (joining != null && !next.equals(known.voters())) {
+            requireFitToVote(joining, deadline);
+          }
           return submitAndMark(
               new Command.ChangeVoters(known.voters().version(), add, remove), deadline);
         });
+  }
+
+  private void requireFitToVote(Member node, Deadline deadline) {
+    String objection;
+    try {
+      objection = new String(manifest.ask(node, OBJECTION_TO_A_VOTE, deadline), UTF_8);
+    } catch (Refusal _) {
+      // Release 0.7.0 has no such method, and a removal may be taken back while its node is down.
+      return;
+    }
+    if (!objection.isEmpty()) {
+      throw new Refusal(Reason.CONFLICT, node.name() + " cannot take a vote: " + objection);
+    }
   }
 
   public VoterSet voters(Deadline deadline) {
@@ -299,7 +321,7 @@ public record Administration(ManifestClient manifest, @Nullable Sender sender) {
   public ClusterStatus status(Deadline deadline) {
     if (!manifest.catalogAnswers(deadline)) {
       List<String> silent = List.copyOf(manifest.pingVoters(deadline).keySet());
-      if (silent.size() > manifest.voterCount() / 2 || !manifest.hearsLeader()) {
+      if (manifest.lacksQuorum(Set.copyOf(silent)) || !manifest.hearsLeader()) {
         throw new Refusal(Reason.UNAVAILABLE, describeOutage(silent));
       }
     }

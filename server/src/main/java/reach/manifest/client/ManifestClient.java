@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reach.api.DigestSettings;
 import reach.base.Checks;
@@ -23,6 +24,7 @@ import reach.cluster.KnownVoters;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
 import reach.cluster.Role;
+import reach.cluster.VoterSet;
 import reach.manifest.BlockPage;
 import reach.manifest.Bulletin;
 import reach.manifest.ChangeRequest;
@@ -217,7 +219,7 @@ public final class ManifestClient implements ManifestReader {
     if (inDoubt && !catalogAnswers(deadline)) {
       Set<String> silent = pingVoters(deadline).keySet();
       synchronized (this) {
-        boolean lost = silent.size() > voterCount() / 2 && contactExpiry.passed();
+        boolean lost = lacksQuorum(silent) && contactExpiry.passed();
         lostQuorum =
             lost
                 ? Optional.of(
@@ -233,6 +235,23 @@ public final class ManifestClient implements ManifestReader {
   /// answers, or a silent leader is heard again.
   public Optional<String> lostQuorum() {
     return lostQuorum;
+  }
+
+  /// Whether the other voters are no majority, neither before a change of them nor after it.
+  boolean lacksQuorum(Set<String> silent) {
+    VoterSet set = voters.get();
+    return Stream.of(set.seated(), set.target())
+        .allMatch(
+            some ->
+                2 * some.stream().map(Member::name).filter(silent::contains).count()
+                    >= some.size());
+  }
+
+  /// Calls a method that takes nothing on one node, briefly.
+  byte[] ask(Member node, String method, Deadline deadline) {
+    Deadline brief = deadline.atMost(Timing.BRIEF_TIMEOUT);
+    return scheduler.get(
+        transport.call(node.rpc(), method, new byte[0], brief), brief, node.name());
   }
 
   /// The voters that do not answer, with the cause for each.

@@ -419,6 +419,12 @@ public final class ManifestMachine implements StateMachine {
           change(layout.view().withVoters(layout.voters().stepped()));
         }
       }
+      case Command.SeatVoters(VoterSet voters) -> change(VoterChanges.seating(layout, voters));
+      case Command.BeginWith(var added, var gone) -> {
+        if (history == null) {
+          change(ViewChanges.beginWith(layout, added, gone));
+        }
+      }
       case Command.Forget(String node) -> forget(node);
       case Command.Drain(String node) -> change(ViewChanges.drain(layout, node));
       case Command.SetDraining(long decidedOn, String node, boolean draining) -> {

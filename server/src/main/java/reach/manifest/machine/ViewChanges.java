@@ -38,6 +38,12 @@ public final class ViewChanges {
     return view;
   }
 
+  /// See [reach.manifest.Command.BeginWith].
+  static View beginWith(Layout layout, List<Member> added, List<String> drained) {
+    View members = layout.view().withJoined(added).withDraining(drained);
+    return members.withPlacements(layout.with(members).spread(members.placements().size()));
+  }
+
   static View setDraining(Layout layout, long decidedOn, String node, boolean draining) {
     View next = draining ? drain(layout, node) : undrain(layout, node);
     if (next.version() != layout.view().version() && decidedOn != layout.view().version()) {

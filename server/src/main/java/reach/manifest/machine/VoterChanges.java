@@ -99,6 +99,18 @@ public final class VoterChanges {
                 new VoterSet(lostVersion + 1_000, set.seated(), set.joining(), set.leaving()));
   }
 
+  /// See [reach.manifest.Command.SeatVoters].
+  static View seating(Layout layout, VoterSet set) {
+    VoterSet present = layout.voters();
+    if (set.equals(present)) {
+      return layout.view();
+    }
+    long version = Math.max(set.version(), present.version() + 1);
+    return layout
+        .view()
+        .withVoters(new VoterSet(version, set.seated(), set.joining(), set.leaving()));
+  }
+
   private static Refusal conflict(String detail) {
     return new Refusal(Reason.CONFLICT, detail);
   }

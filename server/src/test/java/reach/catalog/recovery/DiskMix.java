@@ -144,6 +144,7 @@ record DiskMix(List<Disk> voters, List<Disk> outsiders) {
     return FoundingRule.decide(
         ordered,
         members().stream().map(Member::name).toList(),
+        members().stream().limit(voters.size()).map(Member::name).toList(),
         marks().witnesses().stream().collect(toMap(Witness::node, Witness::history)));
   }
 

@@ -336,13 +336,23 @@ final class RecoveryRulesTest {
     List<String> members = IntStream.range(0, 10).mapToObj(node -> "n" + node).toList();
     var histories = new HashMap<String, String>();
     members.subList(0, 8).forEach(node -> histories.put(node, ""));
-    assertThat(FoundingRule.decide(true, members, histories))
+    assertThat(FoundingRule.decide(true, members, members.subList(0, 3), histories))
         .isEqualTo(new FoundingRule.Silent(List.of("n8", "n9")));
     histories.put("n8", "");
-    assertThat(FoundingRule.decide(true, members, histories)).isEqualTo(new FoundingRule.Found());
+    assertThat(FoundingRule.decide(true, members, members.subList(0, 3), histories))
+        .isEqualTo(new FoundingRule.Found());
     histories.put("drained", "earlier");
-    assertThat(FoundingRule.decide(true, members, histories))
+    assertThat(FoundingRule.decide(true, members, members.subList(0, 3), histories))
         .isEqualTo(new FoundingRule.Remembered("drained"));
+  }
+
+  @Test
+  void anOrderDoesWithoutNoVoter() {
+    List<String> members = IntStream.range(0, 10).mapToObj(node -> "n" + node).toList();
+    var histories = new HashMap<String, String>();
+    members.subList(1, 10).forEach(node -> histories.put(node, ""));
+    assertThat(FoundingRule.decide(true, members, members.subList(0, 3), histories))
+        .isEqualTo(new FoundingRule.Silent(List.of("n0")));
   }
 
   /// Voters, terms and restarts. `-Drecovery.sizes=3,3,3/5,3,1` explores more.

@@ -6,8 +6,10 @@ import java.util.Map;
 import reach.cluster.KnownVoters;
 import reach.cluster.Member;
 import reach.cluster.NodeConfig;
+import reach.cluster.VoterSet;
 import reach.runtime.Broadcast;
 import reach.runtime.Host;
+import reach.wire.FormatLevel;
 
 /// How a voter on an empty or old disk knows of the nodes that were added to the founders.
 ///
@@ -24,6 +26,7 @@ final class AddedNodes {
   private final RecoveryFiles copy;
   private final RecoveryFiles formerCopy;
   private volatile Membership copied;
+  private volatile VoterSet copiedVoters;
 
   /// The members from before the cluster was last rebuilt without some of them.
   private volatile Membership former;
@@ -38,7 +41,8 @@ final class AddedNodes {
     folder = new MembersFolder(config);
     copy = folder.files();
     copied = copy.readMembership();
-    formerCopy = new RecoveryFiles(copy.folder().resolve("former"));
+    formerCopy = folder.formerFiles();
+    copiedVoters = folder.voters();
     former = formerCopy.readMembership();
     host.serve(INTRODUCE, Member.class, this::meet);
   }
@@ -73,6 +77,20 @@ final class AddedNodes {
       copy.write(current);
     } catch (IOException e) {
       throw folder.failed(e);
+    }
+  }
+
+  /// Keeps the voters too, since the first ones may be gone when the cluster is rebuilt.
+  void copy(VoterSet current) {
+    if (current.changing().isEmpty()
+        && !current.equals(copiedVoters)
+        && FormatLevel.current() >= FormatLevel.SECOND) {
+      try {
+        copy.write(current);
+        copiedVoters = current;
+      } catch (IOException e) {
+        throw folder.failed(e);
+      }
     }
   }
 

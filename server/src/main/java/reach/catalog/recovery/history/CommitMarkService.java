@@ -75,9 +75,13 @@ final class CommitMarkService implements AutoCloseable {
 
   /// From now on the mark and the membership are kept in the [MembersFolder] too.
   synchronized void keepCopiesOutside() throws IOException {
+    checkFolderOutside();
+    copiesOutside = true;
+  }
+
+  synchronized void checkFolderOutside() throws IOException {
     if (!copiesOutside) {
       new MembersFolder(host.config()).requireUsable();
-      copiesOutside = true;
     }
   }
 
@@ -167,6 +171,7 @@ final class CommitMarkService implements AutoCloseable {
     View view = manifest.layout().view();
     if (heard && copiesOutside) {
       added.copy(Membership.of(view));
+      added.copy(manifest.layout().voters());
     }
     // Version 0 is the view of a node that has not heard from the catalog yet.
     if (view.version() > 0 && !Membership.of(view).equals(membership)) {

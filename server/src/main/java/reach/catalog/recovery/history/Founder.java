@@ -1,9 +1,12 @@
 package reach.catalog.recovery.history;
 
+import static java.util.function.Predicate.not;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -66,15 +69,11 @@ final class Founder {
     List<Member> founders = host.config().founders();
     Membership known = tracker.membership();
     var histories = new HashMap<String, String>();
-    broadcast
-        .call(
-            known.all(founders),
-            IncarnationTracker.FOLLOWED,
-            _ -> Map.of(),
-            IncarnationTracker.Followed.class)
+    askFollowed(known.all(founders))
         .forEach((node, followed) -> histories.put(node, followed.id()));
     List<String> members = known.active(founders).stream().map(Member::name).toList();
-    FoundingRule.Verdict verdict = FoundingRule.decide(ordered, members, histories);
+    List<String> voters = host.voters().all().stream().map(Member::name).toList();
+    FoundingRule.Verdict verdict = FoundingRule.decide(ordered, members, voters, histories);
     if (verdict instanceof FoundingRule.Remembered && !commit.test(new Command.Read())) {
       throw noLeader();
     }
@@ -112,13 +111,31 @@ final class Founder {
   private Reply found(FoundingCall.Request order) {
     String id = PendingForks.randomHistoryId(host);
     orders.put(id, order.key());
-    if (!commit.test(new Command.Found(id))) {
+    if (!keepDrains() || !commit.test(new Command.Found(id))) {
       throw noLeader();
     }
     if (history().equals(Optional.of(id))) {
       LOG.info("an operator has founded the cluster, in history {}", id);
     }
     return outcome(order);
+  }
+
+  /// The order has not waited for founders that were drained, so those that are gone must get no
+  /// data.
+  private boolean keepDrains() {
+    Membership known = tracker.membership();
+    List<Member> drained =
+        host.config().founders().stream()
+            .filter(node -> known.draining().contains(node.name()))
+            .toList();
+    Set<String> running = askFollowed(drained).keySet();
+    List<String> gone = drained.stream().map(Member::name).filter(not(running::contains)).toList();
+    return gone.isEmpty() || commit.test(new Command.BeginWith(known.active(List.of()), gone));
+  }
+
+  private Map<String, IncarnationTracker.Followed> askFollowed(List<Member> nodes) {
+    return broadcast.call(
+        nodes, IncarnationTracker.FOLLOWED, _ -> Map.of(), IncarnationTracker.Followed.class);
   }
 
   private Reply outcome(FoundingCall.Request order) {

@@ -12,9 +12,11 @@ import reach.base.Refusal;
 import reach.catalog.recovery.FoundingRule;
 import reach.catalog.voter.Voter;
 import reach.cluster.Member;
+import reach.cluster.VoterSet;
 import reach.manifest.Command;
 import reach.manifest.Envelope;
 import reach.manifest.History;
+import reach.manifest.Layout;
 import reach.manifest.client.ManifestClient;
 import reach.manifest.machine.ManifestMachine;
 import reach.rpc.Transport;
@@ -60,7 +62,9 @@ public final class HistoryCoordinator implements AutoCloseable {
     this.losses = losses;
     this.tracker = tracker;
     broadcast = new Broadcast(host);
-    founder = new Founder(host, machine, tracker, this::leads, this::commit);
+    founder =
+        new Founder(
+            host, machine, tracker, this::leads, command -> seatVoters() && commit(command));
     loop = new Loop(host.scheduler(), "history-coordinator");
     // What this node heard in an earlier history says nothing of the present one.
     BooleanSupplier servable =
@@ -115,18 +119,19 @@ public final class HistoryCoordinator implements AutoCloseable {
     if (!leads() || !forks.isEmpty()) {
       throw new Refusal(Reason.UNAVAILABLE, "the catalog has no leader yet");
     }
-    return machine
-        .history()
-        .map(
-            history ->
-                detector.answer(request, history, machine.layout(), tracker.voterNews().stored()))
+    Optional<History> founded = machine.history();
+    Layout layout = machine.layout();
+    VoterSet voters =
+        tracker.history().isEmpty() ? layout.view().voters() : tracker.voterNews().stored();
+    return founded
+        .map(history -> detector.answer(request, history, layout, voters))
         .orElseGet(() -> new DivergenceDetector.Reply(null, survivor, null, null, false, null));
   }
 
   private Duration step() throws IOException {
     tracker.noteVoter(voter.astray(), voter.waiting().or(() -> founding));
     for (String id : forks.list()) {
-      if (leads()) {
+      if (leads() && seatVoters()) {
         commit(new Command.Fork(id, host.voters().get().version()));
       }
       if (machine.history().filter(history -> history.includes(id)).isPresent()) {
@@ -190,6 +195,16 @@ public final class HistoryCoordinator implements AutoCloseable {
 
   private Map<String, IncarnationTracker.Followed> askFollowed(List<Member> nodes, String method) {
     return broadcast.call(nodes, method, _ -> Map.of(), IncarnationTracker.Followed.class);
+  }
+
+  /// Gives the manifest the voters that Raft was made to go by, if its log lacked them. Says
+  /// whether that is done.
+  private boolean seatVoters() {
+    VoterSet known = host.voters().get();
+    return voter.leadsUnder(machine.layout().voters())
+        || (!known.equals(machine.layout().voters())
+            && voter.leadsUnder(known)
+            && commit(new Command.SeatVoters(known)));
   }
 
   private boolean commit(Command command) {

@@ -90,7 +90,7 @@ public final class IncarnationTracker implements AutoCloseable {
   private volatile Optional<String> voterObstacle = Optional.empty();
   private volatile Optional<String> voterWaits = Optional.empty();
 
-  private IncarnationTracker(Host host, IncarnationTransport network) {
+  private IncarnationTracker(Host host, IncarnationTransport network) throws IOException {
     this.network = network;
     this.host = host;
     follows = FlagFiles.of(host, "follows");
@@ -98,7 +98,7 @@ public final class IncarnationTracker implements AutoCloseable {
     split = FlagFiles.of(host, "split");
     ended = FlagFiles.of(host, "ended");
     added = new AddedNodes(host);
-    news = new VoterNews(host, this::witness);
+    news = new VoterNews(host, this::witness, follows.list().isEmpty());
     service = new CommitMarkService(host, this::witness, added);
     marks = service.marks();
     voters = new RelayedVoterCall(host, DivergenceDetector.METHOD);
@@ -111,7 +111,8 @@ public final class IncarnationTracker implements AutoCloseable {
   public static IncarnationTracker start(
       Host host, IncarnationTransport network, StoredSnapshot stored) throws IOException {
     var node = new IncarnationTracker(host, network);
-    if (host.voters().includesSelf()) {
+    // One that joins or leaves must run, if only to hear that the change was taken back.
+    if (host.voters().get().keeps(host.name())) {
       node.prepareToVote();
     }
     node.adoptNextHistory(stored);
@@ -134,11 +135,17 @@ public final class IncarnationTracker implements AutoCloseable {
   /// Checks a stopped node's files and changes nothing. Refuses as `DAMAGED`, naming the file.
   public static void verify(NodeConfig config) throws IOException {
     new RecoveryFiles(FlagFiles.folder(config)).verify();
+    new MembersFolder(config).verify();
   }
 
   /// Call this before the node's voter starts. It fails if the node cannot keep a [MembersFolder].
   public void prepareToVote() throws IOException {
     service.keepCopiesOutside();
+  }
+
+  /// Fails as [#prepareToVote] would, and leaves the node as it is.
+  public void checkFitToVote() throws IOException {
+    service.checkFolderOutside();
   }
 
   VoterNews voterNews() {
@@ -176,7 +183,7 @@ public final class IncarnationTracker implements AutoCloseable {
         known.next().orElse(followed.getNow("")),
         known.ended(),
         known.next().isPresent() ? LogPosition.NONE : marks.mark().seen(),
-        followed.isDone() ? news.stored() : null);
+        followed.isDone() ? news.stored() : news.kept());
   }
 
   private void readSuccession() throws IOException {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import reach.base.Checks;
 import reach.cluster.NodeConfig;
+import reach.cluster.VoterSet;
 
 /// Where a voter keeps what is to outlast its data folder: [AddedNodes] and its [OutsideMark]. A
 /// stale copy would let an old data folder pass for the latest, so no voter runs without writing
@@ -16,6 +17,24 @@ import reach.cluster.NodeConfig;
 record MembersFolder(NodeConfig config) {
   RecoveryFiles files() {
     return new RecoveryFiles(config.members().resolve(config.clusterId()));
+  }
+
+  /// Has the members from before the last rebuild.
+  RecoveryFiles formerFiles() {
+    return new RecoveryFiles(files().folder().resolve("former"));
+  }
+
+  /// Those of the last finished change that this node has seen as a voter.
+  VoterSet voters() {
+    return files().readVoters().orElseGet(() -> VoterSet.of(config.founders()));
+  }
+
+  /// As [RecoveryFiles#verify]. A node that has never voted has no such folder.
+  void verify() throws IOException {
+    if (Files.exists(files().folder())) {
+      files().verify();
+      formerFiles().verify();
+    }
   }
 
   /// Call this before the voter starts.

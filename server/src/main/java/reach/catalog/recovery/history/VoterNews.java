@@ -26,7 +26,8 @@ import reach.runtime.Versioned;
 ///
 /// A node without a history cannot tell its own cluster's news from a stray disk's. It goes by what
 /// it hears for a while, to find the leader or to answer as a blank voter, but neither stores nor
-/// repeats it.
+/// repeats it. While it hears only of other blank nodes, as in a rebuild, it goes by the newest set
+/// that any has kept in its [MembersFolder].
 final class VoterNews {
   /// [News] in, and out the receiver's [Witness] once it has stored what it believes.
   private static final String METHOD = "history.voters";
@@ -43,20 +44,24 @@ final class VoterNews {
   private final RecoveryFiles files;
   private final Broadcast broadcast;
   private final VoterSet founders;
+  private final VoterSet kept;
   private volatile VoterSet stored;
+  private boolean hearsOfAHistory;
   private Deadline hearsayEnds;
   private Deadline nextAsking;
   private int turn;
 
   /// @param host with the transport that reaches every node, whatever its incarnation
-  VoterNews(Host host, Supplier<Witness> own) {
+  /// @param blank whether the node starts with no history
+  VoterNews(Host host, Supplier<Witness> own, boolean blank) {
     this.host = host;
     this.own = own;
     files = new RecoveryFiles(FlagFiles.folder(host.config()));
     broadcast = new Broadcast(host);
     founders = VoterSet.of(host.config().founders());
     stored = files.readVoters().orElse(founders);
-    host.voters().set(stored);
+    kept = blank ? new MembersFolder(host.config()).voters() : founders;
+    host.voters().set(stored.version() == 0 ? kept : stored);
     hearsayEnds = host.scheduler().after(HEARSAY_LASTS);
     nextAsking = host.scheduler().after(Duration.ZERO);
     turn = host.name().hashCode();
@@ -79,6 +84,11 @@ final class VoterNews {
   @Nullable VoterSet stored() {
     VoterSet set = stored;
     return set.version() == 0 ? null : set;
+  }
+
+  /// The set that a blank node has kept from before, unless it is the founders'.
+  @Nullable VoterSet kept() {
+    return kept.version() == 0 ? null : kept;
   }
 
   /// Passes on the leader's own set, and returns the nodes that have `set` on their disks.
@@ -139,6 +149,15 @@ final class VoterNews {
   }
 
   private synchronized void hear(Witness other) throws IOException {
+    if (other.history().isEmpty()) {
+      if (!isBlank() || hearsOfAHistory) {
+        return;
+      }
+    } else if (isBlank() && !hearsOfAHistory) {
+      hearsOfAHistory = true;
+      hearsayEnds = host.scheduler().after(HEARSAY_LASTS);
+      host.voters().set(Objects.requireNonNullElse(other.voters(), founders));
+    }
     VoterSet set = other.voters();
     if (set != null && !other.isForeignTo(own.get())) {
       learn(set);
@@ -147,7 +166,8 @@ final class VoterNews {
 
   private synchronized void dropOldHearsay() {
     if (isBlank() && hearsayEnds.passed()) {
-      host.voters().set(founders);
+      hearsOfAHistory = false;
+      host.voters().set(kept);
     }
   }
 
