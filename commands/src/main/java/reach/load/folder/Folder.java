@@ -63,9 +63,10 @@ final class Folder {
     refuseTable(folder, entries);
     List<Path> files = entries.stream().filter(entry -> !Files.isDirectory(entry)).toList();
     var hidden = new HiddenFiles(folder, options, notes);
-    DatabricksCommits.check(files.stream().filter(file -> !hidden.isInHiddenFolder(file)).toList());
+    List<Path> inSight = files.stream().filter(file -> !hidden.isInHiddenFolder(file)).toList();
+    DatabricksCommits.check(inSight);
     List<Path> visible = hidden.leaveOut(files);
-    List<Path> parts = parts(visible, options, notes);
+    List<Path> parts = parts(visible, new PartManifests(inSight), options, notes);
     checkCounts(parts);
     List<Input> inputs = new ArrayList<>();
     for (Path part : options.isOrdered() ? FileOrder.of(parts) : parts) {
@@ -91,9 +92,8 @@ final class Folder {
     return inputs;
   }
 
-  private static List<Path> parts(List<Path> files, ReadOptions options, Consumer<String> notes)
+  private static List<Path> parts(List<Path> files, PartManifests manifests, ReadOptions options, Consumer<String> notes)
       throws IOException {
-    var manifests = new PartManifests(files);
     Map<Path, FileKind> kinds = new LinkedHashMap<>();
     Set<String> seriesOfData = new HashSet<>();
     for (Path file : files) {
@@ -133,6 +133,9 @@ final class Folder {
           suspects.add(at.resolveSibling(log));
         }
       }
+      if (hasUnfinishedParts(at)) {
+        suspects.add(at.resolveSibling("_temporary"));
+      }
     }
     // Iceberg keeps its log beside its folder of data.
     if (name(at).equals("data") && isFolder(at.resolveSibling("metadata"))) {
@@ -148,11 +151,27 @@ final class Folder {
                 + " shows a table whose files also hold deleted or replaced rows; export its"
                 + " current rows, or name the files to load");
       }
-      if (name(entry).equals("_temporary") && Files.notExists(entry.resolveSibling("_SUCCESS"))) {
+      if (name(entry).equals("_temporary") && !isBesideSuccess(entry)) {
         throw Inputs.refusal(
             entry
                 + " shows an export that has not finished; wait for it, or name the files to load");
       }
+    }
+  }
+
+  private static boolean hasUnfinishedParts(Path partition) throws IOException {
+    Path staging = partition.resolveSibling("_temporary");
+    if (!isFolder(staging)) {
+      return false;
+    }
+    try (Stream<Path> tree = Files.walk(staging)) {
+      return tree.anyMatch(entry -> name(entry).equals(name(partition)));
+    }
+  }
+
+  private static boolean isBesideSuccess(Path entry) throws IOException {
+    try (Stream<Path> beside = Files.list(Objects.requireNonNull(entry.toAbsolutePath().getParent()))) {
+      return beside.anyMatch(other -> name(other).equals("_SUCCESS"));
     }
   }
 

@@ -52,11 +52,23 @@ final class PartManifests {
       List<Entry> entries = NAME.matcher(FileNames.name(file)).matches() ? entries(file) : null;
       if (entries != null) {
         manifests.add(file);
-        for (Entry entry : entries) {
-          listed.add(checked(file, entry));
-        }
+        listed.addAll(partsOf(file, entries));
       }
     }
+  }
+
+  private Set<Path> partsOf(Path manifest, List<Entry> entries) throws IOException {
+    Map<Path, String> urls = new HashMap<>();
+    for (Entry entry : entries) {
+      String other = urls.put(checked(manifest, entry), entry.url);
+      // A manifest may give both a part's name and its address.
+      if (other != null && !other.endsWith(entry.url) && !entry.url.endsWith(other)) {
+        throw Inputs.refusal(
+            "%s lists %s and %s, and the folder has one file for both; copy them with their folders, %s"
+                .formatted(manifest, other, entry.url, REMEDY));
+      }
+    }
+    return urls.keySet();
   }
 
   private Path checked(Path manifest, Entry entry) throws IOException {
