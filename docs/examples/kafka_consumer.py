@@ -145,8 +145,11 @@ class Group:
         if "compact" in settings.result()["cleanup.policy"].value:
             stop("the topic is compacted, which drops all but the last change of each household. Use another topic.")
 
+    def has_members(self, name):
+        return bool(self.admin.describe_consumer_groups([name])[name].result().members)
+
     def require_no_members(self, name):
-        if self.admin.describe_consumer_groups([name])[name].result().members:
+        if self.has_members(name):
             stop(f"the group {name} has members. Stop them. Kafka forgets one that was killed after 45 s.")
 
     def prepare(self):
@@ -154,8 +157,9 @@ class Group:
         self.require_no_compaction()
         self.topic_id = self.read_topic_id()
         lows = self.offsets_at(OffsetSpec.earliest())
+        had_begun = self.sign_of_start.exists()
         if not self.committed(self.name):
-            self.begin(lows)
+            self.begin(lows, had_begun)
         try:
             self.sign_of_start.touch()
         except OSError as error:
@@ -178,10 +182,13 @@ class Group:
             stop(f"there is nothing for --accept {self.options.accept} to do. Start without it.")
         return len(lows)
 
-    def begin(self, lows):
-        if self.sign_of_start.exists():
+    def begin(self, lows, had_begun):
+        if had_begun:
             cause = "Kafka has dropped the group's offsets: the topic was made again, or nobody read it for a week"
             self.accept("reset", lows, cause)
+        # A member that reads this topic has committed before it joined.
+        if self.has_members(self.name) and not self.committed(self.name):
+            stop(f"the group {self.name} is reading another topic. Give each topic a --group of its own.")
         # Kafka refuses this if another consumer has begun meanwhile.
         if self.options.go_on_from:
             self.copy_offsets()

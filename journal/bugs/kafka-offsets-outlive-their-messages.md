@@ -16,6 +16,8 @@
 
 Kafka leaves no sign of a dropped group. Asking every new group for `--from-start` would not help, since the option would stay in a service's command line. Old messages are no sign either, as a backfill has them. So a consumer whose folder is not kept still starts again.
 
+All three were then shown with a real broker, by a second test of the connectors. That also found that a second topic's consumer, in a group that was in use, failed its first commit for ever. It now stops, and asks for a `--group`.
+
 **Failed try.** The first version worked out the checksums, and committed without them. `KafkaConsumerIT` caught that.
 
 **Cost.** One call for each poll, and one fetch for each partition that is taken over.

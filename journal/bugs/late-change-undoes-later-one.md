@@ -74,7 +74,15 @@ then is forgotten. A program that repeats a key in a new call, with a new `began
 later change. In the first case they must be saved. So no fix is possible, short of refusing every request without a fence, which would break released programs.
 
 It is a [stated limit](../../docs/api.md#fences). Refusing unfenced changes only once a cluster has had a removal would let one team's first replacement stop another's feed.
-`LateCopiesTest.aHeldAddWithNoFenceTakesEffectWhenItArrivesAndSoUndoesALaterRemoval` shows it.
+`LateCopiesTest.aHeldAddWithNoFenceUndoesNoLaterRemoval` is expected to fail.
+
+Three more ideas were weighed for 0.8.0. Each must treat those two cases alike, and so loses a sound add.
+
+| idea | what it loses |
+|---|---|
+| Drop the adds of a pair for some minutes after its removal | A household that really comes back. A proxy can also hold a request for longer. |
+| Take the connection's age for the fence | A proxy connects only when it delivers. A kept connection's new add would look old. |
+| Go by the `Date` header, or a time in the key | Few clients send one, and a slow clock would get its adds refused for good. |
 
 ## Cost
 

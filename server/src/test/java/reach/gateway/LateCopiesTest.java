@@ -1,5 +1,7 @@
 package reach.gateway;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
@@ -324,16 +326,16 @@ class LateCopiesTest extends WithGateway {
     assertThat(server.machine.progress().snapshot()).isZero();
   }
 
-  /// A limit: it has the same bytes as a new request.
   @Test
-  void aHeldAddWithNoFenceTakesEffectWhenItArrivesAndSoUndoesALaterRemoval() {
+  @ExpectedToFail(value = "it has the same bytes as a new request", withExceptions = AssertionError.class)
+  void aHeldAddWithNoFenceUndoesNoLaterRemoval() {
     Case staged = stage(Kind.ADD);
     staged.later.run();
     int before = server.saved().size();
     assertThat(server.saved().getLast()).isEqualTo(Pair.of("-a/1", "h"));
 
-    json(server.send(staged.change), 200);
-    assertThat(server.saved().stream().skip(before)).contains(Pair.of("a/1", "h"));
+    server.send(staged.change);
+    assertThat(server.saved().stream().skip(before)).doesNotContain(Pair.of("a/1", "h"));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package reach.ops;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -308,9 +310,13 @@ class KafkaConsumerIT extends WithCluster {
 
   @Test
   void aPairThatWaitsInAnotherConsumersPartitionStopsIt() throws Exception {
-    Files.writeString(temp.resolve("elsewhere"), "1");
     publish(1, message("t", "a", "add"));
     publish(0, message("t", "a", "remove"));
+    Path stranger = Files.writeString(temp.resolve("members/reach." + cluster), "1");
+    assertThat(refusal()).contains("another topic", "--group");
+    Files.delete(stranger);
+
+    Files.writeString(temp.resolve("elsewhere"), "1");
     assertThat(refusal()).contains("no order");
 
     Files.writeString(offsets(), "0\n1");
@@ -338,6 +344,22 @@ class KafkaConsumerIT extends WithCluster {
     assertThat(lastLog()).contains("a field is empty", "dropped 1 adds that have expired");
     assertThat(Json.MAPPER.readTree(get(0, "/v1/snapshot").body()).path("snapshot").asLong())
         .isLessThan(before + 20);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Kafka keeps no sign of a dropped group", withExceptions = AssertionError.class)
+  void aConsumerThatHasLostItsFolderAndItsOffsetsUndoesNoDeletion() throws Exception {
+    publish(0, message("s", "a", "add"));
+    copyThrough("1");
+    run("delete", "s").succeeded();
+    Files.delete(offsets());
+    publish(0, message("s", "b", "add"));
+
+    Process again = consumer(gateway);
+    await().atMost(WAIT).ignoreExceptionsInstanceOf(IOException.class)
+        .until(() -> !again.isAlive() || committed().equals("2"));
+    ingest("s");
+    assertThat(count("s")).isLessThan(4);
   }
 
   private void rewrite(String... messages) throws IOException {
