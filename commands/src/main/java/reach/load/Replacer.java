@@ -42,6 +42,8 @@ public final class Replacer {
   /// replace.
   private static final int PARTS_PER_LIMIT = 3;
 
+  private static final String WAIVER = "pass --allow-shrink";
+
   /// The calls that a replacement makes, as [ReachClient] has them.
   public interface Cluster {
     OpenLoad openLoad();
@@ -52,6 +54,9 @@ public final class Replacer {
 
     /// The cluster is not to judge whether it shrinks too much, as it sees only one part.
     long commit(String load);
+
+    /// For a load that has all the inputs. The cluster judges it again, by the sizes of that moment.
+    long commitUnlessShrinking(String load);
 
     void abandon(String load);
 
@@ -89,8 +94,17 @@ public final class Replacer {
 
         @Override
         public long commit(String load) {
+          return commit(load, true);
+        }
+
+        private long commit(String load, boolean allowShrink) {
           expired.accept(dropped.getOrDefault(load, 0L));
-          return client.commit(load, true);
+          return client.commit(load, allowShrink);
+        }
+
+        @Override
+        public long commitUnlessShrinking(String load) {
+          return commit(load, false);
         }
 
         @Override
@@ -179,7 +193,7 @@ public final class Replacer {
       committing = true;
       long snapshot = 0;
       for (Part part : parts) {
-        snapshot = cluster.commit(part.load());
+        snapshot = allowShrink || parts.size() > 1 || !retired.isEmpty() ? cluster.commit(part.load()) : cluster.commitUnlessShrinking(part.load());
         open.remove(part.load());
         commits++;
       }
@@ -188,18 +202,18 @@ public final class Replacer {
       }
       return new Result(read, rows.size(), commits, snapshot, pairsBefore, segmentsEmptied, left);
     } catch (Refusal refusal) {
-      throw new Refusal(refusal.reason(), refusal.detail() + ". " + changed(refusal, parts.size()));
+      String detail = refusal.detail().replace(Shrinkage.WAIVER_OF_COMMIT, WAIVER);
+      throw new Refusal(refusal.reason(), detail + ". " + changed(refusal, parts.size()));
     } finally {
       abandonOpen();
     }
   }
 
   private void checkShrinking() {
-    String waiver = "pass --allow-shrink";
-    Shrinkage.check(distinctPairs, pairsBefore, waiver);
+    Shrinkage.check(distinctPairs, pairsBefore, WAIVER);
     if (shrunk != null) {
       Shrinkage.checkSegment(
-          shrunk.segment(), shrunk.distinctPairs(), shrunk.pairsBefore(), waiver);
+          shrunk.segment(), shrunk.distinctPairs(), shrunk.pairsBefore(), WAIVER);
     }
     MissingParts.check(loader.files(), distinctPairs, pairsBefore);
   }

@@ -1,5 +1,8 @@
 package reach.load;
 
+import reach.base.Shrinkage;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -42,6 +45,7 @@ class ReplacerTest implements Replacer.Cluster {
   private int failingCommit = -1;
   private boolean batchesFail;
   private boolean allowShrink;
+  private long pairsAtCommit;
   private LoadSize.@Nullable Shrunk shrunk;
 
   /// Whether the replacement is of the prefix `s`, and the load that carries it.
@@ -125,6 +129,12 @@ class ReplacerTest implements Replacer.Cluster {
   }
 
   @Override
+  public long commitUnlessShrinking(String load) {
+    Shrinkage.check(measure(load).distinctPairs(), pairsAtCommit, Shrinkage.WAIVER_OF_COMMIT);
+    return commit(load);
+  }
+
+  @Override
   public void abandon(String load) {
     assertThat(loads.remove(load)).isNotNull();
   }
@@ -204,6 +214,20 @@ class ReplacerTest implements Replacer.Cluster {
     live.putAll(bySegment(all));
     assertThatThrownBy(() -> new Replacer(loader, this, 3, Progress.NONE).run(false))
         .hasMessageContainingAll("no part 2", "Nothing was changed");
+  }
+
+  @Test
+  @ExpectedToFail(value = "three parts of four pass for a whole export", withExceptions = AssertionError.class)
+  void anExportThatLacksOnlyItsLastPartIsRefused() {
+    live.putAll(bySegment(pairs(1, 20_000)));
+    assertThatThrownBy(() -> replace(pairs(1, 15_000))).isInstanceOf(Refusal.class);
+  }
+
+  @Test
+  void segmentsThatGrowAfterTheyAreMeasuredAreStillGuarded() {
+    pairsAtCommit = 50_000;
+    assertThatThrownBy(() -> replace(pairs(1, 10)))
+        .hasMessageEndingWith("pass --allow-shrink. Nothing was changed.");
   }
 
   @Test

@@ -60,6 +60,13 @@ record LoadCommit(
         deadline);
   }
 
+  /// The commit, on condition that no pairs have been added since a mark.
+  ListingChange asOf(long mark, Backend backend, Idempotency idempotency, Deadline deadline) {
+    ListingChange change =
+        emptying(ChosenSegments.find(emptied, backend, deadline).numbers(), backend, idempotency);
+    return new ListingChange(change.parts(), change.request().unlessAddedSince(mark));
+  }
+
   private ListingChange emptying(RoaringBitmap chosen, Backend backend, Idempotency idempotency) {
     RoaringBitmap unnamed = RoaringBitmap.andNot(chosen, contents.readSegments());
     unnamed.runOptimize();

@@ -1,5 +1,10 @@
 package reach.gateway;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import reach.expiry.LoadRules;
+import reach.manifest.Expiry;
+
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,9 +24,29 @@ import reach.sketch.Sharding;
 import reach.wire.FormatLevel;
 
 /// Measures what the commit of an open load would do.
-record LoadGauge(Backend backend, Sharding sharding, LoadContents contents, Deadline deadline) {
+final class LoadGauge {
+  private static final int REMEMBERED_BYTES = 8 << 20;
+  private static final int ENTRY_BYTES = 1_000;
+
+  /// All that the count of a load depends on.
+  private record Version(String load, long segments, Expiry.Terms terms) {}
+
+  private final Backend backend;
+  private final Sharding sharding;
+  private final ChangeIds ids;
+
+  /// Adds wait for a commit that they have overtaken, and so should not wait for its count too.
+  private final Cache<Version, Tally> counts =
+      Caffeine.newBuilder().maximumWeight(REMEMBERED_BYTES).weigher((Version _, Tally count) -> ENTRY_BYTES + count.bytes()).build();
+
+  LoadGauge(Backend backend, Sharding sharding, ChangeIds ids) {
+    this.backend = backend;
+    this.sharding = sharding;
+    this.ids = ids;
+  }
+
   /// From what the catalog knows of the load. Every old pair may go, and every row may be new.
-  LoadSize estimate() {
+  LoadSize estimate(LoadContents contents, Deadline deadline) {
     RoaringBitmap named = contents.readSegments();
     RoaringBitmap others =
         ChosenSegments.find(LoadCommit.emptiedBy(contents), backend, deadline).numbers();
@@ -40,15 +65,19 @@ record LoadGauge(Backend backend, Sharding sharding, LoadContents contents, Dead
         size.fits());
   }
 
-  /// With the shards' own count of the pairs that would last. They are spared that for a load that
+  /// An estimate with the shards' own count of the pairs that would last. They are spared that for a load that
   /// cannot be committed, and those of release 0.7.0 cannot give it.
-  LoadSize count(Question.Staged lasting) {
-    LoadSize size = estimate();
+  LoadSize counted(LoadSize size, long load, LoadContents contents, LoadRules rules, Deadline deadline) {
     if (!size.fits() || FormatLevel.current() < FormatLevel.SECOND) {
       return size;
     }
     long snapshot = backend.manifest().head(deadline).snapshot();
-    Tally after = backend.past().staged(snapshot, lasting, deadline);
+    var version = new Version(ids.idOf(load), size.segments(), rules.terms());
+    Tally after = counts.getIfPresent(version);
+    if (after == null) {
+      after = backend.past().staged(snapshot, rules.lastingPairs(load), deadline);
+      counts.put(version, after);
+    }
     Tally before = backend.past().sizes(snapshot, contents.readSegments(), deadline);
     return size.counted(after.total(), mostShrunk(before, after));
   }

@@ -32,7 +32,7 @@ import reach.wire.FormatLevel;
 
 /// Opens, measures and ends loads, each of which replaces whole segments. [Ingest] takes their
 /// batches.
-record LoadRoutes(Backend backend, Sharding sharding, LargeChanges large, ChangeIds ids) {
+record LoadRoutes(Backend backend, Sharding sharding, LargeChanges large, ChangeIds ids, LoadGauge gauge) {
   static final Fields OPENING =
       new Fields(Map.of("mode", new JsonBody.Text(), "prefix", new JsonBody.Text()));
 
@@ -41,6 +41,10 @@ record LoadRoutes(Backend backend, Sharding sharding, LargeChanges large, Change
   /// A key keeps one figure, so a commit's two share it. The segments take the low bits, which are
   /// enough for any commit that fits.
   private static final int SEGMENT_BITS = 20;
+
+  LoadRoutes(Backend backend, Sharding sharding, LargeChanges large, ChangeIds ids) {
+    this(backend, sharding, large, ids, new LoadGauge(backend, sharding, ids));
+  }
 
   Reply open(Exchange exchange) throws IOException {
     var idempotency = new Idempotency(exchange, backend);
@@ -62,10 +66,15 @@ record LoadRoutes(Backend backend, Sharding sharding, LargeChanges large, Change
   }
 
   private LoadSize measure(long load, Scope scope, Deadline deadline) {
-    var commit = new ChangeRequest(null, new CloseLoad(load, Fate.COMMITTED));
-    LoadContents contents = contentsIn(backend.manifest().judge(commit, deadline), scope, deadline);
+    LoadContents contents = contentsIn(judge(load, deadline), scope, deadline);
     LoadRules rules = backend.dating().rulesFor(contents, deadline);
-    return new LoadGauge(backend, sharding, contents, deadline).count(rules.lastingPairs(load));
+    return gauge.counted(gauge.estimate(contents, deadline), load, contents, rules, deadline);
+  }
+
+  /// Refuses unless the load is open.
+  private Outcome judge(long load, Deadline deadline) {
+    var commit = new ChangeRequest(null, new CloseLoad(load, Fate.COMMITTED));
+    return backend.manifest().judge(commit, deadline);
   }
 
   /// A token without prefixes may add any row to a team's load.
@@ -88,55 +97,83 @@ record LoadRoutes(Backend backend, Sharding sharding, LargeChanges large, Change
     var idempotency = new Idempotency(exchange, backend, ALLOW_SHRINK);
     boolean allowShrink = BatchOptions.isOn(ALLOW_SHRINK, exchange);
     idempotency.skipBody();
-    Deadline deadline = exchange.deadline();
-    var figure = new AtomicLong();
-    Scope scope = exchange.caller().scope();
-    Supplier<Saved> attempt =
-        () -> commitOnce(load, scope, allowShrink, figure, idempotency, deadline);
-    Saved saved = idempotency.settled(() -> LoadCommit.retrying(attempt, deadline));
-    long both = saved.replayed() ? idempotency.agreed(0) : figure.get();
+    var committing = new Committing(load, allowShrink, exchange, idempotency);
+    Saved saved = idempotency.settled(committing::run);
+    long both = saved.replayed() ? idempotency.agreed(0) : committing.figure;
     return Idempotency.reply(
         saved,
         new CommitReceipt(saved.snapshot(), both >>> SEGMENT_BITS, both % (1 << SEGMENT_BITS)));
   }
 
-  /// @param figure gets what the commit keeps beside its key
-  private Saved commitOnce(
-      long load,
-      Scope scope,
-      boolean allowShrink,
-      AtomicLong figure,
-      Idempotency idempotency,
-      Deadline deadline) {
-    ChangeRequest request = LoadCommit.request(new CloseLoad(load, Fate.COMMITTED), idempotency);
-    Outcome judged =
-        idempotency.judge(
-            request, () -> check(measure(load, scope, deadline), allowShrink), deadline);
-    long first = judged.verdicts().getFirst().firstSnapshot();
-    if (first > 0) {
-      return new Saved(first, true);
+  /// One request's attempts at a commit.
+  private final class Committing {
+    private final long load;
+    private final boolean allowShrink;
+    private final Scope scope;
+    private final Idempotency idempotency;
+    private final Deadline deadline;
+
+    /// What the last attempt keeps beside its key.
+    private long figure;
+
+    Committing(long load, boolean allowShrink, Exchange exchange, Idempotency idempotency) {
+      this.load = load;
+      this.allowShrink = allowShrink;
+      this.idempotency = idempotency;
+      scope = exchange.caller().scope();
+      deadline = exchange.deadline();
     }
-    LoadContents contents = contentsIn(judged, scope, deadline);
-    LoadRules rules = backend.dating().rulesFor(contents, deadline);
-    var gauge = new LoadGauge(backend, sharding, contents, deadline);
-    LoadSize size = allowShrink ? gauge.estimate() : gauge.count(rules.lastingPairs(load));
-    check(size, allowShrink);
-    figure.set(size.pairsBefore() << SEGMENT_BITS | size.segmentsEmptied());
-    Integer segments =
-        FormatLevel.current() < FormatLevel.SECOND ? null : Math.toIntExact(size.segments());
-    var closing = new CloseLoad(load, Fate.COMMITTED, figure.get(), segments);
-    var commit =
-        new LoadCommit(
-            closing, contents, rules, LoadCommit.emptiedBy(contents), /* resetsDays= */ false);
-    return large.inTurn(
-        size.pairs(), idempotency, deadline, () -> commit.append(backend, idempotency, deadline));
+
+    Saved run() {
+      ChangeRequest request = LoadCommit.request(new CloseLoad(load, Fate.COMMITTED), idempotency);
+      Outcome judged =
+          idempotency.judge(
+              request, () -> check(measure(load, scope, deadline), allowShrink), deadline);
+      long first = judged.verdicts().getFirst().firstSnapshot();
+      if (first > 0) {
+        return new Saved(first, true);
+      }
+      LoadSize size = gauge.estimate(contentsIn(judged, scope, deadline), deadline);
+      check(size, /* allowShrink= */ true);
+      return large.inTurn(
+          size.pairs(), idempotency, deadline, () -> LoadCommit.retrying(this::attempt, deadline));
+    }
+
+    /// The guard goes by the segments' sizes, so no add may come between it and the commit.
+    private Saved attempt() {
+      if (allowShrink) {
+        return checked(judge(load, deadline)).append(backend, idempotency, deadline);
+      }
+      Supplier<ListingChange> guarded =
+          () -> {
+            Outcome judged = judge(load, deadline);
+            return checked(judged).asOf(judged.number(), backend, idempotency, deadline);
+          };
+      return ListingChange.save(guarded, backend, idempotency, deadline);
+    }
+
+    private LoadCommit checked(Outcome judged) {
+      LoadContents contents = contentsIn(judged, scope, deadline);
+      LoadRules rules = backend.dating().rulesFor(contents, deadline);
+      LoadSize size = gauge.estimate(contents, deadline);
+      if (!allowShrink && Shrinkage.isTooMuch(0, size.pairsBefore())) {
+        size = gauge.counted(size, load, contents, rules, deadline);
+      }
+      check(size, allowShrink);
+      figure = size.pairsBefore() << SEGMENT_BITS | size.segmentsEmptied();
+      Integer segments =
+          FormatLevel.current() < FormatLevel.SECOND ? null : Math.toIntExact(size.segments());
+      var closing = new CloseLoad(load, Fate.COMMITTED, figure, segments);
+      return new LoadCommit(
+          closing, contents, rules, LoadCommit.emptiedBy(contents), /* resetsDays= */ false);
+    }
   }
 
   private void check(LoadSize size, boolean allowShrink) {
     new ChangeSize(size.segments() + size.segmentsEmptied(), size.pairs(), sharding)
         .check("the load, which stays open,");
     if (!allowShrink) {
-      String waiver = "commit the load, which stays open, with allow_shrink=true";
+      String waiver = Shrinkage.WAIVER_OF_COMMIT;
       Shrinkage.check(size.distinctPairs(), size.pairsBefore(), waiver);
       if (size.mostShrunk() instanceof LoadSize.Shrunk(String segment, long kept, long before)) {
         Shrinkage.checkSegment(segment, kept, before, waiver);

@@ -15,7 +15,7 @@ import reach.base.DigestCases;
 /// @param effect absent if the request changes only pairs
 /// @param kinds what it does that another change could undo. Absent before release 0.6.0.
 /// @param noAddsSince a mark of the [reach.manifest.machine.FenceTable]. The request is `STALE` if
-///   pairs were added since. Only releases before 0.8.0 send it.
+///   pairs were added since.
 /// @param waitedAt a mark at which its gateway had it already, since it was waiting for a
 ///   [reach.manifest.machine.Turn]
 /// @param digests what release 0.6.0 stored in place of `digestUse`
@@ -75,6 +75,11 @@ public record ChangeRequest(
         case SETS -> SETS;
       };
     }
+  }
+
+  public ChangeRequest unlessAddedSince(long mark) {
+    return new ChangeRequest(
+        key, effect, kinds, fence, mark, waitedAt, digests, digestUse, expiry, bearer);
   }
 
   public ChangeRequest under(IdempotencyKey its) {

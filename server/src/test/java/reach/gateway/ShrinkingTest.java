@@ -1,5 +1,11 @@
 package reach.gateway;
 
+import reach.runtime.Versioned;
+import reach.manifest.Envelope;
+import reach.manifest.Command;
+
+import java.util.concurrent.atomic.AtomicInteger;
+
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
@@ -97,6 +103,43 @@ class ShrinkingTest extends WithStores {
     assertThat(size().at("/most_shrunk/segment").asString()).isEqualTo("web/cars");
     assertThat(problem(commitAfter(() -> {}), 409)).contains("segment \"web/cars\"");
     change("/v1/loads/" + load + "/commit?allow_shrink=true", "");
+  }
+
+  @Test
+  void pairsThatComeJustBeforeTheCommitAreJudgedToo() {
+    stage("web/bikes", 7_000, 0);
+    assertThat(problem(commitAfter(() -> change("/v1/batches", rows("web/bikes", 2 * SIZE))), 409))
+        .contains("20,000 pairs");
+  }
+
+  @Test
+  void anotherTeamsFeedDoesNotHoldUpAGuardedCommit() {
+    server.machine.apply(Versioned.write(new Envelope(0, new Command.Found("first"))));
+    server.segmentSize = 1;
+    String acme = team("acme/");
+    String zenith = team("zenith/");
+    String own = as(acme, "/v1/loads", "{'mode': 'replace'}").get("load").asString();
+    as(acme, "/v1/batches?load=" + own, rows("acme/1", 1));
+    var attempts = new AtomicInteger();
+    server.beforeAppend =
+        () -> {
+          server.beforeAppend = () -> {};
+          as(zenith, "/v1/batches", rows("zenith/1", 1));
+          server.beforeAppend = attempts::incrementAndGet;
+        };
+
+    as(acme, "/v1/loads/" + own + "/commit", "");
+    assertThat(attempts).hasValue(0);
+  }
+
+  private String team(String prefix) {
+    String name = prefix.replace("/", "");
+    String wanted = "{'name': '%s', 'role': 'producer', 'prefixes': ['%s']}".formatted(name, prefix);
+    return json(server.send(keyed(name, "/v1/tokens", wanted)), 201).get("token").asString();
+  }
+
+  private JsonNode as(String token, String path, String body) {
+    return json(server.send(keyed(path, path, body).setHeader("Authorization", "Bearer " + token)), 200);
   }
 
   @Test

@@ -64,7 +64,6 @@ final class FenceTable {
 
   private long mark;
   private long leapedTo;
-  private long addedAt;
 
   /// By [ChangeRequest#bearer], or [#COMMON].
   private final TreeMap<String, Lane> lanes = new TreeMap<>();
@@ -80,7 +79,6 @@ final class FenceTable {
     var copy = new FenceTable();
     copy.mark = mark;
     copy.leapedTo = leapedTo;
-    copy.addedAt = addedAt;
     copy.lanes.putAll(lanes);
     copy.teams = teams;
     copy.oneTurnForEachMark = oneTurnForEachMark;
@@ -116,7 +114,7 @@ final class FenceTable {
       return OVERTAKEN;
     }
     Long since = request.noAddsSince();
-    return since != null && addedAt > since
+    return since != null && lanes.keySet().stream().anyMatch(name -> lane(name).addedAt() > since && meets(request, name))
         ? Verdict.refuse(Reason.STALE, "pairs were added meanwhile")
         : Verdict.NEW;
   }
@@ -241,8 +239,7 @@ final class FenceTable {
     mark++;
     String own = laneOf(request);
     for (Kind kind : kindsOf(request)) {
-      lanes.put(own, lane(own).after(kind, began, senderOf(request)));
-      addedAt = kind == Kind.ADDS ? mark : addedAt;
+      lanes.put(own, lane(own).after(kind, began, senderOf(request), mark));
     }
     IdempotencyKey key = request.key();
     if (key != null) {
@@ -296,7 +293,7 @@ final class FenceTable {
   void restore(@Nullable Stored stored, View view) {
     if (stored != null) {
       Lane common = lane(COMMON);
-      lanes.put(COMMON, new Lane(common.barriers(), common.turn(), stored.unused()));
+      lanes.put(COMMON, new Lane(common.barriers(), common.turn(), stored.unused(), common.addedAt()));
       lanes.putAll(stored.teams());
     }
     follow(view);
@@ -305,7 +302,6 @@ final class FenceTable {
   void write(WireWriter out) {
     out.writeVarint(mark);
     out.writeVarint(leapedTo);
-    out.writeVarint(addedAt);
     lane(COMMON).write(out);
   }
 
@@ -313,7 +309,6 @@ final class FenceTable {
     var table = new FenceTable();
     table.mark = in.readVarint();
     table.leapedTo = in.readVarint();
-    table.addedAt = in.readVarint();
     table.lanes.put(COMMON, Lane.read(in));
     return table;
   }

@@ -16,11 +16,12 @@ import reach.wire.WireWriter;
 ///
 /// @param barriers for adds, removals and settings, in that order
 /// @param unused the latest changes that were given a turn, and have not ended since
-record Lane(List<Barrier> barriers, @Nullable Turn turn, List<Grant> unused) {
+/// @param addedAt the mark that its latest add made
+record Lane(List<Barrier> barriers, @Nullable Turn turn, List<Grant> unused, long addedAt) {
   static final long NO_SENDER = -1;
   static final Lane EMPTY =
       new Lane(
-          Collections.nCopies(Kind.values().length, new Barrier(0, NO_SENDER, 0)), null, List.of());
+          Collections.nCopies(Kind.values().length, new Barrier(0, NO_SENDER, 0)), null, List.of(), 0);
 
   private static final int MAX_UNUSED = 256;
 
@@ -52,10 +53,11 @@ record Lane(List<Barrier> barriers, @Nullable Turn turn, List<Grant> unused) {
     return barriers.get(indexOf(kind));
   }
 
-  Lane after(Kind kind, long began, long sender) {
+  /// @param mark the one that the change makes
+  Lane after(Kind kind, long began, long sender, long mark) {
     var next = new ArrayList<>(barriers);
     next.set(indexOf(kind), barrier(kind).with(began, sender));
-    return new Lane(next, turn, unused);
+    return new Lane(next, turn, unused, kind == Kind.ADDS ? mark : addedAt);
   }
 
   Lane withBarriersOf(Lane other) {
@@ -64,11 +66,11 @@ record Lane(List<Barrier> barriers, @Nullable Turn turn, List<Grant> unused) {
             .mapToObj(kind -> barriers.get(kind).with(other.barriers.get(kind)))
             .toList(),
         turn,
-        unused);
+        unused, Math.max(addedAt, other.addedAt));
   }
 
   Lane with(@Nullable Turn next) {
-    return new Lane(barriers, next, unused);
+    return new Lane(barriers, next, unused, addedAt);
   }
 
   /// Whether this mark has had its turn. A sender that does not read the mark again would use no
@@ -83,7 +85,7 @@ record Lane(List<Barrier> barriers, @Nullable Turn turn, List<Grant> unused) {
   Lane granting(Grant grant, Turn joined) {
     List<Grant> others = without(grant.key).unused;
     Stream<Grant> kept = others.stream().skip(others.size() < MAX_UNUSED ? 0 : 1);
-    return new Lane(barriers, joined, Stream.concat(kept, Stream.of(grant)).toList());
+    return new Lane(barriers, joined, Stream.concat(kept, Stream.of(grant)).toList(), addedAt);
   }
 
   /// Once the change with this key has ended.
@@ -94,7 +96,7 @@ record Lane(List<Barrier> barriers, @Nullable Turn turn, List<Grant> unused) {
     return new Lane(
         barriers,
         turn == null ? null : turn.without(key),
-        unused.stream().filter(given -> !given.key.equals(key)).toList());
+        unused.stream().filter(given -> !given.key.equals(key)).toList(), addedAt);
   }
 
   Lane at(long nowMillis) {
@@ -111,6 +113,7 @@ record Lane(List<Barrier> barriers, @Nullable Turn turn, List<Grant> unused) {
 
   /// Writes all but [#unused].
   void write(WireWriter out) {
+    out.writeVarint(addedAt);
     for (Barrier barrier : barriers) {
       out.writeVarint(barrier.latest);
       out.writeLong(barrier.sender);
@@ -120,10 +123,11 @@ record Lane(List<Barrier> barriers, @Nullable Turn turn, List<Grant> unused) {
   }
 
   static Lane read(WireReader in) {
+    long addedAt = in.readVarint();
     var barriers = new ArrayList<Barrier>();
     while (barriers.size() < Kind.values().length) {
       barriers.add(new Barrier(in.readVarint(), in.readLong(), in.readVarint()));
     }
-    return new Lane(barriers, Turn.read(in), List.of());
+    return new Lane(barriers, Turn.read(in), List.of(), addedAt);
   }
 }
