@@ -3,7 +3,8 @@ package reach.base;
 /// Refuses a replacement that is so much smaller than what it replaces that a part of its export is
 /// probably missing.
 public final class Shrinkage {
-  public static final String WAIVER_OF_COMMIT = "commit the load, which stays open, with allow_shrink=true";
+  public static final String WAIVER_OF_COMMIT =
+      "commit the load, which stays open, with allow_shrink=true";
 
   /// Smaller segments often change by more than a third.
   private static final long FEWEST_PAIRS = 10_000;

@@ -55,7 +55,8 @@ public final class Replacer {
     /// The cluster is not to judge whether it shrinks too much, as it sees only one part.
     long commit(String load);
 
-    /// For a load that has all the inputs. The cluster judges it again, by the sizes of that moment.
+    /// For a load that has all the inputs. The cluster judges it again, by the sizes of that
+    /// moment.
     long commitUnlessShrinking(String load);
 
     void abandon(String load);
@@ -193,7 +194,10 @@ public final class Replacer {
       committing = true;
       long snapshot = 0;
       for (Part part : parts) {
-        snapshot = allowShrink || parts.size() > 1 || !retired.isEmpty() ? cluster.commit(part.load()) : cluster.commitUnlessShrinking(part.load());
+        snapshot =
+            allowShrink || parts.size() > 1 || !retired.isEmpty()
+                ? cluster.commit(part.load())
+                : cluster.commitUnlessShrinking(part.load());
         open.remove(part.load());
         commits++;
       }

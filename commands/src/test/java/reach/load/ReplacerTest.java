@@ -1,8 +1,5 @@
 package reach.load;
 
-import reach.base.Shrinkage;
-import org.junitpioneer.jupiter.ExpectedToFail;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,11 +24,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.LoadSize;
 import reach.api.OpenLoad;
 import reach.api.SegmentList;
 import reach.base.Reason;
 import reach.base.Refusal;
+import reach.base.Shrinkage;
 import reach.load.folder.Inputs;
 
 /// Against a cluster of plain sets, whose commits may change 100 pairs.
@@ -217,7 +216,9 @@ class ReplacerTest implements Replacer.Cluster {
   }
 
   @Test
-  @ExpectedToFail(value = "three parts of four pass for a whole export", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "three parts of four pass for a whole export",
+      withExceptions = AssertionError.class)
   void anExportThatLacksOnlyItsLastPartIsRefused() {
     live.putAll(bySegment(pairs(1, 20_000)));
     assertThatThrownBy(() -> replace(pairs(1, 15_000))).isInstanceOf(Refusal.class);

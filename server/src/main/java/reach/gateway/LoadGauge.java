@@ -2,9 +2,6 @@ package reach.gateway;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import reach.expiry.LoadRules;
-import reach.manifest.Expiry;
-
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,10 +12,11 @@ import reach.api.LoadSize;
 import reach.api.LoadSize.Shrunk;
 import reach.base.Deadline;
 import reach.base.Shrinkage;
+import reach.expiry.LoadRules;
+import reach.manifest.Expiry;
 import reach.manifest.LoadContents;
 import reach.plan.Names;
 import reach.plan.SizeQuery;
-import reach.question.Question;
 import reach.question.Tally;
 import reach.sketch.Sharding;
 import reach.wire.FormatLevel;
@@ -37,7 +35,10 @@ final class LoadGauge {
 
   /// Adds wait for a commit that they have overtaken, and so should not wait for its count too.
   private final Cache<Version, Tally> counts =
-      Caffeine.newBuilder().maximumWeight(REMEMBERED_BYTES).weigher((Version _, Tally count) -> ENTRY_BYTES + count.bytes()).build();
+      Caffeine.newBuilder()
+          .maximumWeight(REMEMBERED_BYTES)
+          .weigher((Version _, Tally count) -> ENTRY_BYTES + count.bytes())
+          .build();
 
   LoadGauge(Backend backend, Sharding sharding, ChangeIds ids) {
     this.backend = backend;
@@ -65,9 +66,10 @@ final class LoadGauge {
         size.fits());
   }
 
-  /// An estimate with the shards' own count of the pairs that would last. They are spared that for a load that
-  /// cannot be committed, and those of release 0.7.0 cannot give it.
-  LoadSize counted(LoadSize size, long load, LoadContents contents, LoadRules rules, Deadline deadline) {
+  /// An estimate with the shards' own count of the pairs that would last. They are spared that for
+  /// a load that cannot be committed, and those of release 0.7.0 cannot give it.
+  LoadSize counted(
+      LoadSize size, long load, LoadContents contents, LoadRules rules, Deadline deadline) {
     if (!size.fits() || FormatLevel.current() < FormatLevel.SECOND) {
       return size;
     }

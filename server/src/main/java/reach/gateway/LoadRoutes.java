@@ -6,7 +6,6 @@ import static reach.base.Checks.require;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import reach.api.CommitReceipt;
 import reach.api.LoadSize;
@@ -32,7 +31,8 @@ import reach.wire.FormatLevel;
 
 /// Opens, measures and ends loads, each of which replaces whole segments. [Ingest] takes their
 /// batches.
-record LoadRoutes(Backend backend, Sharding sharding, LargeChanges large, ChangeIds ids, LoadGauge gauge) {
+record LoadRoutes(
+    Backend backend, Sharding sharding, LargeChanges large, ChangeIds ids, LoadGauge gauge) {
   static final Fields OPENING =
       new Fields(Map.of("mode", new JsonBody.Text(), "prefix", new JsonBody.Text()));
 

@@ -1,7 +1,5 @@
 package reach.gateway;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
@@ -26,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.ChangeLimits;
 import reach.api.Fence;
 import reach.base.Deadline;
@@ -327,7 +326,9 @@ class LateCopiesTest extends WithGateway {
   }
 
   @Test
-  @ExpectedToFail(value = "it has the same bytes as a new request", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "it has the same bytes as a new request",
+      withExceptions = AssertionError.class)
   void aHeldAddWithNoFenceUndoesNoLaterRemoval() {
     Case staged = stage(Kind.ADD);
     staged.later.run();

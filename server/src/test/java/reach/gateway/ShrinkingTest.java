@@ -1,11 +1,5 @@
 package reach.gateway;
 
-import reach.runtime.Versioned;
-import reach.manifest.Envelope;
-import reach.manifest.Command;
-
-import java.util.concurrent.atomic.AtomicInteger;
-
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reach.gateway.TestGateway.json;
@@ -13,9 +7,13 @@ import static reach.gateway.TestGateway.problem;
 
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import reach.manifest.Command;
+import reach.manifest.Envelope;
+import reach.runtime.Versioned;
 import reach.wire.FormatLevel;
 import tools.jackson.databind.JsonNode;
 
@@ -134,12 +132,14 @@ class ShrinkingTest extends WithStores {
 
   private String team(String prefix) {
     String name = prefix.replace("/", "");
-    String wanted = "{'name': '%s', 'role': 'producer', 'prefixes': ['%s']}".formatted(name, prefix);
+    String wanted =
+        "{'name': '%s', 'role': 'producer', 'prefixes': ['%s']}".formatted(name, prefix);
     return json(server.send(keyed(name, "/v1/tokens", wanted)), 201).get("token").asString();
   }
 
   private JsonNode as(String token, String path, String body) {
-    return json(server.send(keyed(path, path, body).setHeader("Authorization", "Bearer " + token)), 200);
+    return json(
+        server.send(keyed(path, path, body).setHeader("Authorization", "Bearer " + token)), 200);
   }
 
   @Test

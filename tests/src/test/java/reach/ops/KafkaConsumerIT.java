@@ -1,7 +1,5 @@
 package reach.ops;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -27,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import reach.api.TokenRequest;
 import reach.base.Json;
 import reach.client.ReachClient;
@@ -347,7 +346,9 @@ class KafkaConsumerIT extends WithCluster {
   }
 
   @Test
-  @ExpectedToFail(value = "Kafka keeps no sign of a dropped group", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Kafka keeps no sign of a dropped group",
+      withExceptions = AssertionError.class)
   void aConsumerThatHasLostItsFolderAndItsOffsetsUndoesNoDeletion() throws Exception {
     publish(0, message("s", "a", "add"));
     copyThrough("1");
@@ -356,7 +357,9 @@ class KafkaConsumerIT extends WithCluster {
     publish(0, message("s", "b", "add"));
 
     Process again = consumer(gateway);
-    await().atMost(WAIT).ignoreExceptionsInstanceOf(IOException.class)
+    await()
+        .atMost(WAIT)
+        .ignoreExceptionsInstanceOf(IOException.class)
         .until(() -> !again.isAlive() || committed().equals("2"));
     ingest("s");
     assertThat(count("s")).isLessThan(4);

@@ -92,7 +92,8 @@ final class Folder {
     return inputs;
   }
 
-  private static List<Path> parts(List<Path> files, PartManifests manifests, ReadOptions options, Consumer<String> notes)
+  private static List<Path> parts(
+      List<Path> files, PartManifests manifests, ReadOptions options, Consumer<String> notes)
       throws IOException {
     Map<Path, FileKind> kinds = new LinkedHashMap<>();
     Set<String> seriesOfData = new HashSet<>();
@@ -170,7 +171,8 @@ final class Folder {
   }
 
   private static boolean isBesideSuccess(Path entry) throws IOException {
-    try (Stream<Path> beside = Files.list(Objects.requireNonNull(entry.toAbsolutePath().getParent()))) {
+    try (Stream<Path> beside =
+        Files.list(Objects.requireNonNull(entry.toAbsolutePath().getParent()))) {
       return beside.anyMatch(other -> name(other).equals("_SUCCESS"));
     }
   }

@@ -204,15 +204,16 @@ class FolderTest {
     write("day=2/part-0.csv", HEADER + "a,h2\n");
     write("_temporary/0/task_1/day=2/part-1.csv", HEADER + "a,h3\n");
     assertThat(Loaded.files(folder.resolve("day=1")).saved()).containsExactly("a>h1");
-    assertThatThrownBy(() -> Loaded.files(folder.resolve("day=2"))).hasMessageContaining("has not finished");
+    assertThatThrownBy(() -> Loaded.files(folder.resolve("day=2")))
+        .hasMessageContaining("has not finished");
   }
 
   @Test
   void aHiddenManifestIsObeyedAndOneFileStandsForOnePart() throws IOException {
     write("part-0.csv", HEADER + "a,h1\n");
-    write("_manifest.json", "[\"part-0.csv\", \"part-1.csv\"]");
+    write("_manifest.json", "{\"files\": [\"part-0.csv\", \"part-1.csv\"]}");
     assertThatThrownBy(() -> Loaded.files(folder)).hasMessageContaining("which the folder lacks");
-    write("_manifest.json", "[\"day=1/part-0.csv\", \"day=2/part-0.csv\"]");
+    write("_manifest.json", "{\"files\": [\"day=1/part-0.csv\", \"day=2/part-0.csv\"]}");
     assertThatThrownBy(() -> Loaded.files(folder)).hasMessageContaining("one file for both");
   }
 }

@@ -114,7 +114,9 @@ final class FenceTable {
       return OVERTAKEN;
     }
     Long since = request.noAddsSince();
-    return since != null && lanes.keySet().stream().anyMatch(name -> lane(name).addedAt() > since && meets(request, name))
+    return since != null
+            && lanes.keySet().stream()
+                .anyMatch(name -> lane(name).addedAt() > since && meets(request, name))
         ? Verdict.refuse(Reason.STALE, "pairs were added meanwhile")
         : Verdict.NEW;
   }
@@ -293,7 +295,8 @@ final class FenceTable {
   void restore(@Nullable Stored stored, View view) {
     if (stored != null) {
       Lane common = lane(COMMON);
-      lanes.put(COMMON, new Lane(common.barriers(), common.turn(), stored.unused(), common.addedAt()));
+      lanes.put(
+          COMMON, new Lane(common.barriers(), common.turn(), stored.unused(), common.addedAt()));
       lanes.putAll(stored.teams());
     }
     follow(view);

@@ -21,7 +21,10 @@ record Lane(List<Barrier> barriers, @Nullable Turn turn, List<Grant> unused, lon
   static final long NO_SENDER = -1;
   static final Lane EMPTY =
       new Lane(
-          Collections.nCopies(Kind.values().length, new Barrier(0, NO_SENDER, 0)), null, List.of(), 0);
+          Collections.nCopies(Kind.values().length, new Barrier(0, NO_SENDER, 0)),
+          null,
+          List.of(),
+          0);
 
   private static final int MAX_UNUSED = 256;
 
@@ -66,7 +69,8 @@ record Lane(List<Barrier> barriers, @Nullable Turn turn, List<Grant> unused, lon
             .mapToObj(kind -> barriers.get(kind).with(other.barriers.get(kind)))
             .toList(),
         turn,
-        unused, Math.max(addedAt, other.addedAt));
+        unused,
+        Math.max(addedAt, other.addedAt));
   }
 
   Lane with(@Nullable Turn next) {
@@ -96,7 +100,8 @@ record Lane(List<Barrier> barriers, @Nullable Turn turn, List<Grant> unused, lon
     return new Lane(
         barriers,
         turn == null ? null : turn.without(key),
-        unused.stream().filter(given -> !given.key.equals(key)).toList(), addedAt);
+        unused.stream().filter(given -> !given.key.equals(key)).toList(),
+        addedAt);
   }
 
   Lane at(long nowMillis) {
